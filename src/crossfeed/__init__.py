@@ -1,0 +1,1 @@
+"""Joined analytics tables, kept fresh across databases from their change logs."""

@@ -1,0 +1,1 @@
+"""The processes of a pipeline and the transport between them."""

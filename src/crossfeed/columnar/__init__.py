@@ -1,0 +1,1 @@
+"""Compiled kernels over Arrow buffers: hashing, hash indexes and row storage."""

@@ -1,0 +1,7 @@
+"""The `[gateway]` section."""
+
+from crossfeed.config.base import Section
+
+
+class GatewayConfig(Section):
+    """Settings of the PostgreSQL endpoint."""

@@ -1,0 +1,83 @@
+"""The `[sources.NAME]` sections."""
+
+from typing import Annotated, Any, Literal
+
+import duckdb
+from pydantic import AfterValidator, Field, model_validator
+
+from crossfeed.config.base import Section
+from crossfeed.model.types import normalize_type
+
+
+def _parse_type(type_text: str) -> str:
+    try:
+        return normalize_type(type_text)
+    except duckdb.Error:
+        raise ValueError(f"{type_text!r} is not a DuckDB type, such as BIGINT or VARCHAR") from None
+
+
+SqlType = Annotated[str, AfterValidator(_parse_type)]
+
+
+class BaseSourceConfig(Section):
+    urls: list[str] = Field(min_length=1, repr=False)
+    max_queries_per_second: float | None = Field(default=None, gt=0)
+    egress_cost_per_gb: float = Field(default=0.0, ge=0)
+    backfill_parallelism: int = Field(default=4, ge=1, le=64)
+
+
+class PostgresConfig(BaseSourceConfig):
+    type: Literal["postgres"]
+
+
+class MongoColumnConfig(Section):
+    """A document field. `path` is dotted, and defaults to the column's name."""
+
+    type: SqlType
+    path: str | None = None
+
+    @model_validator(mode="before")
+    @classmethod
+    def expand_type_shorthand(cls, value: Any) -> Any:
+        return {"type": value} if isinstance(value, str) else value
+
+
+class MongoTableConfig(Section):
+    columns: dict[str, MongoColumnConfig] = {}
+
+
+class MongoConfig(BaseSourceConfig):
+    type: Literal["mongodb"]
+    tables: dict[str, MongoTableConfig] = {}
+
+
+class ValkeyTableConfig(Section):
+    key_pattern: str
+    columns: dict[str, SqlType]
+    value_column: str | None = None
+
+
+class ValkeyConfig(BaseSourceConfig):
+    type: Literal["valkey"]
+    tables: dict[str, ValkeyTableConfig] = {}
+
+
+class WarehouseTableConfig(Section):
+    primary_key: list[str] = Field(min_length=1)
+
+
+class DeltaConfig(BaseSourceConfig):
+    type: Literal["delta"]
+    tables: dict[str, WarehouseTableConfig] = {}
+    storage_options: dict[str, str] = Field(default={}, repr=False)
+
+
+class ClickHouseConfig(BaseSourceConfig):
+    type: Literal["clickhouse"]
+    tables: dict[str, WarehouseTableConfig] = {}
+    poll_interval_seconds: float = Field(default=2.0, gt=0)
+
+
+SourceConfig = Annotated[
+    PostgresConfig | MongoConfig | ValkeyConfig | DeltaConfig | ClickHouseConfig, Field(discriminator="type")
+]

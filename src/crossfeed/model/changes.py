@@ -1,0 +1,89 @@
+"""Row changes as a source's log reports them: by primary key, with no before-images."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import IntEnum
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+
+class Operation(IntEnum):
+    UPSERT = 0
+    """Insert the row, or overwrite the row that has its primary key."""
+    DELETE = 1
+    """Remove the row that has this primary key, if there is one. Non-key values are ignored."""
+    MOVE = 2
+    """Remove the row that has the old key, then upsert. Unchanged columns come from the removed row."""
+
+
+@dataclass(frozen=True)
+class Changes:
+    """A sequence of changes to one table of one shard, in log order.
+
+    Every change is a blind write: its effect never depends on the value that it replaces. Backfill
+    relies on this, because it replays the log over rows that may already contain its effects.
+
+    Attributes:
+        rows: One row per change, with exactly the table's `TableSchema.arrow_schema`.
+        operations: The `Operation` of each row.
+        unchanged: Per non-key column, true where the change keeps the stored value and the value in
+            `rows` is ignored. A column that every change sets is omitted.
+        old_keys: The primary key's columns, as long as `rows`, read where the operation is `MOVE`.
+            None if there is no such row.
+        truncate: Whether all of the shard's rows are removed before the first change.
+    """
+
+    rows: pa.Table
+    operations: NDArray[np.uint8]
+    unchanged: dict[str, NDArray[np.bool_]] = field(default_factory=dict)
+    old_keys: pa.Table | None = None
+    truncate: bool = False
+
+    def __len__(self) -> int:
+        return len(self.operations)
+
+    @staticmethod
+    def from_rows(rows: pa.Table, operation: Operation = Operation.UPSERT) -> "Changes":
+        """Return changes that apply `operation` to each of the complete `rows`."""
+        return Changes(rows, np.full(rows.num_rows, operation, np.uint8))
+
+    def take(self, indexes: NDArray[np.integer]) -> "Changes":
+        """Return the changes at `indexes`."""
+        return Changes(
+            self.rows.take(indexes),
+            self.operations[indexes],
+            {name: mask[indexes] for name, mask in self.unchanged.items()},
+            None if self.old_keys is None else self.old_keys.take(indexes),
+            self.truncate,
+        )
+
+    def select_columns(self, names: Sequence[str]) -> "Changes":
+        """Return the same changes with only the columns in `names`, which include the primary key."""
+        unchanged = {name: mask for name, mask in self.unchanged.items() if name in names}
+        return Changes(self.rows.select(names), self.operations, unchanged, self.old_keys, self.truncate)
+
+
+def concatenate_changes(parts: Sequence[Changes]) -> Changes:
+    """Return the non-empty sequence `parts` as one `Changes`, without what a truncation supersedes."""
+    parts = parts[max((index for index, part in enumerate(parts) if part.truncate), default=0) :]
+    if len(parts) == 1:
+        return parts[0]
+    unchanged = {
+        name: np.concatenate([part.unchanged.get(name, np.zeros(len(part), np.bool_)) for part in parts])
+        for name in {name for part in parts for name in part.unchanged}
+    }
+    key_names = next((part.old_keys.column_names for part in parts if part.old_keys is not None), None)
+    old_keys = None
+    if key_names is not None:
+        old_keys = pa.concat_tables(
+            part.rows.select(key_names) if part.old_keys is None else part.old_keys for part in parts
+        )
+    return Changes(
+        pa.concat_tables(part.rows for part in parts),
+        np.concatenate([part.operations for part in parts]),
+        unchanged,
+        old_keys,
+        parts[0].truncate,
+    )

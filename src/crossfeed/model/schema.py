@@ -1,0 +1,60 @@
+"""Schemas of source tables."""
+
+from collections.abc import Collection, Iterable
+
+import msgspec
+import pyarrow as pa
+
+from crossfeed.model.types import get_arrow_type
+
+
+class Column(msgspec.Struct, frozen=True):
+    """A column whose `type` is a canonical DuckDB type."""
+
+    name: str
+    type: str
+
+
+def build_arrow_schema(columns: Iterable[Column]) -> pa.Schema:
+    """Return the Arrow schema that carries `columns`."""
+    return pa.schema([(column.name, get_arrow_type(column.type)) for column in columns])
+
+
+class TableSchema(msgspec.Struct, frozen=True):
+    """A source table, or the subset of its columns that views need.
+
+    Attributes:
+        source: The source's name in the configuration.
+        name: The connector's canonical name for the table, such as `orders` or `billing.invoices`.
+        columns: Always includes the primary key's columns.
+        primary_key: Column names. The key is unique within one shard and never NULL.
+    """
+
+    source: str
+    name: str
+    columns: tuple[Column, ...]
+    primary_key: tuple[str, ...]
+
+    @property
+    def arrow_schema(self) -> pa.Schema:
+        return build_arrow_schema(self.columns)
+
+    def select_columns(self, names: Collection[str]) -> "TableSchema":
+        """Return the schema with only the primary key and the columns in `names`, in table order."""
+        columns = tuple(c for c in self.columns if c.name in names or c.name in self.primary_key)
+        return msgspec.structs.replace(self, columns=columns)
+
+
+class TableDescription(msgspec.Struct, frozen=True):
+    """What the planner knows about a source table.
+
+    Attributes:
+        schema: Every column that the connector can decode.
+        estimated_row_count: A cheap estimate, summed over `shard_count` shards.
+        unsupported_columns: The reason why each other column cannot be read, by column name.
+    """
+
+    schema: TableSchema
+    estimated_row_count: int
+    unsupported_columns: dict[str, str] = {}
+    shard_count: int = 1

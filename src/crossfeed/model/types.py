@@ -1,0 +1,58 @@
+"""Column types. A type is the text of a DuckDB type, such as `BIGINT` or `DECIMAL(12,2)`.
+
+Segments, mirrors and stored views hold only flat Arrow columns. A type that has no flat Arrow form
+(`UUID`, `JSON`, `INTERVAL`, `HUGEINT`, lists, structs) is *carried* as its DuckDB text form, and SQL
+casts it back wherever the value is used.
+"""
+
+import re
+from functools import cache
+
+import duckdb
+import pyarrow as pa
+
+_FLAT_TYPES = {
+    "BOOLEAN": pa.bool_(),
+    "TINYINT": pa.int8(),
+    "SMALLINT": pa.int16(),
+    "INTEGER": pa.int32(),
+    "BIGINT": pa.int64(),
+    "UTINYINT": pa.uint8(),
+    "USMALLINT": pa.uint16(),
+    "UINTEGER": pa.uint32(),
+    "UBIGINT": pa.uint64(),
+    "FLOAT": pa.float32(),
+    "DOUBLE": pa.float64(),
+    "DATE": pa.date32(),
+    "TIME": pa.time64("us"),
+    "TIMESTAMP": pa.timestamp("us"),
+    "TIMESTAMP WITH TIME ZONE": pa.timestamp("us", tz="UTC"),
+    "VARCHAR": pa.large_string(),
+    "BLOB": pa.large_binary(),
+}
+_DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
+
+
+@cache
+def normalize_type(type_text: str) -> str:
+    """Return DuckDB's canonical spelling of `type_text`. Raises `duckdb.Error` for an unknown type."""
+    with duckdb.connect() as connection:
+        return str(connection.sqltype(type_text))
+
+
+def get_carried_type(sql_type: str) -> str:
+    """Return the type in which values of the canonical `sql_type` are stored and exchanged."""
+    return sql_type if sql_type in _FLAT_TYPES or _DECIMAL_PATTERN.fullmatch(sql_type) else "VARCHAR"
+
+
+@cache
+def get_arrow_type(sql_type: str) -> pa.DataType:
+    """Return the Arrow type that carries the canonical `sql_type`."""
+    if match := _DECIMAL_PATTERN.fullmatch(sql_type):
+        return pa.decimal128(int(match[1]), int(match[2]))
+    return _FLAT_TYPES[get_carried_type(sql_type)]
+
+
+def quote_identifier(name: str) -> str:
+    """Quote `name` for DuckDB or PostgreSQL."""
+    return '"' + name.replace('"', '""') + '"'

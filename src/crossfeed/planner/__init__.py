@@ -1,0 +1,1 @@
+"""Translation of view SQL into an incremental maintenance plan."""

@@ -1,0 +1,1 @@
+"""The gateway: views in DuckDB behind the PostgreSQL wire protocol."""

@@ -1,0 +1,1 @@
+"""Connectors, one package per store. `base` defines the interface that they implement."""

@@ -1,0 +1,206 @@
+"""The interface that every connector implements.
+
+Backfill protocol
+-----------------
+A chunked scan of a live table is a snapshot of no position. It becomes exact like this:
+
+1. The log is read and stored from a checkpoint `start`.
+2. Chunks are read afterwards, in any order, each at its own time. Each row read includes every commit up
+   to `start`, and no commit after the chunk's `high_offset`.
+3. A consumer upserts all chunks, then replays the log from `start`. It drops a change that has
+   `unchanged` columns and finds no row, because a later change deletes or replaces that row.
+
+Changes are blind writes. At a position P at or past every `high_offset`, a value written in
+`(start, P]` ends as its last write, and any other value was constant while its chunk was read. So the
+table is exact from there on. A `MOVE` with `unchanged` columns is the exception, because it reads the old
+key's row, which may be missing or newer. A connector must fill in those columns while the table is being
+backfilled, and delay `SourceSession.try_end_backfill` until the values that it filled in are exact.
+
+Errors
+------
+Methods raise `TransientError` for a lost connection or timeout, `ConfigError` for a missing prerequisite,
+`LogGapError` if the log does not continue from the checkpoint, and `DataError` for a change that cannot
+be represented exactly. No driver exception escapes, and no call blocks forever on a silent network. After
+any error the caller closes the session, and opens another at the last durable checkpoint.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+import pyarrow as pa
+
+from crossfeed.config.sources import BaseSourceConfig
+from crossfeed.model.changes import Changes
+from crossfeed.model.positions import Checkpoint, LogOffset
+from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.sources.rate_limit import RateLimiter
+
+ConfigT = TypeVar("ConfigT", bound=BaseSourceConfig)
+
+
+@dataclass(frozen=True)
+class StateUpdate:
+    """Connector state that is too large for a resume token, such as Valkey's copy of its keys.
+
+    A snapshot replaces all earlier updates. Write one when the increments outgrow the last snapshot.
+    """
+
+    data: bytes
+    is_snapshot: bool
+
+
+@dataclass(frozen=True)
+class LogBatch:
+    """The next part of a shard's log.
+
+    Attributes:
+        changes: By `TableSchema.name`. Tables without changes are omitted.
+        checkpoint: The position that this batch and all earlier ones reach *exactly*: they contain every
+            transaction up to it and nothing later. It never decreases, and it may repeat. None if the
+            batch ends inside a transaction. Such batches are discarded if the session ends before the
+            next checkpoint, so a connector ends a batch at its last transaction boundary when it has one.
+        state_update: Stored atomically with `checkpoint`, which must then be set.
+    """
+
+    changes: dict[str, Changes]
+    checkpoint: Checkpoint | None
+    state_update: StateUpdate | None = None
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """Complete rows with `TableSchema.arrow_schema`, none of which reflects a commit after `high_offset`.
+
+    The log must reach `high_offset` even if the source stays idle. The caller stores the chunk only once
+    it has stored a checkpoint at or past that offset.
+    """
+
+    rows: pa.Table
+    high_offset: LogOffset
+
+
+@dataclass(frozen=True)
+class SessionRequest:
+    """What a session captures, and where it resumes.
+
+    Attributes:
+        tables: The tables and columns to capture. They may differ from the previous session's. A table
+            or column that is new need only be captured from the session's first checkpoint.
+        checkpoint: The last durable checkpoint. None on the first start, which begins at the log's head
+            and may find what an interrupted first start left in the source.
+        state: The last state snapshot and the later increments, oldest first.
+        backfilling_tables: Names of the tables whose backfill has not ended.
+        chunk_row_count: The target size of a chunk. Tests lower it.
+    """
+
+    tables: Sequence[TableSchema]
+    checkpoint: Checkpoint | None = None
+    state: Sequence[bytes] = ()
+    backfilling_tables: frozenset[str] = frozenset()
+    chunk_row_count: int = 250_000
+
+
+class SourceSession(ABC):
+    """An open log, with the reads that are tied to its positions.
+
+    One thread calls `read_log`, `acknowledge` and `try_end_backfill`. After the first checkpoint, other
+    threads call `fetch_head`, `plan_backfill` and `read_chunk` concurrently.
+    """
+
+    @abstractmethod
+    def read_log(self, duration: float) -> LogBatch:
+        """Collect changes for about `duration` seconds, or until they fill about 64 MB.
+
+        An idle log returns no changes and the current checkpoint. A source that has been silent for
+        about 10 seconds, although asked for a reply, raises `TransientError`.
+        """
+
+    def acknowledge(self, checkpoint: Checkpoint) -> None:  # noqa: B027
+        """Let the source release its log up to the durable `checkpoint`."""
+
+    @abstractmethod
+    def fetch_head(self) -> LogOffset:
+        """Return an offset that includes every commit acknowledged before this call.
+
+        The log must reach the offset promptly even if the source stays idle. The caller polls twice a
+        second to measure lag, so this is also the place for a heartbeat.
+        """
+
+    @abstractmethod
+    def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
+        """Return descriptors of chunks that cover `table`, including keys inserted later.
+
+        On return, every commit up to `start` is visible to `read_chunk`. Descriptors are stored, and
+        stay valid in later sessions.
+        """
+
+    @abstractmethod
+    def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
+        """Read one chunk. No primary key is in two chunks."""
+
+    def try_end_backfill(self, table: TableSchema) -> bool:
+        """Return whether `table` is exact from the last returned checkpoint on.
+
+        Called after each checkpoint, once the log has passed the `high_offset` of every chunk, until it
+        returns true.
+        """
+        return True
+
+    @abstractmethod
+    def close(self) -> None:
+        """Close all connections. Never raises. Calls running in other threads may then fail."""
+
+
+@dataclass(frozen=True)
+class ShardContext(Generic[ConfigT]):
+    """One shard of a configured source.
+
+    Attributes:
+        pipeline_id: 12 hex digits that are unique to the pipeline's storage. Use them in the names of
+            objects created in the source.
+        rate_limiter: Acquire it before each request to the source.
+    """
+
+    source_name: str
+    shard: int
+    config: ConfigT
+    pipeline_id: str
+    rate_limiter: RateLimiter = field(default_factory=lambda: RateLimiter(None))
+
+    @property
+    def url(self) -> str:
+        return self.config.urls[self.shard]
+
+    @property
+    def label(self) -> str:
+        """The shard's name in messages."""
+        suffix = f" shard {self.shard}" if len(self.config.urls) > 1 else ""
+        return f"source {self.source_name!r}{suffix}"
+
+
+class Source(ABC, Generic[ConfigT]):
+    """One source shard. Construction does no I/O, and only sessions keep connections open."""
+
+    def __init__(self, context: ShardContext[ConfigT]) -> None:
+        self.context = context
+
+    @abstractmethod
+    def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
+        """Describe a table without changing the source.
+
+        `name_parts` are the identifiers after the source's name in view SQL: `["orders"]` or
+        `["billing", "invoices"]`. As in DuckDB they match in any letter case; an exact match wins.
+        """
+
+    @abstractmethod
+    def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
+        """Raise `ConfigError` with the exact fix if `tables` cannot be captured. Changes nothing."""
+
+    @abstractmethod
+    def open_session(self, request: SessionRequest) -> SourceSession:
+        """Create what capture needs in the source, and start reading the log."""
+
+    def drop(self) -> None:  # noqa: B027
+        """Remove everything that sessions of this pipeline have created in the source."""

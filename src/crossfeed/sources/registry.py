@@ -1,0 +1,24 @@
+"""Selection of the connector for a configured source."""
+
+import pkgutil
+
+from crossfeed.config.sources import SourceConfig
+from crossfeed.sources.base import ShardContext, Source
+from crossfeed.sources.rate_limit import RateLimiter
+
+# Imported on use, so that a process loads only the drivers that it needs.
+_CONNECTOR_CLASSES = {
+    "postgres": "crossfeed.sources.postgres.source:PostgresSource",
+    "mongodb": "crossfeed.sources.mongodb.source:MongoSource",
+    "valkey": "crossfeed.sources.valkey.source:ValkeySource",
+    "delta": "crossfeed.sources.delta.source:DeltaSource",
+    "clickhouse": "crossfeed.sources.clickhouse.source:ClickHouseSource",
+}
+
+
+def create_source(source_name: str, shard: int, config: SourceConfig, pipeline_id: str) -> Source:
+    """Return the connector for `config.urls[shard]`."""
+    context = ShardContext(
+        source_name, shard, config, pipeline_id, RateLimiter(config.max_queries_per_second)
+    )
+    return pkgutil.resolve_name(_CONNECTOR_CLASSES[config.type])(context)

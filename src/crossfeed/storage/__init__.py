@@ -1,0 +1,1 @@
+"""Durable state: immutable objects, manifests and the metadata store."""

@@ -1,0 +1,1 @@
+"""Local servers, load generator, oracle, benchmark and demo."""
