@@ -202,5 +202,5 @@ class Source(ABC, Generic[ConfigT]):
     def open_session(self, request: SessionRequest) -> SourceSession:
         """Create what capture needs in the source, and start reading the log."""
 
-    def drop(self) -> None:  # noqa: B027
+    def drop(self) -> None:
         """Remove everything that sessions of this pipeline have created in the source."""
