@@ -1,0 +1,9 @@
+"""Real database servers on loopback, installed on first use, for the demo, benchmarks and tests."""
+
+from crossfeed.testbed.servers.base import Server
+from crossfeed.testbed.servers.binaries import get_executable
+from crossfeed.testbed.servers.mongo import MongoServer
+from crossfeed.testbed.servers.postgres import PostgresServer
+from crossfeed.testbed.servers.valkey import ValkeyServer
+
+__all__ = ["MongoServer", "PostgresServer", "Server", "ValkeyServer", "get_executable"]

@@ -1,0 +1,36 @@
+"""Loopback TCP ports that stay reserved while their server is stopped."""
+
+import random
+import socket
+import weakref
+
+from crossfeed.model.errors import CrossfeedError
+
+LOOPBACK_HOST = "127.0.0.1"
+
+# Below the ephemeral range, so the kernel never assigns one of these ports to another socket.
+_PORT_RANGE = range(12000, 27000)
+_ATTEMPT_COUNT = 1000
+
+
+class PortReservation:
+    """A free TCP port that no other `PortReservation` on this machine gets while this object exists.
+
+    The lock is a UDP socket bound to the same port number. It is exclusive across processes and
+    users, does not conflict with a TCP listener, and is released when its process dies.
+    """
+
+    def __init__(self) -> None:
+        for port in random.SystemRandom().sample(_PORT_RANGE, _ATTEMPT_COUNT):
+            lock_socket = socket.socket(type=socket.SOCK_DGRAM)
+            try:
+                lock_socket.bind((LOOPBACK_HOST, port))
+                with socket.socket() as tcp_socket:
+                    tcp_socket.bind((LOOPBACK_HOST, port))
+            except OSError:
+                lock_socket.close()
+            else:
+                self.port = port
+                weakref.finalize(self, lock_socket.close)
+                return
+        raise CrossfeedError(f"No free port between {_PORT_RANGE.start} and {_PORT_RANGE.stop}.")

@@ -1,0 +1,89 @@
+"""A PostgreSQL server with logical replication enabled."""
+
+import os
+import pwd
+import signal
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import psycopg
+
+from crossfeed.model.errors import CrossfeedError
+from crossfeed.testbed.servers.base import Server
+from crossfeed.testbed.servers.binaries import CACHE_DIRECTORY_VARIABLE, get_executable
+from crossfeed.testbed.servers.ports import LOOPBACK_HOST
+
+_UNPRIVILEGED_USER = "nobody"
+
+
+class PostgresServer(Server):
+    """`settings` are postgresql.conf parameters. The superuser `postgres` needs no password.
+
+    An existing cluster in `data_directory`, such as the output of pg_basebackup, is used as it is.
+    PostgreSQL refuses to run as root, so root runs it as `nobody`.
+    """
+
+    default_settings = {
+        "wal_level": "logical",
+        "max_replication_slots": 100,
+        "max_wal_senders": 100,
+        "max_connections": 200,
+    }
+    stop_signal = signal.SIGINT  # Fast shutdown. SIGTERM waits until all clients have disconnected.
+
+    @property
+    def url(self) -> str:
+        return f"postgresql://postgres@{LOOPBACK_HOST}:{self.port}/postgres"
+
+    def _get_data_path(self) -> str:
+        # The working directory is entered before privileges are dropped, and this link reaches it
+        # without search permission on its ancestors.
+        return "/proc/self/cwd" if os.geteuid() == 0 else str(self.data_directory)
+
+    def _get_process_options(self) -> dict[str, Any]:
+        options: dict[str, Any] = {"env": {"PATH": os.defpath, "LC_ALL": "C"}}
+        if os.geteuid() == 0:
+            user = pwd.getpwnam(_UNPRIVILEGED_USER)
+            options.update(user=user.pw_uid, group=user.pw_gid, extra_groups=[])
+        return options
+
+    def _prepare_data_directory(self) -> None:
+        self.data_directory.chmod(0o700)
+        if os.geteuid() == 0:
+            user = pwd.getpwnam(_UNPRIVILEGED_USER)
+            for path in [self.data_directory, *self.data_directory.rglob("*")]:
+                os.lchown(path, user.pw_uid, user.pw_gid)
+        if not (self.data_directory / "PG_VERSION").exists():
+            self._run_initdb()
+
+    def _run_initdb(self) -> None:
+        executable = get_executable("initdb")
+        options = ["--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync"]
+        try:
+            process = self._spawn_process([executable, "-D", self._get_data_path(), *options])
+        except PermissionError as error:
+            raise CrossfeedError(
+                f"Cannot run initdb: {error}.",
+                hint=f"Set {CACHE_DIRECTORY_VARIABLE} to a directory whose programs every user can run.",
+            ) from error
+        try:
+            exit_code = process.child.wait()
+        finally:
+            process.stop(signal.SIGTERM, timeout_seconds=10)  # initdb removes its partial output.
+        if exit_code != 0:
+            raise self._build_start_error(f"initdb exited with code {exit_code}")
+
+    def _build_command(self) -> Sequence[str | Path]:
+        settings = {
+            "listen_addresses": LOOPBACK_HOST,
+            "port": self.port,
+            "unix_socket_directories": "",
+            "timezone": "UTC",
+            **self.settings,
+        }
+        options = [f"--{name}={value}" for name, value in settings.items()]
+        return [get_executable("postgres"), "-D", self._get_data_path(), *options]
+
+    def _probe_readiness(self) -> bool:
+        return psycopg.pq.PGconn.ping(f"{self.url}?connect_timeout=2".encode()) == psycopg.pq.Ping.OK
