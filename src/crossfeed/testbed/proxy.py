@@ -1,0 +1,94 @@
+"""A TCP proxy that counts, delays and cuts the traffic between clients and one loopback server."""
+
+import json
+import socket
+import sys
+import threading
+from typing import Any, Literal, NamedTuple, Self
+from urllib.parse import urlsplit
+
+from crossfeed.model.errors import CrossfeedError
+from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
+from crossfeed.testbed.servers.process import GuardedProcess
+
+
+class ByteCounts(NamedTuple):
+    """TCP payload bytes forwarded since the proxy started, over all connections."""
+
+    to_server: int
+    from_server: int
+
+
+class Proxy:
+    """Forwards connections from `port` to `server_port`, in a child process with its own GIL.
+
+    Methods are thread-safe, and return after they have taken effect.
+    """
+
+    def __init__(self, server_port: int) -> None:
+        self.server_port = server_port
+        self._reservation = PortReservation()
+        self.port = self._reservation.port
+        self._lock = threading.Lock()
+
+    def __enter__(self) -> Self:
+        control_socket, child_socket = socket.socketpair()
+        with control_socket, child_socket, socket.create_server((LOOPBACK_HOST, self.port)) as listener:
+            descriptors = [child_socket.fileno(), listener.fileno()]
+            arguments = map(str, [*descriptors, self.server_port])
+            self._process = GuardedProcess(
+                [sys.executable, "-P", "-m", "crossfeed.testbed.relay", *arguments], pass_fds=descriptors
+            )
+            self._control = control_socket.makefile("rwb", buffering=0)
+        self.get_byte_counts()  # The first reply shows that the child is ready.
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._process.kill()
+        self._control.close()
+
+    @property
+    def pid(self) -> int:
+        return self._process.child.pid
+
+    def rewrite_url(self, url: str) -> str:
+        """Return the server's `url` with the proxy's host and port."""
+        parts = urlsplit(url)
+        credentials, separator, _ = parts.netloc.rpartition("@")
+        return parts._replace(netloc=f"{credentials}{separator}{LOOPBACK_HOST}:{self.port}").geturl()
+
+    def get_byte_counts(self) -> ByteCounts:
+        return ByteCounts(*self._call_relay("get_byte_counts"))
+
+    def set_delay(self, seconds: float, *, log_only: bool = False) -> None:
+        """Deliver the server's bytes `seconds` after they arrived, including bytes already queued.
+
+        Delays overlap instead of adding up, until a connection has 64 MiB queued. With `log_only`,
+        only PostgreSQL replication streams, Valkey PSYNC streams and MongoDB change streams are
+        delayed, so the source is late but answers queries at once.
+        """
+        if not seconds >= 0:
+            raise ValueError(f"seconds must be at least 0, not {seconds}")
+        self._call_relay("set_delay", seconds, log_only)
+
+    def cut(self, mode: Literal["reset", "blackhole"] = "reset") -> None:
+        """Make the server unreachable until `restore`.
+
+        "reset" aborts existing and new connections. "blackhole" keeps them open but forwards
+        nothing, not even a close; they continue without loss after `restore`.
+        """
+        if mode not in ("reset", "blackhole"):
+            raise ValueError(f"mode must be 'reset' or 'blackhole', not {mode!r}")
+        self._call_relay("set_cut_mode", mode)
+
+    def restore(self) -> None:
+        """End a cut. The delay is unchanged."""
+        self._call_relay("set_cut_mode", None)
+
+    def _call_relay(self, method_name: str, *arguments: object) -> Any:
+        with self._lock:
+            self._control.write(json.dumps([method_name, *arguments]).encode() + b"\n")
+            reply = self._control.readline()
+        if not reply:
+            raise CrossfeedError(f"The proxy process for port {self.server_port} has exited.")
+        return json.loads(reply)
