@@ -1,0 +1,1 @@
+"""The Delta Lake connector, which reads the change data feed."""

@@ -1,0 +1,162 @@
+"""Decoding of Parquet data files. Backfill and the feed both use it, so their values are identical."""
+
+import base64
+import struct
+import uuid
+import zlib
+from collections.abc import Iterator, Mapping
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+from pyroaring import BitMap64
+
+from crossfeed.model.errors import DataError
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.delta.actions import DataFile, DeletionVector
+from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.schema import DeltaColumn
+from crossfeed.sources.warehouse import connect_duckdb, match_name
+
+_DECODED_BATCH_BYTE_COUNT = 4 << 20
+_CHANGE_TYPE_COLUMN = "_change_type"
+_CHANGE_TYPES = pa.array(["insert", "update_postimage", "delete", "update_preimage"])
+_CHANGE_WEIGHTS = np.array([1, 1, -1, -1], np.int8)
+_BITMAP_MAGIC = struct.pack("<I", 1681511377)
+_Z85_TO_BASE85 = bytes.maketrans(
+    b"0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#",
+    b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz!#$%&()*+-;<=>?@^_`{|}~",
+)
+
+
+def open_parquet_file(directory: TableDirectory, file: DataFile) -> pq.ParquetFile:
+    return pq.ParquetFile(
+        directory.open_file(file.path),
+        buffer_size=2 << 20,
+        pre_buffer=False,
+        coerce_int96_timestamp_unit="us",
+    )
+
+
+def get_row_group_bounds(parquet_file: pq.ParquetFile) -> list[tuple[int, int]]:
+    """Return the `(start, stop)` row indexes of each row group."""
+    row_counts = [parquet_file.metadata.row_group(i).num_rows for i in range(parquet_file.num_row_groups)]
+    return [
+        (int(stop) - count, int(stop)) for count, stop in zip(row_counts, np.cumsum(row_counts), strict=True)
+    ]
+
+
+class DataFileReader:
+    """Reads the columns of `table` from data files. One thread uses an instance."""
+
+    def __init__(
+        self, directory: TableDirectory, table: TableSchema, columns: Mapping[str, DeltaColumn]
+    ) -> None:
+        self._directory = directory
+        self._schema = table.arrow_schema
+        self._columns = [columns[name] for name in self._schema.names]
+        self._connection = connect_duckdb()
+
+    def read_rows(self, file: DataFile, start: int = 0, stop: int | None = None) -> Iterator[pa.Table]:
+        """Yield the rows with an index in `[start, stop)` that the file's deletion vector keeps."""
+        for rows, _ in self._read_batches(file, [], start, stop):
+            yield rows
+
+    def read_weighted_rows(
+        self, file: DataFile, weight: int | None
+    ) -> Iterator[tuple[pa.Table, NDArray[np.int8]]]:
+        """Yield rows with their weights, which come from `_change_type` if `weight` is None."""
+        for rows, batch in self._read_batches(file, [] if weight else [_CHANGE_TYPE_COLUMN], 0, None):
+            if weight:
+                yield rows, np.full(rows.num_rows, weight, np.int8)
+            else:
+                change_types = batch[_CHANGE_TYPE_COLUMN].cast(pa.string())
+                yield rows, _CHANGE_WEIGHTS[pc.index_in(change_types, _CHANGE_TYPES).to_numpy()]
+
+    def _read_batches(
+        self, file: DataFile, extra_names: list[str], start: int, stop: int | None
+    ) -> Iterator[tuple[pa.Table, pa.RecordBatch]]:
+        parquet_file = open_parquet_file(self._directory, file)
+        stop = parquet_file.metadata.num_rows if stop is None else stop
+        deleted_indexes = self._read_deleted_indexes(file.deletion_vector)
+        partition_values = file.partition_values or {}
+        constants = [self._parse_partition_value(c, partition_values) for c in self._columns]
+        stored_names = [
+            None if column.physical_name in partition_values else _find_stored_name(column, parquet_file)
+            for column in self._columns
+        ]
+        selected_names = [name for name in stored_names if name is not None] + extra_names
+        for group_index, (offset, group_stop) in enumerate(get_row_group_bounds(parquet_file)):
+            if max(offset, start) >= min(group_stop, stop):
+                continue
+            row_size = parquet_file.metadata.row_group(group_index).total_byte_size / (group_stop - offset)
+            batch_size = max(1, min(32_768, int(_DECODED_BATCH_BYTE_COUNT / (row_size + 1))))
+            for batch in parquet_file.iter_batches(batch_size, [group_index], selected_names, False):
+                indexes = np.arange(offset, offset + batch.num_rows)
+                first, last = np.searchsorted(deleted_indexes, [offset, offset + batch.num_rows])
+                is_kept = (indexes >= start) & (indexes < stop)
+                is_kept[deleted_indexes[first:last] - offset] = False
+                offset += batch.num_rows
+                kept = batch if is_kept.all() else batch.filter(is_kept)
+                arrays = [
+                    pa.repeat(constant, int(is_kept.sum()))
+                    if name is None
+                    else self._convert(kept[name], column)
+                    for column, name, constant in zip(self._columns, stored_names, constants, strict=True)
+                ]
+                yield pa.table(arrays, schema=self._schema), kept
+                if offset >= stop:
+                    break
+
+    def _convert(self, values: pa.Array, column: DeltaColumn) -> pa.Array:
+        values = values.cast(column.physical_type)
+        if not pa.types.is_nested(column.logical_type):
+            return values
+        relation = self._connection.from_arrow(pa.table({"value": values.view(column.logical_type)}))
+        return relation.project("value::VARCHAR").to_arrow_table()[0].cast(pa.large_string())
+
+    def _parse_partition_value(self, column: DeltaColumn, values: Mapping[str, str | None]) -> pa.Scalar:
+        """Return the column's value in all rows of a file that does not store it. Empty text is NULL."""
+        arrow_type = pa.large_string() if pa.types.is_nested(column.logical_type) else column.logical_type
+        text = values.get(column.physical_name)
+        if not text:
+            return pa.scalar(None, arrow_type)
+        result = self._connection.sql(f"SELECT CAST(? AS {column.sql_type})", params=[text]).to_arrow_table()
+        return result[0].cast(arrow_type)[0]
+
+    def _read_deleted_indexes(self, vector: DeletionVector | None) -> NDArray[np.int64]:
+        if vector is None:
+            return np.empty(0, np.int64)
+        location = vector.path_or_inline_dv
+        if vector.storage_type == "i":
+            data, is_intact = _decode_z85(location)[: vector.size_in_bytes], True
+        else:
+            if vector.storage_type == "u":
+                file_name = f"deletion_vector_{uuid.UUID(bytes=_decode_z85(location[-20:]))}.bin"
+                location = f"{location[:-20]}/{file_name}".removeprefix("/")
+            # A 4-byte size precedes the bitmap, and a 4-byte checksum follows it.
+            record = self._directory.open_file(location).read_at(vector.size_in_bytes + 8, vector.offset or 1)
+            data = record[4:-4]
+            is_intact = zlib.crc32(data) == int.from_bytes(record[-4:])
+        if not is_intact or not data.startswith(_BITMAP_MAGIC):
+            raise DataError(f"{self._directory.label} has a corrupt deletion vector: {location}")
+        return np.frombuffer(BitMap64.deserialize(data[4:]).to_array(), np.int64)
+
+
+def _decode_z85(text: str) -> bytes:
+    return base64.b85decode(text.encode().translate(_Z85_TO_BASE85))
+
+
+def _find_stored_name(column: DeltaColumn, parquet_file: pq.ParquetFile) -> str | None:
+    """Return the column's name in the file, or None if the file was written before the column was added."""
+    schema = parquet_file.schema_arrow
+    names_by_id = {
+        int(f.metadata[b"PARQUET:field_id"]): f.name
+        for f in schema
+        if b"PARQUET:field_id" in (f.metadata or {})
+    }
+    if column.field_id is not None and names_by_id:
+        return names_by_id.get(column.field_id)
+    return match_name(column.physical_name, schema.names)

@@ -1,0 +1,160 @@
+"""Rate-limited access to the files of one Delta table, on a local disk or in an object store."""
+
+import hashlib
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+from urllib.parse import unquote
+
+import duckdb
+import msgspec
+import pyarrow as pa
+from deltalake import DeltaTable
+from deltalake.exceptions import DeltaError, DeltaProtocolError, TableNotFoundError
+from deltalake.fs import DeltaStorageHandler
+from pyarrow.fs import FileSelector, FileType
+
+from crossfeed.config.sources import DeltaConfig
+from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
+from crossfeed.sources.base import ShardContext
+
+_DEFAULT_CLIENT_OPTIONS = {"connect_timeout": "5s", "timeout": "30s", "max_retries": "1"}
+_FINGERPRINT_BYTE_COUNT = 512
+_ACCESS_DENIED_PATTERN = re.compile(r"403 Forbidden|401 Unauthorized|Permission denied|necessary privileges")
+_ANSI_ESCAPE_PATTERN = re.compile(r"\x1b\[[\d;]*m")
+RELOAD_HINT = "Crossfeed must load the table again: start the pipeline with empty storage."
+
+
+class TableDirectory:
+    """The directory `name` under the shard's URL. Construction does no I/O."""
+
+    def __init__(self, context: ShardContext[DeltaConfig], name: str) -> None:
+        self.name = name
+        self.label = f"{context.label}: table {name!r}"
+        self.parent_url = context.url.rstrip("/") or "/"
+        self.url = f"{self.parent_url}/{name}"
+        self.rate_limiter = context.rate_limiter
+        self._configured_options = context.config.storage_options
+        configured_keys = {key.lower().removeprefix("aws_") for key in self._configured_options}
+        self._options = self._configured_options | {
+            key: value for key, value in _DEFAULT_CLIENT_OPTIONS.items() if key not in configured_keys
+        }
+
+    @cached_property
+    def _handler(self) -> DeltaStorageHandler:
+        return self._create_handler(self.url)
+
+    def _create_handler(self, url: str) -> DeltaStorageHandler:
+        # The handler would create a missing local directory.
+        if "://" not in url and not Path(url).is_dir():
+            raise FileNotFoundError(f"directory {url} does not exist")
+        return DeltaStorageHandler(url, self._options)
+
+    def list_siblings(self) -> list[str]:
+        """Return the names of all directories under the shard's URL."""
+        self.rate_limiter.acquire()
+        entries = self._create_handler(self.parent_url).get_file_info_selector(FileSelector(""))
+        return sorted(entry.base_name for entry in entries if entry.type == FileType.Directory)
+
+    def load_table(self, version: int | None = None) -> DeltaTable:
+        """Load the table at `version`, or at its head."""
+        self.rate_limiter.acquire()
+        return DeltaTable(self.url, version, self._options)
+
+    def open_file(self, uri: str) -> pa.PythonFile:
+        """Open a file that the log names by `uri`."""
+        path = unquote(uri)
+        if re.match(r"[a-z][a-z\d+.-]*:/|/", uri):
+            raise DataError(
+                f"{self.label} refers to the file {path} by an absolute path, as a shallow clone does",
+                "Capture the original table, or a deep clone of it.",
+            )
+        self.rate_limiter.acquire()
+        return pa.PythonFile(_RateLimitedFile(self._handler.open_input_file(path), self), "r")
+
+    def open_commit(self, version: int) -> pa.PythonFile:
+        return self.open_file(f"_delta_log/{version:020}.json")
+
+    def has_commit(self, version: int) -> bool:
+        try:
+            self.open_commit(version)
+        except FileNotFoundError:
+            return False
+        return True
+
+    def fetch_fingerprint(self, version: int) -> str | None:
+        """Return a hash that identifies the commit, or None if its file is missing.
+
+        A commit file starts with a timestamp, a table id or a unique file name.
+        """
+        try:
+            file = self.open_commit(version)
+            prefix = file.read(min(file.size(), _FINGERPRINT_BYTE_COUNT))
+        except FileNotFoundError:
+            return None
+        return f"{file.size()}:{hashlib.sha256(prefix).hexdigest()[:16]}"
+
+    def find_last_version(self, version: int) -> int:
+        """Return the last of the consecutive commits after `version`, by exponential search."""
+        step = 1
+        while self.has_commit(version + step):
+            version, step = version + step, step * 2
+        while step := step // 2:
+            if self.has_commit(version + step):
+                version += step
+        return version
+
+    @contextmanager
+    def translate_errors(self) -> Iterator[None]:
+        """Replace the exceptions of the libraries by those of the connector interface."""
+        try:
+            yield
+        except (FileNotFoundError, TableNotFoundError) as error:
+            raise LogGapError(
+                f"{self.label} lacks a file that capture needs, because VACUUM, log cleanup or a deletion "
+                f"removed it: {self._format_error(error)}",
+                f"{RELOAD_HINT} Keep the table's retention periods longer than any outage.",
+            ) from None
+        except (
+            pa.ArrowException,
+            duckdb.DataError,
+            duckdb.InvalidInputException,
+            msgspec.DecodeError,
+            DeltaProtocolError,
+        ) as error:
+            raise DataError(f"{self.label} cannot be decoded: {self._format_error(error)}") from None
+        except (OSError, DeltaError, duckdb.OperationalError) as error:
+            text = self._format_error(error)
+            if _ACCESS_DENIED_PATTERN.search(text):
+                raise ConfigError(
+                    f"{self.label}: access to {self.url} is denied: {text}",
+                    "Grant permission to list and read it, or correct the credentials in storage_options.",
+                ) from None
+            raise TransientError(f"{self.label} cannot be read: {text}") from None
+
+    def _format_error(self, error: Exception) -> str:
+        text = " ".join(_ANSI_ESCAPE_PATTERN.sub("", str(error)).replace("↳", "").split())
+        for key, value in self._configured_options.items():
+            if value and re.search("secret|token|password|key", key, re.IGNORECASE):
+                text = text.replace(value, "***")
+        return text
+
+
+class _RateLimitedFile:
+    """A file for `pyarrow.PythonFile` that counts each read as one request."""
+
+    def __init__(self, file: pa.PythonFile, directory: TableDirectory) -> None:
+        self._file = file
+        self._rate_limiter = directory.rate_limiter
+
+    def read(self, byte_count: int | None = None) -> bytes:
+        self._rate_limiter.acquire()
+        return self._file.read(byte_count)
+
+    def __getattr__(self, name: str) -> Any:
+        if name == "read_buffer":
+            raise AttributeError(name)
+        return getattr(self._file, name)

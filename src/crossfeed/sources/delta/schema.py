@@ -1,0 +1,99 @@
+"""Delta Lake's schema serialization, and its mapping to Arrow and DuckDB types."""
+
+import re
+from dataclasses import dataclass
+from functools import cache
+from typing import Any
+
+import pyarrow as pa
+
+from crossfeed.sources.warehouse import connect_duckdb
+
+_PRIMITIVE_TYPES = {
+    "boolean": pa.bool_(),
+    "byte": pa.int8(),
+    "short": pa.int16(),
+    "integer": pa.int32(),
+    "long": pa.int64(),
+    "float": pa.float32(),
+    "double": pa.float64(),
+    "string": pa.large_string(),
+    "binary": pa.large_binary(),
+    "date": pa.date32(),
+    "timestamp": pa.timestamp("us", tz="UTC"),
+    "timestamp_ntz": pa.timestamp("us"),
+}
+_DECIMAL_PATTERN = re.compile(r"decimal\((\d+), ?(\d+)\)")
+
+
+class UnsupportedColumnError(Exception):
+    """A column cannot be decoded. The argument is the reason."""
+
+
+@dataclass(frozen=True)
+class DeltaColumn:
+    """How one column is stored in data files.
+
+    Attributes:
+        physical_name: The name in Parquet files and partition values, which column mapping changes.
+        field_id: The Parquet field id, if the column mapping mode is `id`.
+        physical_type: `logical_type` with the physical names of nested fields.
+    """
+
+    physical_name: str
+    field_id: int | None
+    physical_type: pa.DataType
+    logical_type: pa.DataType
+
+    @property
+    def sql_type(self) -> str:
+        return _get_sql_type(self.logical_type)
+
+    @property
+    def identity(self) -> str:
+        """Text that changes when the column or a nested field is replaced by another of the same name."""
+        return f"{self.physical_name} {self.physical_type}"
+
+
+def get_physical_name(field: dict[str, Any], mapping_mode: str) -> str:
+    """Return the name under which a field of the serialized schema is stored."""
+    return field["name"] if mapping_mode == "none" else field["metadata"]["delta.columnMapping.physicalName"]
+
+
+def parse_column(field: dict[str, Any], mapping_mode: str, is_partition_column: bool) -> DeltaColumn:
+    """Parse a top-level field of the serialized schema."""
+    logical_type = _build_arrow_type(field["type"], "none")
+    if is_partition_column and field["type"] == "binary":
+        raise UnsupportedColumnError("binary partition columns are not supported")
+    if mapping_mode == "id" and pa.types.is_nested(logical_type):
+        raise UnsupportedColumnError("nested columns are not supported with column mapping mode 'id'")
+    return DeltaColumn(
+        get_physical_name(field, mapping_mode),
+        field["metadata"]["delta.columnMapping.id"] if mapping_mode == "id" else None,
+        _build_arrow_type(field["type"], mapping_mode),
+        logical_type,
+    )
+
+
+def _build_arrow_type(delta_type: Any, mapping_mode: str) -> pa.DataType:
+    match delta_type:
+        case str() if delta_type in _PRIMITIVE_TYPES:
+            return _PRIMITIVE_TYPES[delta_type]
+        case str() if decimal := _DECIMAL_PATTERN.fullmatch(delta_type):
+            return pa.decimal128(int(decimal[1]), int(decimal[2]))
+        case {"type": "array", "elementType": element}:
+            return pa.list_(_build_arrow_type(element, mapping_mode))
+        case {"type": "map", "keyType": key, "valueType": value}:
+            return pa.map_(_build_arrow_type(key, mapping_mode), _build_arrow_type(value, mapping_mode))
+        case {"type": "struct", "fields": [_, *_] as fields}:
+            return pa.struct(
+                (get_physical_name(field, mapping_mode), _build_arrow_type(field["type"], mapping_mode))
+                for field in fields
+            )
+    raise UnsupportedColumnError(f"the Delta type {delta_type} is not supported")
+
+
+@cache
+def _get_sql_type(arrow_type: pa.DataType) -> str:
+    with connect_duckdb() as connection:
+        return str(connection.from_arrow(pa.schema([("value", arrow_type)]).empty_table()).types[0])

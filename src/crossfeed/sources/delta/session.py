@@ -1,0 +1,94 @@
+"""One log over all captured tables of a shard.
+
+Each table has its own versions, so a position is a vector of them, and `offset` rises by the sum of their
+increases. Sums order only vectors that are comparable. Therefore `fetch_head` and the reader take their
+vectors under one lock, which makes them a chain: a checkpoint whose offset is at or past a head's is at or
+past it in every table.
+
+Every checkpoint is a version at which keys are unique, and backfill reads exactly such a version.
+"""
+
+import threading
+import time
+from collections.abc import Generator
+
+import msgspec
+
+from crossfeed.config.sources import DeltaConfig
+from crossfeed.model.changes import Changes, concatenate_changes
+from crossfeed.model.positions import Checkpoint, LogOffset, Position
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext
+from crossfeed.sources.delta.backfill import plan_chunks, read_chunk
+from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.delta.table_log import TableCursor, TableLog
+from crossfeed.sources.warehouse import BATCH_BYTE_COUNT, PollingSession
+
+
+class _ResumeToken(msgspec.Struct, frozen=True):
+    cursors: dict[str, TableCursor]
+    format_version: int = 1
+
+
+def _decode_cursors(checkpoint: Checkpoint) -> dict[str, TableCursor]:
+    return msgspec.msgpack.decode(checkpoint.resume_token, type=_ResumeToken).cursors
+
+
+class DeltaSession(PollingSession):
+    def __init__(self, context: ShardContext[DeltaConfig], request: SessionRequest) -> None:
+        cursors = _decode_cursors(request.checkpoint) if request.checkpoint else {}
+        self._logs = {
+            table.name: TableLog(TableDirectory(context, table.name), table, cursors.get(table.name))
+            for table in request.tables
+        }
+        self._chunk_row_count = request.chunk_row_count
+        self._head_lock = threading.Lock()
+        self._generation, self._base_offset = 1, 0
+        if request.checkpoint:
+            # The offset is the base plus the sum of the versions. It also rises when the table set changes.
+            self._generation, offset = request.checkpoint.position.log_offset
+            retained_sum = sum(cursor.version for name, cursor in cursors.items() if name in self._logs)
+            self._base_offset = offset - retained_sum + (cursors.keys() != self._logs.keys())
+
+    def run_poll(self, duration: float) -> Generator[LogBatch, None, None]:
+        deadline = time.monotonic() + duration
+        heads, log_offset = self._refresh_heads()
+        changes: dict[str, Changes] = {}
+        is_idle = True
+        for name, log in self._logs.items():
+            for part in log.read_changes(*heads[name]):
+                if sum(pending.rows.nbytes for pending in changes.values()) >= BATCH_BYTE_COUNT:
+                    yield LogBatch(changes, None)
+                    changes = {}
+                changes[name] = concatenate_changes([changes[name], part]) if name in changes else part
+                is_idle = False
+        if is_idle:
+            time.sleep(max(0.0, deadline - time.monotonic()))
+        yield LogBatch(changes, self._build_checkpoint(log_offset))
+
+    def fetch_head(self) -> LogOffset:
+        return self._refresh_heads()[1]
+
+    def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
+        directory = self._logs[table.name].directory
+        with directory.translate_errors():
+            snapshot = Snapshot(directory, directory.load_table(_decode_cursors(start)[table.name].version))
+            return plan_chunks(snapshot, self._chunk_row_count, start.position.log_offset)
+
+    def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
+        log = self._logs[table.name]
+        with log.directory.translate_errors():
+            return read_chunk(log.directory, table, log.columns, descriptor)
+
+    def _refresh_heads(self) -> tuple[dict[str, tuple[int, str | None]], LogOffset]:
+        with self._head_lock:
+            heads = {name: log.refresh_head() for name, log in self._logs.items()}
+        return heads, (self._generation, self._base_offset + sum(version for version, _ in heads.values()))
+
+    def _build_checkpoint(self, log_offset: LogOffset) -> Checkpoint:
+        cursors = {name: log.cursor for name, log in self._logs.items() if log.cursor}
+        versions = {name: str(cursor.version) for name, cursor in cursors.items()}
+        position = Position(*log_offset, table_texts=versions)
+        position = msgspec.structs.replace(position, text=position.format_for_tables(versions))
+        return Checkpoint(position, msgspec.msgpack.encode(_ResumeToken(cursors)))

@@ -1,0 +1,72 @@
+"""The entry point of the Delta Lake connector."""
+
+from collections.abc import Sequence
+
+from deltalake.exceptions import TableNotFoundError
+
+from crossfeed.config.sources import DeltaConfig
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.schema import Column, TableDescription, TableSchema
+from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.session import DeltaSession
+from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.warehouse import match_name, resolve_primary_key
+
+
+class DeltaSource(Source[DeltaConfig]):
+    """A directory whose subdirectories are Delta tables. Nothing is ever written to it."""
+
+    def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
+        if len(name_parts) != 1:
+            raise ConfigError(
+                f"{self.context.label}: the table name {'.'.join(name_parts)!r} has a schema, but Delta "
+                "sources have none",
+                f"Write {self.context.source_name}.TABLE, and set urls to the table directory's parent.",
+            )
+        snapshot = self._load_snapshot(self._find_directory(name_parts[0]))
+        name = snapshot.directory.name
+        key = resolve_primary_key(self.context, name, snapshot.columns, snapshot.unsupported_columns)
+        columns = tuple(Column(name, column.sql_type) for name, column in snapshot.columns.items())
+        with snapshot.directory.translate_errors():
+            row_count = snapshot.estimate_row_count()
+        schema = TableSchema(self.context.source_name, name, columns, key)
+        return TableDescription(schema, row_count, snapshot.unsupported_columns)
+
+    def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
+        for table in tables:
+            snapshot = self._load_snapshot(self._find_directory(table.name))
+            snapshot.check_feed(ConfigError)
+            snapshot.check_columns(table, ConfigError)
+
+    def open_session(self, request: SessionRequest) -> SourceSession:
+        return DeltaSession(self.context, request)
+
+    def _find_directory(self, name: str) -> TableDirectory:
+        directory = TableDirectory(self.context, name)
+        url_hint = "Set urls to the parent of the table directories."
+        with directory.translate_errors():
+            try:
+                names = directory.list_siblings()
+            except FileNotFoundError:
+                message = f"{self.context.label}: the directory {directory.parent_url} does not exist"
+                raise ConfigError(message, url_hint) from None
+        if actual_name := match_name(name, names):
+            return TableDirectory(self.context, actual_name)
+        if "_delta_log" in names:
+            raise ConfigError(f"{self.context.label}: {directory.parent_url} is itself a table", url_hint)
+        raise ConfigError(
+            f"{directory.label} does not exist in {directory.parent_url}",
+            f"The directories there are: {', '.join(names[:20])}." if names else url_hint,
+        )
+
+    def _load_snapshot(self, directory: TableDirectory) -> Snapshot:
+        with directory.translate_errors():
+            try:
+                return Snapshot(directory, directory.load_table())
+            except TableNotFoundError:
+                raise ConfigError(
+                    f"{directory.label}: {directory.url} is not a Delta table, because it has no commit in "
+                    "_delta_log",
+                    f"For Parquet files, run: CONVERT TO DELTA parquet.`{directory.url}`",
+                ) from None

@@ -1,0 +1,137 @@
+"""What the Delta Lake and ClickHouse connectors share.
+
+Both poll, and neither store enforces a primary key, so the key comes from the configuration and the
+connector checks it.
+"""
+
+from abc import abstractmethod
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+
+from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.errors import ConfigError, DataError
+from crossfeed.model.schema import TableSchema
+from crossfeed.model.types import quote_identifier
+from crossfeed.sources.base import LogBatch, ShardContext, SourceSession
+
+BATCH_BYTE_COUNT = 32 << 20
+
+
+def match_name(name: str, candidates: Collection[str]) -> str | None:
+    """Return the candidate that equals `name`, or else the only one that differs in letter case."""
+    if name in candidates:
+        return name
+    matches = [candidate for candidate in candidates if candidate.lower() == name.lower()]
+    return matches[0] if len(matches) == 1 else None
+
+
+def resolve_primary_key(
+    context: ShardContext[Any], table_name: str, column_names: Collection[str], unsupported: Mapping[str, str]
+) -> tuple[str, ...]:
+    """Return the table's configured primary key, spelled as in `column_names`."""
+    section_name = table_name if table_name.isidentifier() else f'"{table_name}"'
+    section = f"[sources.{context.source_name}.tables.{section_name}]"
+    declared_name = match_name(table_name, context.config.tables)
+    if declared_name is None:
+        raise ConfigError(
+            f"{context.label}: table {table_name!r} has no primary_key in the configuration",
+            f'Add the section {section} with primary_key = ["COLUMN"], naming the columns that identify '
+            f"a row. The columns are: {', '.join(column_names)}.",
+        )
+    key_names = []
+    for name in context.config.tables[declared_name].primary_key:
+        column_name = match_name(name, column_names)
+        if column_name is None:
+            reason = unsupported.get(match_name(name, unsupported) or "", "it does not exist")
+            raise ConfigError(
+                f"{context.label}: primary_key column {name!r} of table {table_name!r} is unusable: {reason}",
+                f"Correct primary_key in {section}. The columns are: {', '.join(column_names)}.",
+            )
+        key_names.append(column_name)
+    return tuple(dict.fromkeys(key_names))
+
+
+def connect_duckdb() -> duckdb.DuckDBPyConnection:
+    """Open a private in-memory database whose text forms do not depend on the machine's time zone."""
+    connection = duckdb.connect(config={"threads": 2})
+    connection.execute("SET TimeZone = 'UTC'")
+    return connection
+
+
+def join_identifiers(names: Iterable[str]) -> str:
+    """Return `names` as a quoted SQL column list."""
+    return ", ".join(map(quote_identifier, names))
+
+
+def check_unique_keys(
+    connection: duckdb.DuckDBPyConnection, relation_name: str, table: TableSchema, label: str
+) -> None:
+    """Raise `DataError` if a primary key in the relation is NULL or occurs twice. `label` names the table."""
+    key_columns = [quote_identifier(name) for name in table.primary_key]
+    has_null = " OR ".join(f"{column} IS NULL" for column in key_columns)
+    key_texts = ", ".join(f"coalesce({column}::VARCHAR, 'NULL')" for column in key_columns)
+    violation = connection.execute(
+        f"SELECT {has_null}, count(*), {key_texts} FROM {relation_name} "
+        f"GROUP BY {', '.join(key_columns)} HAVING count(*) > 1 OR {has_null} LIMIT 1"
+    ).fetchone()
+    if violation is None:
+        return
+    is_null, row_count, *values = violation
+    key = ", ".join(f"{name} = {value}" for name, value in zip(table.primary_key, values, strict=True))
+    problem = "a row with a NULL in its primary key" if is_null else f"{row_count} rows with the primary key"
+    raise DataError(
+        f"{label} has {problem} ({key})",
+        "Remove the offending rows, and capture continues. If they are valid, set primary_key to columns "
+        "that are unique and never NULL.",
+    )
+
+
+def coalesce_tables(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
+    """Concatenate consecutive `tables` into non-empty tables of about `BATCH_BYTE_COUNT` bytes."""
+    parts: list[pa.Table] = []
+    byte_count = 0
+    for table in tables:
+        if table.num_rows:
+            parts.append(table)
+            byte_count += table.nbytes
+        if byte_count >= BATCH_BYTE_COUNT:
+            yield pa.concat_tables(parts)
+            parts, byte_count = [], 0
+    if parts:
+        yield pa.concat_tables(parts)
+
+
+def build_deletes(keys: pa.Table, table: TableSchema) -> Changes:
+    """Return changes that delete `keys`, which has the primary key's columns."""
+    columns = [
+        keys[field.name] if field.name in table.primary_key else pa.nulls(keys.num_rows, field.type)
+        for field in table.arrow_schema
+    ]
+    return Changes.from_rows(pa.table(columns, schema=table.arrow_schema), Operation.DELETE)
+
+
+class PollingSession(SourceSession):
+    """A session whose log is a sequence of polls, each of which is one transaction."""
+
+    _poll_batches: Generator[LogBatch, None, None] | None = None
+
+    @abstractmethod
+    def run_poll(self, duration: float) -> Generator[LogBatch, None, None]:
+        """Yield the batches of one poll. Only the last has a checkpoint. An idle poll takes `duration`."""
+
+    def read_log(self, duration: float) -> LogBatch:
+        batches = self._poll_batches or self.run_poll(duration)
+        batch = next(batches)
+        if batch.checkpoint is None:
+            self._poll_batches = batches
+        else:
+            self._poll_batches = None
+            batches.close()
+        return batch
+
+    def close(self) -> None:
+        # Dropping the generator releases the files of an unfinished poll, even if it is still running.
+        self._poll_batches = None

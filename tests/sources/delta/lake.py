@@ -1,0 +1,74 @@
+"""A directory of Delta tables for tests."""
+
+from contextlib import contextmanager
+
+import pyarrow as pa
+from deltalake import DeltaTable, write_deltalake
+
+from crossfeed.config.sources import DeltaConfig
+from crossfeed.sources.registry import create_source
+from tests.sources.replica import Replica
+
+FEED_PROPERTY = "delta.enableChangeDataFeed"
+
+
+def build_rates(ids, rate=1.0):
+    """Return rows with a column to partition by, some of whose values need escaping or are NULL."""
+    ids = list(ids)
+    zones = [None if key is None else ["north", "a b%2F/é=", None][key % 3] for key in ids]
+    return pa.table(
+        {
+            "id": pa.array(ids, pa.int64()),
+            "rate": pa.array([rate] * len(ids), pa.float64()),
+            "zone": pa.array(zones, pa.string()),
+        }
+    )
+
+
+class Lake:
+    def __init__(self, url, storage_options=None):
+        self.url = str(url)
+        self.storage_options = storage_options or {}
+        self.declared_tables = {}
+
+    def create(self, rows, name="rates", primary_key=("id",), properties=None, **options):
+        self.declared_tables[name] = {"primary_key": list(primary_key)}
+        self.write(
+            rows, name, "error", configuration={FEED_PROPERTY: "true", **(properties or {})}, **options
+        )
+
+    def write(self, rows, name="rates", mode="append", **options):
+        write_deltalake(
+            f"{self.url}/{name}", rows, mode=mode, storage_options=self.storage_options, **options
+        )
+
+    def open_table(self, name="rates"):
+        return DeltaTable(f"{self.url}/{name}", storage_options=self.storage_options)
+
+    def create_source(self):
+        config = DeltaConfig(
+            type="delta", urls=[self.url], tables=self.declared_tables, storage_options=self.storage_options
+        )
+        return create_source("warehouse", 0, config, "0" * 12)
+
+    def create_replica(self, names=("rates",), chunk_row_count=4):
+        source = self.create_source()
+        tables = [source.describe_table([name]).schema for name in names]
+        source.check_prerequisites(tables)
+        return Replica(source, tables, chunk_row_count)
+
+    @contextmanager
+    def follow(self, names=("rates",), chunk_row_count=4):
+        with self.create_replica(names, chunk_row_count) as replica:
+            replica.backfill()
+            yield replica
+
+    def assert_replicated(self, replica):
+        """Catch up, then compare each table and its version with what the deltalake library reads."""
+        replica.catch_up()
+        for name, table in replica.tables.items():
+            delta_table = self.open_table(name)
+            rows = pa.table(delta_table.scan()).select(table.arrow_schema.names).to_pylist()
+            assert len(replica.rows[name]) == len(rows)
+            assert replica.rows[name] == {tuple(row[key] for key in table.primary_key): row for row in rows}
+            assert replica.checkpoint.position.format_for_tables([name]) == str(delta_table.version())
