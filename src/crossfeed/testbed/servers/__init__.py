@@ -2,8 +2,18 @@
 
 from crossfeed.testbed.servers.base import Server
 from crossfeed.testbed.servers.binaries import get_executable
+from crossfeed.testbed.servers.etcd import EtcdCluster
+from crossfeed.testbed.servers.minio import MinioServer
 from crossfeed.testbed.servers.mongo import MongoServer
 from crossfeed.testbed.servers.postgres import PostgresServer
 from crossfeed.testbed.servers.valkey import ValkeyServer
 
-__all__ = ["MongoServer", "PostgresServer", "Server", "ValkeyServer", "get_executable"]
+__all__ = [
+    "EtcdCluster",
+    "MinioServer",
+    "MongoServer",
+    "PostgresServer",
+    "Server",
+    "ValkeyServer",
+    "get_executable",
+]

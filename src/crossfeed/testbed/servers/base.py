@@ -1,15 +1,18 @@
 """The life cycle that all servers share."""
 
+import http.client
+import os
 import signal
 import subprocess
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
+from contextlib import closing
 from pathlib import Path
 from typing import Any, Self
 
 from crossfeed.model.errors import CrossfeedError
-from crossfeed.testbed.servers.ports import PortReservation
+from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
 from crossfeed.testbed.servers.process import GuardedProcess
 
 Settings = Mapping[str, str | int]
@@ -109,8 +112,8 @@ class Server(ABC):
         """Initialize `data_directory`. Called before every launch."""
 
     def _get_process_options(self) -> dict[str, Any]:
-        """Return additional keyword arguments for `subprocess.Popen`."""
-        return {}
+        """Return keyword arguments for `subprocess.Popen`. The caller's environment is not inherited."""
+        return {"env": {"PATH": os.defpath, "LC_ALL": "C"}}
 
     def _spawn_process(self, command: Sequence[str | Path]) -> GuardedProcess:
         with self.log_path.open("ab") as log_file:
@@ -121,6 +124,14 @@ class Server(ABC):
                 stderr=subprocess.STDOUT,
                 **self._get_process_options(),
             )
+
+    def _probe_http_path(self, path: str) -> bool:
+        try:
+            with closing(http.client.HTTPConnection(LOOPBACK_HOST, self.port, timeout=2)) as connection:
+                connection.request("GET", path)
+                return connection.getresponse().status == http.HTTPStatus.OK
+        except (OSError, http.client.HTTPException):
+            return False
 
     def _build_start_error(self, reason: str) -> CrossfeedError:
         log_tail = "\n".join(self.log_path.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINE_COUNT:])

@@ -42,7 +42,7 @@ class PostgresServer(Server):
         return "/proc/self/cwd" if os.geteuid() == 0 else str(self.data_directory)
 
     def _get_process_options(self) -> dict[str, Any]:
-        options: dict[str, Any] = {"env": {"PATH": os.defpath, "LC_ALL": "C"}}
+        options = super()._get_process_options()
         if os.geteuid() == 0:
             user = pwd.getpwnam(_UNPRIVILEGED_USER)
             options.update(user=user.pw_uid, group=user.pw_gid, extra_groups=[])
