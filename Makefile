@@ -1,0 +1,34 @@
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALL_STAMP := .venv/.installed
+
+# A test starts several server and pipeline processes, so each pytest worker gets about 3 cores.
+TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) // 3))")
+
+.PHONY: install test demo lint
+
+install: $(INSTALL_STAMP)
+
+test: install
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile
+
+demo: install
+	$(BIN)/crossfeed demo
+
+lint: install
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+# pip is the target because venv creates it last, so an interrupted creation is repeated.
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || { \
+		echo "Crossfeed needs Python 3.11 or newer. '$(PYTHON) --version' prints: $$($(PYTHON) --version 2>&1)"; \
+		echo "Select another interpreter with, for example: make $(MAKECMDGOALS) PYTHON=python3.12"; \
+		exit 1; } >&2
+	$(PYTHON) -m venv .venv
+
+$(INSTALL_STAMP): pyproject.toml | $(BIN)/pip
+	$(BIN)/python -m pip install --quiet --editable '.[dev]'
+	@touch $@
