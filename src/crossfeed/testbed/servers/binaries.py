@@ -76,7 +76,8 @@ def _run_installer(match_spec: str, prefix: Path, lock_descriptor: int) -> None:
     )
     if result.returncode != 0:
         raise CrossfeedError(
-            f"Cannot install {match_spec!r} from conda-forge into {prefix}:\n{result.stderr[-1000:]}",
+            f"Cannot install {match_spec!r} from conda-forge into {prefix} "
+            f"(exit code {result.returncode}):\n{result.stderr[-1000:]}",
             hint=f"Check that conda.anaconda.org is reachable and that the disk has 2 GB free. "
             f"{CACHE_DIRECTORY_VARIABLE} selects another directory.",
         )

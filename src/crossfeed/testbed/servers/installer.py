@@ -1,6 +1,7 @@
 """Script that installs one conda-forge package with its dependencies: `installer.py MATCH_SPEC PREFIX`."""
 
 import asyncio
+import os
 import sys
 from pathlib import Path
 
@@ -20,3 +21,5 @@ async def install_package(match_spec: str, prefix: Path) -> None:
 
 if __name__ == "__main__":
     asyncio.run(install_package(sys.argv[1], Path(sys.argv[2])))
+    # Skips interpreter finalization, during which py-rattler can abort (journal/test-servers.md).
+    os._exit(0)
