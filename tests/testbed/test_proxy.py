@@ -200,6 +200,8 @@ def test_log_only_delay_holds_valkey_psync_but_not_commands(tmp_path):
                 return next(line for line in reader if line.strip())
 
         with expect_delayed(proxy, read_log) as log, valkey.from_url(proxy.rewrite_url(server.url)) as client:
+            with pytest.raises(valkey.ResponseError):
+                client.execute_command("PSYNC", "?", "invalid")
             assert client.set("PSYNC", "PSYNC")
         assert log.result().startswith(b"+FULLRESYNC")
 
@@ -220,4 +222,8 @@ def test_log_only_delay_holds_change_stream_but_not_queries_on_the_same_pool(mon
         with collection.watch() as stream, expect_delayed(proxy, stream.next) as log:
             collection.insert_many([{"_id": index, "text": "$changeStream"} for index in range(10)])
             assert len(list(collection.find(batch_size=2))) == 10
+            reply = client.db.command(
+                "aggregate", 1, pipeline=[{"$changeStream": {}}], cursor={"batchSize": 0}
+            )
+            assert reply["cursor"]["postBatchResumeToken"]
         assert log.result()["documentKey"] == {"_id": 0}

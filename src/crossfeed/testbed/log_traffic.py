@@ -8,10 +8,12 @@ from typing import Any
 import pyarrow
 from bson.raw_bson import RawBSONDocument
 
-# PostgreSQL's START_REPLICATION query or Valkey's PSYNC command. The connection then carries the log
-# until it closes.
-_STREAM_COMMAND = re.compile(rb"Q\0\0..START_REPLICATION |\*[34]\r\n\$5\r\nPSYNC\r\n", re.I | re.DOTALL)
-_MAX_STREAM_COMMAND_BYTES = 32
+# PostgreSQL's START_REPLICATION query, or Valkey's PSYNC command with a numeric offset (any other
+# offset only checks permissions). The connection then carries the log until it closes.
+_STREAM_COMMAND = re.compile(
+    rb"Q\0\0..START_REPLICATION |\*3\r\n\$5\r\nPSYNC\r\n\$\d+\r\n\S+\r\n\$\d+\r\n-?\d", re.I | re.DOTALL
+)
+_MAX_STREAM_COMMAND_BYTES = 128
 _MAX_HANDSHAKE_BYTES = 16 << 10
 
 _MONGO_HEADER = struct.Struct("<iiii")  # Message length, request ID, ID of the answered request, opcode.
@@ -60,7 +62,9 @@ class LogTrafficDetector:
     def _observe_mongo_command(self, command: Any) -> None:
         opens_stream = any("$changeStream" in stage for stage in command.get("pipeline", ()))
         self._response_buffer = bytearray() if opens_stream else None
-        self.is_log = opens_stream or command.get("getMore") in self._cursor_ids
+        # Opening a stream with batchSize 0 returns the current position and no events.
+        returns_events = opens_stream and command.get("cursor", {}).get("batchSize") != 0
+        self.is_log = returns_events or command.get("getMore") in self._cursor_ids
 
 
 def _pop_mongo_document(buffer: bytearray) -> Any:
