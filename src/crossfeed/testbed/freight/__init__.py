@@ -1,0 +1,1 @@
+"""The freight scenario: four tables in four stores, and the view that joins them."""

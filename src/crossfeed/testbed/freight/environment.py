@@ -1,0 +1,193 @@
+"""The four stores with generated data, their proxies, and a Crossfeed configuration that reads them."""
+
+import json
+import signal
+import tempfile
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Self
+
+import psycopg
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.testbed.freight.dataset import Dataset
+from crossfeed.testbed.freight.loader import load_dataset
+from crossfeed.testbed.freight.tables import TABLES, FreightSize
+from crossfeed.testbed.load.generator import LoadGenerator, LoadRates
+from crossfeed.testbed.oracle import Oracle
+from crossfeed.testbed.proxy import Proxy
+from crossfeed.testbed.record import CommitRecord
+from crossfeed.testbed.servers import MongoServer, PostgresServer, Server, ValkeyServer
+
+FREIGHT_VIEW_NAME = "freight"
+FREIGHT_VIEW_SQL = """
+SELECT o.order_id, o.amount, s._id AS shipment_id, s.city, t.tier, r.rate
+FROM erp.orders o
+LEFT JOIN tms.shipments s ON s.order_id = o.order_id
+LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id
+LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id
+"""
+
+_CONFIG_TEMPLATE = """\
+[storage]
+url = {storage}
+
+[sources.erp]
+type = "postgres"
+urls = {erp}
+
+[sources.tms]
+type = "mongodb"
+urls = {tms}
+max_queries_per_second = 2000
+
+[sources.tms.tables.shipments.columns]
+order_id = "BIGINT"
+carrier_id = "BIGINT"
+city = {{ path = "dest.city", type = "VARCHAR" }}
+status = "VARCHAR"
+scan_count = {{ path = "tracking.scan_count", type = "BIGINT" }}
+
+[sources.crm]
+type = "valkey"
+urls = {crm}
+
+[sources.crm.tables.tiers]
+key_pattern = "tier:{{customer_id}}"
+columns = {{ customer_id = "BIGINT", tier = "VARCHAR", credit_limit = "BIGINT" }}
+
+[sources.warehouse]
+type = "delta"
+urls = {warehouse}
+
+[sources.warehouse.tables.rates]
+primary_key = ["carrier_id"]
+"""
+
+
+class FreightEnvironment:
+    """A context manager. Everything it creates is in a temporary directory, which it removes on exit.
+
+    Args:
+        shard_counts: By source name: `erp`, `tms`, `crm` or `warehouse`. The default is 1.
+        extra_views: SQL by view name. A view may read the views before it.
+        parent_directory: Where to create `directory`.
+
+    Attributes:
+        servers: The servers of each networked source, by source name and shard index.
+        proxies: The proxy of each server. The configuration uses them, and the load generator does not.
+        views: SQL by view name. After a change, call `write_config`.
+    """
+
+    def __init__(
+        self,
+        size: FreightSize | None = None,
+        *,
+        shard_counts: Mapping[str, int] | None = None,
+        extra_views: Mapping[str, str] | None = None,
+        seed: int = 1,
+        parent_directory: Path | None = None,
+        report_progress: Callable[[str], None] = lambda message: None,
+    ) -> None:
+        self.size = size or FreightSize()
+        self.shard_counts = {table.source: 1 for table in TABLES.values()} | dict(shard_counts or {})
+        if len(self.shard_counts) != len(TABLES) or min(self.shard_counts.values()) < 1:
+            raise ConfigError(
+                f"Invalid shard counts {shard_counts}.",
+                hint="The sources are erp, tms, crm and warehouse, and each needs at least 1 shard.",
+            )
+        self.views = {FREIGHT_VIEW_NAME: FREIGHT_VIEW_SQL, **(extra_views or {})}
+        self.servers: dict[str, list[Server]] = {}
+        self.proxies: dict[str, list[Proxy]] = {}
+        self._seed = seed
+        self._parent_directory = parent_directory
+        self._report_progress = report_progress
+
+    def __enter__(self) -> Self:
+        with ExitStack() as resources:
+            directory = tempfile.TemporaryDirectory(prefix="crossfeed-", dir=self._parent_directory)
+            self.directory = Path(resources.enter_context(directory)).resolve()
+            self.config_path = self.directory / "crossfeed.toml"
+            self.storage_directory = self.directory / "storage"
+            self._start_servers(resources)
+            self.dataset = Dataset(str(self.directory), self._seed, self.size, self._create_databases())
+            self.record = CommitRecord(self.dataset.record_directory)
+            load_dataset(self.dataset, self._report_progress)
+            self.write_config()
+            self._resources = resources.pop_all()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._resources.close()
+
+    def write_config(self, extra_toml: str = "") -> None:
+        """Write `config_path`, with `extra_toml` at its end."""
+        values: dict[str, object] = {"storage": str(self.storage_directory), **self.dataset.urls}
+        for source, proxies in self.proxies.items():
+            values[source] = list(map(Proxy.rewrite_url, proxies, self.dataset.urls[source]))
+        text = _CONFIG_TEMPLATE.format_map({name: _format_toml(value) for name, value in values.items()})
+        for name, sql in self.views.items():
+            text += f"\n[views.{_format_toml(name)}]\nsql = {_format_toml(sql)}\n"
+        self.config_path.write_text(f"{text}\n{extra_toml}", encoding="utf-8")
+
+    def create_load(
+        self, rates: LoadRates | None = None, duration_seconds: float | None = None
+    ) -> LoadGenerator:
+        """Return a load generator that is not started yet. Runs may follow one another."""
+        return LoadGenerator(self.dataset, rates or LoadRates(), duration_seconds)
+
+    def open_oracle(self) -> Oracle:
+        """Return an oracle for the commits so far. No load generator may be running."""
+        return Oracle(self.record, self.views)
+
+    def _start_servers(self, resources: ExitStack) -> None:
+        for source in ("erp", "tms", "crm"):
+            self._report_progress(f"Starting the servers of {source} (the first run installs them)")
+            shards = range(self.shard_counts[source])
+            self.servers[source] = [self._build_server(source, shard) for shard in shards]
+            for server in self.servers[source]:
+                resources.callback(_discard_server, server)
+                server.launch()
+        for source, servers in self.servers.items():
+            self.proxies[source] = [resources.enter_context(Proxy(server.port)) for server in servers]
+            for server in servers:
+                server.wait_until_ready()
+
+    def _build_server(self, source: str, shard: int) -> Server:
+        """Return a server whose cache is in proportion to its share of the data."""
+        directory = self.directory / f"{source}-{shard}"
+        shard_count = self.shard_counts[source]
+        if source == "erp":
+            cache_megabytes = min(8192, max(128, self.size.orders // 2_500 // shard_count))
+            settings = {"shared_buffers": f"{cache_megabytes}MB", "max_wal_size": f"{4 * cache_megabytes}MB"}
+            return PostgresServer(directory, settings)
+        if source == "tms":
+            cache_gigabytes = min(8, max(0.5, self.size.shipments / 500_000 / shard_count))
+            return MongoServer(directory, {"wiredTigerCacheSizeGB": f"{cache_gigabytes:.2f}"})
+        return ValkeyServer(directory)
+
+    def _create_databases(self) -> dict[str, list[str]]:
+        """Return the direct URLs of each source's shards."""
+        urls = {source: [server.url for server in servers] for source, servers in self.servers.items()}
+        for url in urls["erp"]:
+            with psycopg.connect(url, autocommit=True) as connection:
+                connection.execute("CREATE DATABASE erp")
+        urls["erp"] = [f"{url.rpartition('/')[0]}/erp" for url in urls["erp"]]
+        shards = range(self.shard_counts["warehouse"])
+        urls["warehouse"] = [str(self.directory / f"warehouse-{shard}") for shard in shards]
+        return urls
+
+
+def _discard_server(server: Server) -> None:
+    """Stop `server` without saving its data."""
+    if isinstance(server, PostgresServer):
+        server.stop_signal = signal.SIGQUIT  # Unlike SIGKILL, an immediate shutdown frees shared memory.
+        server.stop()
+    else:
+        server.kill()
+
+
+def _format_toml(value: object) -> str:
+    """Format a string or a list of strings, whose JSON form is also valid TOML."""
+    return json.dumps(value, ensure_ascii=False)

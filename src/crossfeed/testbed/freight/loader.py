@@ -1,0 +1,71 @@
+"""Loads the initial rows of a data set into its stores, in parallel chunks."""
+
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import closing
+
+import numpy as np
+
+from crossfeed.testbed.freight.dataset import Dataset, TableState
+from crossfeed.testbed.freight.tables import TABLES, FreightTable
+from crossfeed.testbed.record import CommitRecord, annotate_rows
+from crossfeed.testbed.stores import STORE_WRITERS
+
+_CHUNK_ROW_COUNT = 50_000
+_MAX_THREAD_COUNT = 8
+_SHIPMENT_DELAY_ORDERS = 1_000
+
+
+def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> None:
+    """Create the tables and load them. The rows depend only on the data set's seed and size."""
+    writers = [
+        STORE_WRITERS[table.name](url) for table in TABLES.values() for url in dataset.urls[table.source]
+    ]
+    executor = ThreadPoolExecutor(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
+    try:
+        for writer in writers:
+            writer.create_table()
+        CommitRecord(dataset.record_directory).append_commit_lsns(0, [])
+        states = {name: TableState(dataset, table) for name, table in TABLES.items()}
+        row_counts = {name: dataset.size.get_row_count(name) for name in TABLES}
+        # Sorted by their fraction of the table, so that all stores load at the same time.
+        chunks = sorted(
+            (first_key / row_count, name, first_key)
+            for name, row_count in row_counts.items()
+            for first_key in range(0, row_count, _CHUNK_ROW_COUNT)
+        )
+        futures = [
+            executor.submit(_load_chunk, dataset, TABLES[name], states[name], first_key)
+            for _, name, first_key in chunks
+        ]
+        loaded_row_count = 0
+        for future in as_completed(futures):
+            loaded_row_count += future.result()
+            report_progress(f"Loading the sources: {loaded_row_count:,} of {sum(row_counts.values()):,} rows")
+        report_progress("Building the sources' indexes")
+        for writer in writers:
+            writer.finish_loading()
+    finally:
+        executor.shutdown(cancel_futures=True)
+        for writer in writers:
+            writer.close()
+
+
+def _load_chunk(dataset: Dataset, table: FreightTable, state: TableState, first_key: int) -> int:
+    row_count = dataset.size.get_row_count(table.name)
+    keys = np.arange(first_key, min(first_key + _CHUNK_ROW_COUNT, row_count))
+    random = np.random.default_rng([dataset.seed, list(TABLES).index(table.name), first_key])
+    order_ids = keys * dataset.size.orders // row_count
+    order_ids = np.abs(order_ids - random.integers(_SHIPMENT_DELAY_ORDERS, size=len(keys)))
+    codes = np.column_stack(table.generate_codes(random, dataset.size, order_ids))
+    urls = dataset.urls[table.source]
+    shards = random.integers(len(urls), size=len(keys))
+    rows = table.render_rows(keys, codes)
+    for shard, url in enumerate(urls):
+        if shard in shards:
+            with closing(STORE_WRITERS[table.name](url)) as writer:
+                writer.load_rows(rows.filter(shards == shard))
+    state.set_rows(keys, shards, codes)
+    CommitRecord(dataset.record_directory).append_rows(table.name, annotate_rows(rows, shards))
+    return len(keys)

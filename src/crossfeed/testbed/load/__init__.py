@@ -1,0 +1,1 @@
+"""The seeded load generator, and its record of commits."""

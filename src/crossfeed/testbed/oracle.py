@@ -1,0 +1,146 @@
+"""Checks a view's versions against a from-scratch join of the load generator's own commit record.
+
+A source row at position P is its last recorded image among the commits whose position is at most P. The
+positions come from the stores, not from Crossfeed (see `crossfeed.testbed.stores`), so there is no tolerance:
+one commit too many or too few is a mismatch. DuckDB then runs the view's SQL as the user wrote it.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Self
+
+import psycopg
+
+from crossfeed.model.errors import DataError
+from crossfeed.model.types import quote_identifier
+from crossfeed.testbed.freight.tables import TABLES, FreightTable
+from crossfeed.testbed.record import METADATA_COLUMNS, CommitRecord, parse_position
+
+SourceShard = tuple[str, int]
+TextRow = tuple[str | None, ...]
+
+# DuckDB combines the hashes of a row's columns with XOR. The second hash makes the sum depend on whole rows.
+_CHECKSUM_SQL = "SELECT count(*), coalesce(sum(hash(hash(view_row))), 0)::VARCHAR FROM {view} AS view_row"
+_ROWS_SQL = "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM {view}"
+_POSITIONS_SQL = "SELECT version, source, shard, position FROM crossfeed.positions WHERE view_name = %s"
+_MAX_SHOWN_ROW_COUNT = 10
+
+
+@dataclass(frozen=True)
+class ViewSample:
+    """What a SQL client read in one transaction. `rows` is None if it read only the checksum."""
+
+    view_name: str
+    version: int
+    positions: dict[SourceShard, int]
+    row_count: int
+    checksum: str
+    rows: Counter[TextRow] | None = None
+
+
+def read_sample(connection: psycopg.Connection, view_name: str, fetch_rows: bool = True) -> ViewSample:
+    """Read a view and its positions from the gateway."""
+    view = quote_identifier(view_name)
+    with connection.transaction():
+        [(row_count, checksum)] = connection.execute(_CHECKSUM_SQL.format(view=view)).fetchall()
+        shards = connection.execute(_POSITIONS_SQL, [view_name]).fetchall()
+        rows = Counter(connection.execute(_ROWS_SQL.format(view=view)).fetchall()) if fetch_rows else None
+    versions = {version for version, *_ in shards}
+    if len(versions) != 1:
+        raise DataError(
+            f"crossfeed.positions must show one version of {view_name}, but has the rows {shards}."
+        )
+    positions = {(source, shard): parse_position(source, text) for _, source, shard, text in shards}
+    return ViewSample(view_name, versions.pop(), positions, row_count, checksum, rows)
+
+
+class Oracle:
+    """A context manager that evaluates `views`, SQL by name, at any positions within `record`."""
+
+    def __init__(self, record: CommitRecord, views: Mapping[str, str]) -> None:
+        self._connection = record.connect()
+        self._connection.execute(
+            "CREATE TABLE sampled_positions (source VARCHAR, shard BIGINT, position BIGINT)"
+        )
+        for table in TABLES.values():
+            self._create_source_view(table)
+        for name, sql in views.items():
+            self._connection.execute(f"CREATE VIEW {quote_identifier(name)} AS {sql}")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._connection.close()
+
+    def get_last_positions(self) -> dict[SourceShard, int]:
+        """Return the position of each shard's last recorded commit, or 0 if it has only initial rows."""
+        return {
+            (table.source, shard): position
+            for table in TABLES.values()
+            for shard, position in self._connection.execute(
+                f"SELECT _shard, max(_position) FROM history.{table.name} GROUP BY _shard"
+            ).fetchall()
+        }
+
+    def compute_rows(self, view_name: str, positions: Mapping[SourceShard, int]) -> Counter[TextRow]:
+        """Return the view's rows at `positions`, with each value as text."""
+        return Counter(self._query_view(_ROWS_SQL, view_name, positions))
+
+    def find_mismatch(self, sample: ViewSample) -> str | None:
+        """Describe how `sample` differs from the join at its positions, or return None if it is equal."""
+        [(row_count, checksum)] = self._query_view(_CHECKSUM_SQL, sample.view_name, sample.positions)
+        differences = []
+        if (sample.row_count, sample.checksum) != (row_count, checksum):
+            differences.append(
+                f"read {sample.row_count} rows with checksum {sample.checksum}, "
+                f"expected {row_count} rows with checksum {checksum}"
+            )
+        if sample.rows is not None:
+            expected_rows = self.compute_rows(sample.view_name, sample.positions)
+            for label, rows in (
+                ("missing", expected_rows - sample.rows),
+                ("unexpected", sample.rows - expected_rows),
+            ):
+                if rows:
+                    differences.append(f"{rows.total()} {label} rows:")
+                    differences += [
+                        f"  {count} x {row}" for row, count in rows.most_common(_MAX_SHOWN_ROW_COUNT)
+                    ]
+        if not differences:
+            return None
+        heading = (
+            f"Version {sample.version} of {sample.view_name} differs from the join at {sample.positions}:"
+        )
+        return "\n".join([heading, *differences])
+
+    def check_sample(self, sample: ViewSample) -> None:
+        """Raise `DataError` unless `sample` equals the join at its positions."""
+        if mismatch := self.find_mismatch(sample):
+            raise DataError(mismatch)
+
+    def _create_source_view(self, table: FreightTable) -> None:
+        """Define the table, under its name in view SQL, as of `sampled_positions`."""
+        self._connection.execute(
+            f"""
+            CREATE SCHEMA {table.source};
+            CREATE VIEW {table.source}.{table.name} AS
+            SELECT * EXCLUDE ({", ".join(METADATA_COLUMNS)})
+            FROM history.{table.name}
+            SEMI JOIN (
+                SELECT _shard, {table.key_column}, max(_sequence) AS _sequence
+                FROM history.{table.name}
+                JOIN sampled_positions ON source = '{table.source}' AND shard = _shard
+                WHERE _position <= position
+                GROUP BY ALL
+            ) USING (_shard, {table.key_column}, _sequence)
+            WHERE NOT _is_deleted
+            """
+        )
+
+    def _query_view(self, sql: str, view_name: str, positions: Mapping[SourceShard, int]) -> list[tuple]:
+        self._connection.execute("DELETE FROM sampled_positions")
+        rows = [(*source_shard, position) for source_shard, position in positions.items()]
+        self._connection.executemany("INSERT INTO sampled_positions VALUES (?, ?, ?)", rows)
+        return self._connection.execute(sql.format(view=quote_identifier(view_name))).fetchall()
