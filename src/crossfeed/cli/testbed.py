@@ -1,0 +1,126 @@
+"""The commands `demo` and `benchmark`. They import the test bed lazily, so that the CLI starts quickly."""
+
+import contextlib
+import re
+from typing import Annotated
+
+import typer
+
+_CPU_RANGE_PATTERN = re.compile(r"\s*(\d{1,4})\s*(?:-\s*(\d{1,4})\s*)?")
+
+OrderCount = Annotated[int, typer.Option(min=1, help="Initial orders, in PostgreSQL.")]
+ShipmentCount = Annotated[int, typer.Option(min=1, help="Initial shipments, in MongoDB.")]
+OrderRate = Annotated[float, typer.Option(min=0, help="Changes per second to orders.")]
+ShipmentRate = Annotated[float, typer.Option(min=0, help="Changes per second to shipments.")]
+ShardCount = Annotated[int, typer.Option(min=1, help="Number of shards.")]
+
+
+def run_demo(
+    orders: OrderCount = 200_000,
+    shipments: ShipmentCount = 60_000,
+    order_rate: OrderRate = 800,
+    shipment_rate: ShipmentRate = 200,
+    duration: Annotated[
+        float | None, typer.Option(min=1, help="Stop after this many seconds, and check the last version.")
+    ] = None,
+) -> None:
+    """Start four stores, load and a pipeline on this machine, and show the joined view's live lag."""
+    from crossfeed.testbed.demo import show_demo
+    from crossfeed.testbed.freight.tables import FreightSize
+    from crossfeed.testbed.interrupts import create_command_directory
+    from crossfeed.testbed.load.generator import LoadRates
+
+    size = FreightSize(orders, shipments)
+    rates = LoadRates(order_rate, shipment_rate, tiers=2, rates=0.2, fanout_interval_seconds=30)
+    with contextlib.suppress(KeyboardInterrupt), create_command_directory() as directory:
+        show_demo(size, rates, duration, directory)
+
+
+def run_benchmark(
+    orders: OrderCount = 10_000_000,
+    shipments: ShipmentCount = 3_000_000,
+    order_rate: OrderRate = 40_000,
+    shipment_rate: ShipmentRate = 10_000,
+    tier_change_rate: Annotated[
+        float, typer.Option(min=0, help="Changes per second to customer tiers.")
+    ] = 20,
+    rate_change_rate: Annotated[
+        float, typer.Option(min=0, help="Changes per second to carrier rates.")
+    ] = 0.5,
+    fanout_interval: Annotated[
+        float, typer.Option(min=0, help="Seconds between tier changes of the largest customer. 0 means none.")
+    ] = 60,
+    duration: Annotated[float, typer.Option(min=1, help="Seconds of load.")] = 300,
+    load_during_backfill: Annotated[bool, typer.Option(help="Also apply load during the backfill.")] = False,
+    workers: Annotated[int, typer.Option(min=1, help="Worker processes.")] = 4,
+    postgres_shards: ShardCount = 1,
+    mongodb_shards: ShardCount = 1,
+    valkey_shards: ShardCount = 1,
+    delta_shards: ShardCount = 1,
+    samples: Annotated[int, typer.Option(min=0, help="Versions to sample under load for the oracle.")] = 24,
+    analysts: Annotated[
+        int, typer.Option(min=0, help="SQL clients, each with a query per 10 s on average.")
+    ] = 4,
+    seed: Annotated[int, typer.Option(min=0, help="Seed of the data and the load.")] = 1,
+    pipeline_cpus: Annotated[
+        str | None,
+        typer.Option(help="CPUs reserved for capture, workers, compactor and coordinator, such as 0-7,12."),
+    ] = None,
+    backfill_timeout: Annotated[float, typer.Option(min=1, help="Seconds to wait for the backfill.")] = 3600,
+    catch_up_timeout: Annotated[
+        float, typer.Option(min=1, help="Seconds to wait after the load until its last commit is served.")
+    ] = 300,
+    print_json: Annotated[bool, typer.Option("--json", help="Print the results as JSON.")] = False,
+) -> None:
+    """Measure lag, egress and CPU use under load, and check sampled versions against a from-scratch join.
+
+    The exit code is 1 if a version is wrong, a position goes back, or a commit is never served.
+    """
+    import msgspec
+
+    from crossfeed.testbed.benchmark.report import BenchmarkSettings, print_report
+    from crossfeed.testbed.benchmark.runner import measure_pipeline
+    from crossfeed.testbed.freight.tables import FreightSize
+    from crossfeed.testbed.interrupts import create_command_directory
+    from crossfeed.testbed.load.generator import LoadRates
+    from crossfeed.testbed.progress import ProgressPrinter
+
+    settings = BenchmarkSettings(
+        size=FreightSize(orders, shipments),
+        rates=LoadRates(order_rate, shipment_rate, tier_change_rate, rate_change_rate, fanout_interval),
+        duration_seconds=duration,
+        worker_count=workers,
+        shard_counts={
+            "erp": postgres_shards,
+            "tms": mongodb_shards,
+            "crm": valkey_shards,
+            "warehouse": delta_shards,
+        },
+        sample_count=samples,
+        analyst_count=analysts,
+        seed=seed,
+        pipeline_cpus=None if pipeline_cpus is None else parse_cpu_list(pipeline_cpus),
+        load_during_backfill=load_during_backfill,
+        backfill_timeout_seconds=backfill_timeout,
+        catch_up_timeout_seconds=catch_up_timeout,
+    )
+    with create_command_directory() as directory:
+        report = measure_pipeline(settings, directory, ProgressPrinter(interval_seconds=10).print_message)
+    if print_json:
+        print(msgspec.json.encode(report).decode())
+    else:
+        print_report(report)
+    if not report.verdict.is_passed:
+        raise typer.Exit(1)
+
+
+def parse_cpu_list(text: str) -> frozenset[int]:
+    """Parse the list format of taskset, such as `0-7,12`."""
+    cpus: set[int] = set()
+    for part in text.split(","):
+        match = _CPU_RANGE_PATTERN.fullmatch(part)
+        cpu_range = range(int(match[1]), int(match[2] or match[1]) + 1) if match else None
+        if not cpu_range:
+            raise typer.BadParameter(f"{text!r} is not a list such as 0-7,12.", param_hint="--pipeline-cpus")
+        cpus.update(cpu_range)
+    return frozenset(cpus)

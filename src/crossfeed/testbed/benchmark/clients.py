@@ -1,0 +1,122 @@
+"""The benchmark's SQL clients. Each runs in a thread until its stop event is set."""
+
+import random
+import threading
+import time
+from abc import ABC, abstractmethod
+from collections import defaultdict
+
+import psycopg
+
+from crossfeed.testbed.benchmark.lag import Observation
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
+from crossfeed.testbed.oracle import SourceShard, ViewSample, read_sample
+from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.testbed.record import parse_position
+
+_POLL_INTERVAL_SECONDS = 0.05
+_ANALYST_INTERVAL_SECONDS = 10.0
+_ANALYST_QUERIES = (
+    "SELECT tier, count(*), sum(amount) FROM freight GROUP BY tier",
+    "SELECT city, sum(rate) AS total FROM freight WHERE order_id > %(order_id)s "
+    "GROUP BY city ORDER BY total DESC LIMIT 10",
+    "SELECT * FROM freight WHERE order_id = %(order_id)s",
+)
+
+
+class SqlClient(ABC):
+    """Repeats a request on one connection. After an error it records the message and reconnects."""
+
+    def __init__(self, pipeline: Pipeline) -> None:
+        self.errors: list[str] = []
+        self._pipeline = pipeline
+
+    def run_requests(self, stop_event: threading.Event) -> None:
+        while not stop_event.is_set():
+            try:
+                with self._pipeline.connect() as connection:
+                    while not stop_event.wait(self._get_wait_seconds()):
+                        self._send_request(connection)
+            except psycopg.Error as error:
+                self.errors.append(str(error))
+                stop_event.wait(_POLL_INTERVAL_SECONDS)
+
+    def _get_wait_seconds(self) -> float:
+        return _POLL_INTERVAL_SECONDS
+
+    @abstractmethod
+    def _send_request(self, connection: psycopg.Connection) -> None: ...
+
+
+class PositionPoller(SqlClient):
+    """Records when each position was first seen, and each time that a position went back."""
+
+    def __init__(self, pipeline: Pipeline) -> None:
+        super().__init__(pipeline)
+        self.observations: dict[SourceShard, list[Observation]] = defaultdict(list)
+        self.regressions: list[str] = []
+        self.versions: set[int] = set()
+        self._last_positions: dict[SourceShard, tuple[int, int]] = {}
+
+    def observe_position(self, source_shard: SourceShard, generation: int, position: int) -> None:
+        last_position = self._last_positions.get(source_shard, (0, -1))
+        self._last_positions[source_shard] = (generation, position)
+        if (generation, position) < last_position:
+            self.regressions.append(f"{source_shard} went from {last_position} to {(generation, position)}")
+        observations = self.observations[source_shard]
+        if not observations or position > observations[-1].position:
+            observations.append(Observation(position, time.time()))
+
+    def _send_request(self, connection: psycopg.Connection) -> None:
+        rows = connection.execute(
+            "SELECT version, source, shard, generation, position "
+            "FROM crossfeed.positions WHERE view_name = %s",
+            [FREIGHT_VIEW_NAME],
+        )
+        for version, source, shard, generation, text in rows:
+            self.versions.add(version)
+            self.observe_position((source, shard), generation, parse_position(source, text))
+
+
+class VersionSampler(SqlClient):
+    """Reads `sample_count` distinct versions, spread evenly over `duration_seconds` from now."""
+
+    def __init__(
+        self, pipeline: Pipeline, sample_count: int, duration_seconds: float, fetch_rows: bool
+    ) -> None:
+        super().__init__(pipeline)
+        self.samples: list[ViewSample] = []
+        self._fetch_rows = fetch_rows
+        self._sample_count = sample_count
+        self._interval_seconds = duration_seconds / (sample_count + 1)
+        self._start_time = time.monotonic()
+
+    def _send_request(self, connection: psycopg.Connection) -> None:
+        due_time = self._start_time + (len(self.samples) + 1) * self._interval_seconds
+        if len(self.samples) == self._sample_count or time.monotonic() < due_time:
+            return
+        [(version,)] = connection.execute(
+            "SELECT max(version) FROM crossfeed.positions WHERE view_name = %s", [FREIGHT_VIEW_NAME]
+        )
+        if not self.samples or version != self.samples[-1].version:
+            self.samples.append(read_sample(connection, FREIGHT_VIEW_NAME, self._fetch_rows))
+
+
+class Analyst(SqlClient):
+    """Sends dashboard queries at seeded random times. Latency counts from the time that a query was due."""
+
+    def __init__(self, pipeline: Pipeline, seed: str, order_count: int) -> None:
+        super().__init__(pipeline)
+        self.latencies_seconds: list[float] = []
+        self._random = random.Random(seed)
+        self._order_count = order_count
+        self._due_time = time.monotonic()
+
+    def _get_wait_seconds(self) -> float:
+        self._due_time += self._random.expovariate(1 / _ANALYST_INTERVAL_SECONDS)
+        return self._due_time - time.monotonic()
+
+    def _send_request(self, connection: psycopg.Connection) -> None:
+        parameters = {"order_id": self._random.randrange(self._order_count)}
+        connection.execute(self._random.choice(_ANALYST_QUERIES), parameters).fetchall()
+        self.latencies_seconds.append(time.monotonic() - self._due_time)

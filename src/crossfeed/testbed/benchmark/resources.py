@@ -1,0 +1,60 @@
+"""CPU time, memory and CPU affinity of the pipeline's processes, by role."""
+
+import contextlib
+import os
+import threading
+from collections import defaultdict
+from pathlib import Path
+
+import psutil
+
+from crossfeed.testbed.pipeline import Pipeline
+
+MAINTENANCE_ROLES = ("capture", "worker", "compactor", "coordinator")
+"""The roles that keep the view fresh. The gateway's work also depends on the queries that it gets."""
+
+_SAMPLE_INTERVAL_SECONDS = 0.5
+
+
+class ResourceMonitor:
+    """Samples the processes, so that the CPU time of one that exits is kept up to its last sample.
+
+    With `pinned_cpus`, it also confines every thread of `MAINTENANCE_ROLES` to those CPUs.
+    """
+
+    def __init__(self, pipeline: Pipeline, pinned_cpus: frozenset[int] | None) -> None:
+        self.peak_memory_bytes: dict[str, int] = defaultdict(int)
+        self._pipeline = pipeline
+        self._pinned_cpus = pinned_cpus
+        self._cpu_seconds: dict[str, dict[psutil.Process, float]] = defaultdict(dict)
+        self._lock = threading.Lock()
+
+    def run_sampling(self, stop_event: threading.Event) -> None:
+        while not stop_event.wait(_SAMPLE_INTERVAL_SECONDS):
+            self.sample_processes()
+
+    def sample_processes(self) -> dict[str, float]:
+        """Take a sample, and return the CPU-seconds of each role so far."""
+        with self._lock:
+            for role, processes in self._pipeline.get_role_processes().items():
+                memory_bytes = 0
+                for process in processes:
+                    with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+                        cpu_times = process.cpu_times()
+                        self._cpu_seconds[role][process] = cpu_times.user + cpu_times.system
+                        memory_bytes += process.memory_info().rss
+                        if self._pinned_cpus and role in MAINTENANCE_ROLES:
+                            for thread in process.threads():
+                                os.sched_setaffinity(thread.id, self._pinned_cpus)
+                self.peak_memory_bytes[role] = max(self.peak_memory_bytes[role], memory_bytes)
+            return {role: sum(seconds.values()) for role, seconds in self._cpu_seconds.items()}
+
+
+def measure_directory_bytes(directory: Path) -> int:
+    """Return the size of the files under `directory`, which may be deleted meanwhile."""
+    total_bytes = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                total_bytes += Path(parent, name).stat().st_size
+    return total_bytes

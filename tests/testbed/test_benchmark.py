@@ -1,0 +1,66 @@
+"""The benchmark's measurements, on inputs whose answer is known."""
+
+import pyarrow as pa
+import pytest
+import typer
+
+from crossfeed.cli.testbed import parse_cpu_list
+from crossfeed.testbed.benchmark.clients import PositionPoller
+from crossfeed.testbed.benchmark.lag import Latencies, Observation, SourceLag, compute_lags
+from crossfeed.testbed.freight.tables import TABLES
+from crossfeed.testbed.record import CommitRecord, annotate_rows
+
+
+@pytest.fixture
+def record(tmp_path):
+    record = CommitRecord(tmp_path)
+    record.append_commit_lsns(0, [])
+    for table in TABLES.values():
+        record.append_rows(table.name, annotate_rows(pa.table({table.key_column: [0]}), shard=0))
+    return record
+
+
+def append_tier_changes(record, token, committed_at, shard=0, is_fanout=False):
+    rows = pa.table({"customer_id": range(len(token))})
+    rows = annotate_rows(rows, shard, sequence=1, is_fanout=is_fanout, token=token, committed_at=committed_at)
+    record.append_rows("tiers", rows)
+
+
+def test_lag_ends_at_the_first_position_of_the_same_shard_that_includes_the_commit(record):
+    append_tier_changes(record, token=[5, 10, 10], committed_at=[99.0, 101.0, 101.0])
+    append_tier_changes(record, token=[11], committed_at=102.0, is_fanout=True)
+    append_tier_changes(record, token=[10], committed_at=100.0, shard=1)
+    observations = {
+        ("crm", 0): [Observation(9, 101.5), Observation(10, 103.0), Observation(20, 109.0)],
+        ("crm", 1): [Observation(50, 104.0)],
+    }
+    lags = compute_lags(record, observations, start_time=100.0, end_time=200.0)
+    assert lags["crm"] == SourceLag(Latencies(3, 4.0, 7.0, 7.0), unseen_commit_count=0, fanout_seconds=[7.0])
+    assert lags["erp"].commits.count == 0
+
+
+def test_commit_that_is_never_seen_lags_until_the_end(record):
+    append_tier_changes(record, token=[10, 11], committed_at=[101.0, 102.0])
+    append_tier_changes(record, token=[1], committed_at=150.0, shard=1)
+    lag = compute_lags(record, {("crm", 0): [Observation(10, 103.0)]}, 100.0, 200.0)["crm"]
+    assert lag == SourceLag(Latencies(3, 50.0, 98.0, 98.0), unseen_commit_count=2, fanout_seconds=[])
+
+
+def test_position_that_goes_back_within_a_generation_is_reported():
+    poller = PositionPoller(pipeline=None)
+    for generation, position in [(1, 10), (1, 10), (1, 20), (2, 5)]:
+        poller.observe_position(("crm", 0), generation, position)
+    assert poller.regressions == []
+    poller.observe_position(("crm", 0), 2, 4)
+    poller.observe_position(("crm", 0), 1, 30)
+    assert len(poller.regressions) == 2
+
+
+def test_cpu_list_accepts_ranges_and_spaces():
+    assert parse_cpu_list("0-2, 5,7 - 8") == {0, 1, 2, 5, 7, 8}
+
+
+@pytest.mark.parametrize("text", ["", "3-1", "a", "1,", "-1", "0-99999999999"])
+def test_invalid_cpu_list_is_refused(text):
+    with pytest.raises(typer.BadParameter):
+        parse_cpu_list(text)
