@@ -1,0 +1,284 @@
+"""Converts a view's query to a logical plan, inlining the views and subqueries that it reads.
+
+A subquery's select list is substituted wherever it is used, so the plan evaluates it as late as possible.
+On the right of a left join that would turn `SELECT 1` or `coalesce(x, 0)` into a value for unmatched rows
+too, so such expressions are guarded by a column that is NULL exactly where the row is unmatched.
+
+DuckDB binds each `SELECT` first, over empty tables. It supplies the error messages and the output names,
+and the result of this module must have the same types.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.schema import Column, TableDescription
+from crossfeed.planner.expressions import bind_expression
+from crossfeed.planner.join_keys import build_keys
+from crossfeed.planner.logical import Block, LeftJoin, Predicate, Scan
+from crossfeed.planner.sandbox import Sandbox, build_empty_query
+from crossfeed.planner.scalar import Scalar, Variable, cast_scalar, compose_scalar, guard_scalar
+from crossfeed.planner.scope import Scope, ScopeColumn
+from crossfeed.planner.syntax import (
+    Node,
+    build_refusal,
+    find_view_name,
+    get_common_table_expressions,
+    get_name_path,
+    name_view_in_errors,
+    split_conjuncts,
+)
+
+DescribeTable = Callable[[str, Sequence[str]], TableDescription]
+
+MAX_RELATION_COUNT = 256
+NULL_TYPE = '"NULL"'
+_HIDDEN_COLUMN_PREFIX = "__crossfeed_"
+
+
+@dataclass(frozen=True)
+class Query:
+    """The expressions `outputs`, with their column names, over the rows of `block`."""
+
+    block: Block
+    outputs: tuple[tuple[str, Scalar], ...]
+
+
+@dataclass(frozen=True)
+class _CommonTable:
+    definition: Node
+    visible_tables: Mapping[str, "_CommonTable"]
+
+
+@dataclass(frozen=True)
+class _Table:
+    """A table, view or subquery in `FROM`. `stub` is an empty relation with the same name and columns."""
+
+    block: Block
+    scope: Scope
+    stub: Node
+
+
+@dataclass(frozen=True)
+class _Join:
+    node: Node
+    left: "_Join | _Table"
+    right: "_Join | _Table"
+
+    @property
+    def stub(self) -> Node:
+        return self.node | {"left": self.left.stub, "right": self.right.stub}
+
+
+class Binder:
+    """Binds the checked `queries`, which are keyed by view name."""
+
+    def __init__(self, queries: Mapping[str, Node], describe_table: DescribeTable, sandbox: Sandbox) -> None:
+        self._queries = queries
+        self._describe_table = describe_table
+        self._sandbox = sandbox
+        self._relation_count = 0
+
+    def bind_view(self, view_name: str) -> Query:
+        with name_view_in_errors(view_name):
+            query = self._bind_select(self._queries[view_name], {})
+            _check_distinct_names([name for name, _ in query.outputs])
+            return query
+
+    def _bind_select(self, select: Node, common_tables: Mapping[str, _CommonTable]) -> Query:
+        for name, definition in get_common_table_expressions(select).items():
+            common_tables = {**common_tables, name: _CommonTable(definition, common_tables)}
+        tables = self._bind_tables(select["from_table"], common_tables)
+        stub = select | {"from_table": tables.stub, "cte_map": {"map": []}}
+        columns = self._sandbox.describe_query(self._sandbox.format_query(stub))
+
+        block, scope = self._bind_joins(tables)
+        values = self._bind_select_list(select["select_list"], scope)
+        predicates = self._bind_condition(select["where_clause"], scope, block)
+        # An expression over a constant NULL can lose its type when it is inlined.
+        is_consistent = len(values) == len(columns) and all(
+            value.type in (column.type, NULL_TYPE) for value, column in zip(values, columns, strict=True)
+        )
+        if not is_consistent:
+            raise build_refusal("this form of select list", "List the columns by name, with explicit casts.")
+        outputs = tuple(
+            (column.name, value if value.type == column.type else cast_scalar(value, column.type))
+            for value, column in zip(values, columns, strict=True)
+        )
+        return Query(Block(block.scans, block.steps + predicates), outputs)
+
+    def _bind_select_list(self, select_list: Sequence[Node], scope: Scope) -> list[Scalar]:
+        """Return the value of each output column, and add the list's aliases to `scope`."""
+        values = []
+        for item in select_list:
+            if item["class"] == "STAR":
+                for column, replacement in scope.expand_star(item):
+                    values.append(
+                        bind_expression(replacement, scope, self._sandbox)
+                        if replacement
+                        else column.get_scalar()
+                    )
+            else:
+                values.append(bind_expression(item, scope, self._sandbox))
+                scope.aliases[item["alias"].lower()] = values[-1]
+        return values
+
+    def _bind_tables(self, node: Node, common_tables: Mapping[str, _CommonTable]) -> _Join | _Table:
+        if node["type"] == "JOIN":
+            left = self._bind_tables(node["left"], common_tables)
+            return _Join(node, left, self._bind_tables(node["right"], common_tables))
+        self._relation_count += 1
+        if self._relation_count > MAX_RELATION_COUNT:
+            raise ConfigError(f"the SQL reads more than {MAX_RELATION_COUNT} tables, views and subqueries")
+        if node["type"] == "SUBQUERY":
+            query = self._bind_select(node["subquery"]["node"], common_tables)
+            return self._inline_query(query, node, f"unnamed_subquery{self._relation_count}")
+        path = get_name_path(node)
+        if len(path) > 1:
+            return self._bind_source_table(node, path)
+        if table := common_tables.get(path[0].lower()):
+            query = self._bind_select(table.definition["query_node"], table.visible_tables)
+            return self._inline_query(query, node, path[0], table.definition["aliases"])
+        return self._inline_query(self.bind_view(find_view_name(path[0], self._queries)), node, path[0])
+
+    def _bind_source_table(self, node: Node, path: list[str]) -> _Table:
+        table_name = ".".join(path)
+        if len(path) > 3:
+            raise ConfigError(f'the table name "{table_name}" has more than 3 parts')
+        table = self._describe_table(path[0], tuple(path[1:]))
+        variables = {column.name: Variable(column.name, column.type) for column in table.schema.columns}
+        values: dict[str, Scalar | ConfigError] = {
+            name: Scalar.from_variable(variable)
+            for name, variable in variables.items()
+            if not name.startswith(_HIDDEN_COLUMN_PREFIX)
+        }
+        for name, reason in table.unsupported_columns.items():
+            values[name] = ConfigError(
+                f'the column "{name}" of {table_name} cannot be read: {reason}',
+                "Omit the column from the view; * includes it unless EXCLUDE lists it.",
+            )
+        values = _merge_case_variants(values, table_name)
+        # An unsupported column has a stand-in, so that DuckDB accepts its name in EXCLUDE.
+        columns = [Column(n, v.type if isinstance(v, Scalar) else "VARCHAR") for n, v in values.items()]
+        stub = node | {"qualified_name": {"path": self._sandbox.create_table(path, columns)}}
+        qualifier = tuple(name.lower() for name in ([node["alias"]] if node["alias"] else path))
+        names = _rename_columns(list(values), node["column_name_alias"])
+        scope = Scope(
+            tuple(ScopeColumn(qualifier, n, v) for n, v in zip(names, values.values(), strict=True))
+        )
+        return _Table(Block((Scan(node["alias"] or table_name, table, variables),)), scope, stub)
+
+    def _inline_query(self, query: Query, node: Node, name: str, column_names: Sequence[str] = ()) -> _Table:
+        """Return `query` as the table reference `node`, which is called `name` unless it has an alias."""
+        if any(value.is_collated and "VARCHAR" in value.type for _, value in query.outputs):
+            raise build_refusal("COLLATE in a text column of a subquery or of a view that another view reads")
+        alias = node["alias"] or name
+        names = _rename_columns([name for name, _ in query.outputs], column_names)
+        stub_sql = build_empty_query(
+            [Column(n, v.type) for n, (_, v) in zip(names, query.outputs, strict=True)]
+        )
+        stub = {
+            "type": "SUBQUERY",
+            "alias": alias,
+            "subquery": {"node": self._sandbox.parse_query(stub_sql)},
+            "column_name_alias": node["column_name_alias"],
+        }
+        query_sql = self._sandbox.format_query(self._sandbox.parse_query("SELECT *") | {"from_table": stub})
+        columns = []
+        for column, (_, value) in zip(self._sandbox.describe_query(query_sql), query.outputs, strict=True):
+            # A literal adapts to the type of its context, but a subquery's column does not.
+            value = value if value.variables else cast_scalar(value, value.type)
+            columns.append(ScopeColumn((alias.lower(),), column.name, replace(value, is_collated=False)))
+        return _Table(query.block, Scope(tuple(columns)), stub)
+
+    def _bind_joins(self, tables: _Join | _Table) -> tuple[Block, Scope]:
+        if isinstance(tables, _Table):
+            return tables.block, Scope(tables.scope.columns)
+        left, left_scope = self._bind_joins(tables.left)
+        right, right_scope = self._bind_joins(tables.right)
+        product = Block(left.scans + right.scans, left.steps + right.steps)
+
+        using_names = _get_using_names(tables.node, left_scope, right_scope)
+        scope = Scope(left_scope.columns + right_scope.columns)
+        predicates = self._bind_condition(tables.node["condition"], scope, product) + tuple(
+            self._build_equality(
+                _get_using_value(left_scope, name), _get_using_value(right_scope, name), product
+            )
+            for name in using_names
+        )
+        right_scope = right_scope.merge_columns(using_names)
+        if tables.node["join_type"] == "INNER":
+            return Block(product.scans, product.steps + predicates), Scope(
+                left_scope.columns + right_scope.columns
+            )
+
+        is_matched = compose_scalar("BOOLEAN", _choose_match_indicator(right, predicates), " IS NOT NULL")
+        right_scope = right_scope.map_values(lambda v: v if v.variable else guard_scalar(is_matched, v))
+        block = Block(left.scans, (*left.steps, LeftJoin(right, predicates)))
+        return block, Scope(left_scope.columns + right_scope.columns)
+
+    def _bind_condition(self, node: Node | None, scope: Scope, block: Block) -> tuple[Predicate, ...]:
+        predicates = []
+        for conjunct in split_conjuncts(node):
+            condition = bind_expression(conjunct, scope, self._sandbox)
+            if condition.type != "BOOLEAN":
+                condition = cast_scalar(condition, "BOOLEAN", is_fallible=True)
+            keys = None
+            if conjunct["type"] == "COMPARE_EQUAL":
+                left, right = (
+                    bind_expression(conjunct[side], scope, self._sandbox) for side in ("left", "right")
+                )
+                keys = build_keys(left, right, self._sandbox)
+            predicates.append(Predicate(condition, frozenset(block.scans), keys))
+        return tuple(predicates)
+
+    def _build_equality(self, left: Scalar, right: Scalar, block: Block) -> Predicate:
+        keys = build_keys(left, right, self._sandbox)
+        is_fallible = any(key.is_fallible for key in keys) if keys else left.type != right.type
+        condition = compose_scalar("BOOLEAN", "(", left, " = ", right, ")", is_fallible=is_fallible)
+        return Predicate(condition, frozenset(block.scans), keys)
+
+
+def _choose_match_indicator(right: Block, predicates: Sequence[Predicate]) -> Scalar:
+    """Return a column of `right` that is not NULL in any matched row: a join key, or else a primary key."""
+    variables = right.variables
+    keys = [key for predicate in predicates for key in predicate.keys or () if key.variable in variables]
+    return keys[0] if keys else Scalar.from_variable(right.scans[0].primary_key[0])
+
+
+def _get_using_names(join: Node, left: Scope, right: Scope) -> list[str]:
+    if join["ref_type"] != "NATURAL":
+        return list(join["using_columns"])
+    right_names = {column.name.lower() for column in right.columns}
+    return list(dict.fromkeys(c.name.lower() for c in left.columns if c.name.lower() in right_names))
+
+
+def _get_using_value(scope: Scope, name: str) -> Scalar:
+    column = scope.find_column([name])
+    assert column is not None, "DuckDB has bound the USING clause"
+    return column.get_scalar()
+
+
+def _rename_columns(names: Sequence[str], aliases: Sequence[str]) -> list[str]:
+    return [*aliases, *names[len(aliases) :]][: len(names)]
+
+
+def _merge_case_variants(
+    values: Mapping[str, Scalar | ConfigError], table_name: str
+) -> dict[str, Scalar | ConfigError]:
+    """Return `values` with one unreadable column in place of columns whose names differ only in case."""
+    counts = Counter(name.lower() for name in values)
+    merged = {}
+    for name, value in values.items():
+        if counts[name.lower()] > 1:
+            name = name.lower()
+            value = ConfigError(f'{table_name} has several columns named "{name}" that differ only in case')
+        merged[name] = value
+    return merged
+
+
+def _check_distinct_names(names: Sequence[str]) -> None:
+    name, count = Counter(name.lower() for name in names).most_common(1)[0]
+    if count > 1:
+        raise ConfigError(f'duplicate output column name "{name}"', "Give each column its own name with AS.")

@@ -1,0 +1,140 @@
+"""Converts pipelines to a `Plan`: keeps only the variables that later stages use, and assigns names."""
+
+import itertools
+import re
+from collections.abc import Collection, Sequence
+
+import msgspec
+
+from crossfeed.model.plan import Expression, InputColumn, Join, Mirror, Output, Plan, Stage
+from crossfeed.model.schema import Column, TableDescription
+from crossfeed.model.types import get_carried_type
+from crossfeed.planner.logical import Scan
+from crossfeed.planner.pipeline import Exchange, Pipeline
+from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars
+
+
+def emit_plan(pipeline: Pipeline, outputs: Sequence[tuple[str, Scalar]]) -> Plan:
+    """Return the plan whose view is the named `outputs` of `pipeline`."""
+    emitter = _Emitter()
+    emitter.stages.append(emitter.build_stage(pipeline, outputs, (), "view"))
+    mirrors = tuple(
+        Mirror(name, table.schema.select_columns(emitter.mirror_columns[name]), table.shard_count)
+        for name, table in emitter.mirror_tables.items()
+    )
+    return Plan(mirrors, tuple(emitter.stages))
+
+
+class _Emitter:
+    def __init__(self) -> None:
+        self.stages: list[Stage] = []
+        self.mirror_tables: dict[str, TableDescription] = {}
+        self.mirror_columns: dict[str, set[str]] = {}
+        self._mirror_names: dict[tuple[str, str], str] = {}
+        self._relation_names = {"view"}
+
+    def build_stage(
+        self,
+        pipeline: Pipeline,
+        outputs: Sequence[tuple[str, Scalar]],
+        partition_by: tuple[str, ...],
+        name: str,
+    ) -> Stage:
+        """Emit the inputs of `pipeline`, and return its stage."""
+        row_filter = conjoin_scalars(pipeline.filters)
+        scalars = [row_filter, *(join.condition for join in pipeline.joins), *(value for _, value in outputs)]
+        used = {variable for scalar in scalars if scalar for variable in scalar.variables}
+        used.update(key for join in pipeline.joins for key in join.left_keys + join.right_keys)
+
+        columns: dict[Variable, InputColumn] = {}
+        input_names = {}
+        # The driving input is emitted last, which puts its mirrors last in backfill order.
+        for index in (*range(1, len(pipeline.inputs)), 0):
+            variables = [v for v, holder in pipeline.input_indexes.items() if holder == index and v in used]
+            relation = pipeline.inputs[index]
+            if isinstance(relation, Scan):
+                input_names[index], names = (
+                    self._emit_mirror(relation, variables),
+                    [v.name for v in variables],
+                )
+            else:
+                input_names[index], names = self._emit_exchange(relation, variables)
+            columns |= {v: InputColumn(index, name) for v, name in zip(variables, names, strict=True)}
+
+        joins = tuple(
+            Join(
+                join.kind,
+                columns[join.left_keys[0]].input_index,
+                tuple(columns[key].name for key in join.left_keys),
+                tuple(columns[key].name for key in join.right_keys),
+                _build_expression(join.condition, columns) if join.condition else None,
+            )
+            for join in pipeline.joins
+        )
+        return Stage(
+            name=name,
+            inputs=tuple(input_names[index] for index in sorted(input_names)),
+            joins=joins,
+            filter=_build_expression(row_filter, columns) if row_filter else None,
+            outputs=tuple(
+                Output(Column(n, value.type), _build_expression(value, columns)) for n, value in outputs
+            ),
+            key_inputs=(0, *(index for index, join in enumerate(pipeline.joins, 1) if not join.is_unique)),
+            partition_by=partition_by,
+        )
+
+    def _emit_mirror(self, scan: Scan, variables: Sequence[Variable]) -> str:
+        schema = scan.table.schema
+        if (schema.source, schema.name) not in self._mirror_names:
+            self._mirror_names[schema.source, schema.name] = self._reserve_name(
+                f"{schema.source}_{schema.name}"
+            )
+        name = self._mirror_names[schema.source, schema.name]
+        self.mirror_tables.pop(name, None)
+        self.mirror_tables[name] = scan.table
+        self.mirror_columns.setdefault(name, set()).update(variable.name for variable in variables)
+        return name
+
+    def _emit_exchange(self, exchange: Exchange, variables: Sequence[Variable]) -> tuple[str, list[str]]:
+        """Emit the stage of `exchange`, and return its name and the column names of `variables`."""
+        names: dict[Variable, str] = {}
+        # A partition key may repeat a variable, as in `b.x = a.k1 AND b.x = a.k2`.
+        for variable in dict.fromkeys([*variables, *exchange.partition_by]):
+            names[variable] = _make_unique_name(variable.name, names.values())
+        outputs = [(name, exchange.computed.get(v) or Scalar.from_variable(v)) for v, name in names.items()]
+        stage = self.build_stage(exchange.source, outputs, tuple(names[v] for v in exchange.partition_by), "")
+        name = next(
+            (other.name for other in self.stages if msgspec.structs.replace(other, name="") == stage), ""
+        )
+        if not name:
+            suffix = f"by_{'_'.join(stage.partition_by)}" if stage.partition_by else "replicated"
+            name = self._reserve_name(f"{'join' if stage.joins else stage.inputs[0]}_{suffix}")
+            self.stages.append(msgspec.structs.replace(stage, name=name))
+        return name, [names[variable] for variable in variables]
+
+    def _reserve_name(self, text: str) -> str:
+        name = _make_unique_name(re.sub("[^a-z0-9_]", "_", text.lower())[:60], self._relation_names)
+        self._relation_names.add(name)
+        return name
+
+
+def _make_unique_name(name: str, used_names: Collection[str]) -> str:
+    candidates = itertools.chain([name], (f"{name}_{number}" for number in itertools.count(2)))
+    return next(candidate for candidate in candidates if candidate not in used_names)
+
+
+def _build_expression(scalar: Scalar, columns: dict[Variable, InputColumn]) -> Expression:
+    """Return `scalar` as an expression whose arguments and result have carried types."""
+    arguments = tuple(columns[variable] for variable in scalar.variables)
+    if scalar.variable:
+        return Expression("a0", arguments)
+    argument_sql = {
+        variable: f"a{index}" if _is_flat(variable.type) else f"CAST(a{index} AS {variable.type})"
+        for index, variable in enumerate(scalar.variables)
+    }
+    sql = scalar.format_sql(argument_sql.__getitem__)
+    return Expression(sql if _is_flat(scalar.type) else f"CAST({sql} AS VARCHAR)", arguments)
+
+
+def _is_flat(sql_type: str) -> bool:
+    return get_carried_type(sql_type) == sql_type

@@ -1,0 +1,68 @@
+"""Formats a plan for `crossfeed explain`."""
+
+import re
+from collections.abc import Sequence
+
+from crossfeed.model.plan import Expression, Mirror, Plan, Stage
+from crossfeed.model.types import quote_identifier
+
+_ARGUMENT_PATTERN = re.compile(r"""'[^']*'|"[^"]*"|(?<![\w.])a([0-9]+)\b(?! :=)""")
+
+
+def format_plan(plan: Plan) -> str:
+    """Return the mirrors in backfill order, then the stages in dependency order, as lines of text."""
+    lines = [line for mirror in plan.mirrors for line in _format_mirror(mirror)]
+    for stage in plan.stages:
+        lines += _format_stage(stage, is_view=stage is plan.stages[-1])
+    return "\n".join(lines)
+
+
+def _format_mirror(mirror: Mirror) -> list[str]:
+    table = mirror.table
+    shards = f" ({mirror.shard_count} shards)" if mirror.shard_count > 1 else ""
+    partitioning = _format_partitioning(table.primary_key)
+    return [
+        f"mirror {mirror.name}: {table.source}.{table.name}{shards}, {partitioning}",
+        f"  columns {', '.join(_format_name(column.name) for column in table.columns)}",
+    ]
+
+
+def _format_stage(stage: Stage, is_view: bool) -> list[str]:
+    lines = ["view" if is_view else f"stage {stage.name}: {_format_partitioning(stage.partition_by)}"]
+    lines.append(f"  from {stage.inputs[0]} t0")
+    for index, join in enumerate(stage.joins, 1):
+        conditions = [
+            f"t{join.left_input}.{_format_name(left)} = t{index}.{_format_name(right)}"
+            for left, right in zip(join.left_columns, join.right_columns, strict=True)
+        ]
+        conditions += [_format_expression(join.condition)] if join.condition else []
+        cardinality = "" if index in stage.key_inputs else " (at most one match)"
+        lines.append(
+            f"  {join.kind} join {stage.inputs[index]} t{index} on {' AND '.join(conditions)}{cardinality}"
+        )
+    if stage.filter:
+        lines.append(f"  where {_format_expression(stage.filter)}")
+    for output in stage.outputs:
+        column = output.column
+        lines.append(
+            f"  output {_format_name(column.name)} {column.type} = {_format_expression(output.expression)}"
+        )
+    return lines
+
+
+def _format_partitioning(column_names: Sequence[str]) -> str:
+    return f"partitioned by {', '.join(map(_format_name, column_names))}" if column_names else "replicated"
+
+
+def _format_expression(expression: Expression) -> str:
+    def format_argument(match: re.Match[str]) -> str:
+        if match[1] is None or int(match[1]) >= len(expression.arguments):
+            return match[0]
+        column = expression.arguments[int(match[1])]
+        return f"t{column.input_index}.{_format_name(column.name)}"
+
+    return _ARGUMENT_PATTERN.sub(format_argument, expression.sql)
+
+
+def _format_name(name: str) -> str:
+    return name if name.isidentifier() else quote_identifier(name)

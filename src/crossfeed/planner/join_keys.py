@@ -1,0 +1,37 @@
+"""Converts an SQL equality to a pair of keys that the engine can compare by their carried values."""
+
+import re
+
+from crossfeed.model.types import get_carried_type
+from crossfeed.planner.expressions import is_total_conversion
+from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.scalar import Scalar, cast_scalar, compose_scalar
+
+_SIGNED_INTEGERS = {"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}
+# Two values of one of these types are equal exactly if their text forms are.
+_CANONICAL_TEXT_PATTERN = re.compile(
+    r"VARCHAR|JSON|UUID|U?HUGEINT|BIGNUM|BIT|TIME(STAMP)?_(S|MS|NS)|ENUM\(.*\)"
+)
+
+
+def build_keys(left: Scalar, right: Scalar, sandbox: Sandbox) -> tuple[Scalar, Scalar] | None:
+    """Return `Predicate.keys` for `left = right`, or None if the equality cannot be a join key."""
+    if not left.variables or not right.variables or left.is_collated or right.is_collated:
+        return None
+    if {left.type, right.type} <= _SIGNED_INTEGERS:
+        return left, right
+    key_type = sandbox.find_comparison_type(left.type, right.type)
+    if key_type is None:
+        return None
+    has_flat_form = get_carried_type(key_type) != "VARCHAR"
+    if not (has_flat_form or key_type == "INTERVAL" or _CANONICAL_TEXT_PATTERN.fullmatch(key_type)):
+        return None
+    return _convert_key(left, key_type), _convert_key(right, key_type)
+
+
+def _convert_key(key: Scalar, key_type: str) -> Scalar:
+    if key.type != key_type:
+        key = cast_scalar(key, key_type, is_fallible=not is_total_conversion(key.type, key_type))
+    if key_type == "INTERVAL":
+        return compose_scalar(key_type, "normalized_interval(", key, ")")
+    return key

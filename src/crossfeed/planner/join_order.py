@@ -1,0 +1,205 @@
+"""Orders the joins of a logical block: the largest table drives, and the cheapest join comes next.
+
+Inner joins, filters and left joins of one block commute, provided that each step has its variables. But
+they do not commute with errors: `CAST(x AS INTEGER)` may be defined only for the rows that an earlier join
+or filter lets through. So infallible steps run in any order, and a fallible step runs only when no
+infallible one can, and in written order. It then sees no row that the written order would have removed.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+
+from crossfeed.planner.logical import Block, LeftJoin, Predicate, Scan
+from crossfeed.planner.pipeline import JoinKind, KeyPair, Pipeline, join_pipelines, rank_join
+from crossfeed.planner.scalar import Scalar, conjoin_scalars, guard_scalar
+from crossfeed.planner.syntax import build_refusal
+
+_Step = Predicate | LeftJoin
+
+
+@dataclass(frozen=True)
+class _Candidate:
+    """A join that can run now, and the `steps` that it applies."""
+
+    kind: JoinKind
+    left: Pipeline
+    right: Pipeline
+    pairs: Sequence[KeyPair]
+    conditions: Sequence[Scalar]
+    steps: Sequence[_Step]
+
+    @property
+    def is_fallible(self) -> bool:
+        keys = [key for pair in self.pairs for key in (pair.left, pair.right)]
+        return any(scalar.is_fallible for scalar in (*keys, *self.conditions))
+
+
+def order_joins(block: Block) -> Pipeline:
+    """Return a pipeline that computes `block`. Raises `ConfigError` if a join has no equality."""
+    return _JoinOrderer(block).order_joins()
+
+
+class _JoinOrderer:
+    def __init__(self, block: Block) -> None:
+        self._scans = block.scans
+        self._steps = list(block.steps)
+        self._pipelines = [Pipeline.from_scan(scan) for scan in block.scans]
+        self._right_sides = {
+            step: _plan_right_side(step) for step in block.steps if isinstance(step, LeftJoin)
+        }
+
+    def order_joins(self) -> Pipeline:
+        while self._steps:
+            if self._apply_early_filter():
+                continue
+            candidates = [
+                c for step in self._steps for c in self._find_candidates(step, allow_fallible=False)
+            ]
+            if candidates:
+                self._apply_join(min(candidates, key=self._rank_candidate))
+            elif not any(self._apply_fallible_step(step) for step in list(self._steps)):
+                break
+        if self._steps or len(self._pipelines) > 1:
+            raise build_refusal(
+                f"a cross join, or a join with no equality between its sides ({self._describe_unjoined()})",
+                "Join on left_expression = right_expression, combined with other conditions by AND. "
+                "Lists, structs, TIMETZ and collated text cannot be join keys.",
+            )
+        return self._pipelines[0]
+
+    def _rank_candidate(self, candidate: _Candidate) -> tuple[int, int, int]:
+        cost = rank_join(candidate.left, candidate.right, candidate.pairs)
+        return -candidate.left.estimated_row_count, self._pipelines.index(candidate.left), cost
+
+    def _apply_early_filter(self) -> bool:
+        """Apply one filter that is infallible, or that is the next step of a single table's subquery."""
+        for step in self._steps:
+            if isinstance(step, Predicate) and self._is_safe_filter(step) and self._apply_filter(step):
+                return True
+        return False
+
+    def _is_safe_filter(self, predicate: Predicate) -> bool:
+        if not predicate.condition.is_fallible:
+            return True
+        variables = set(predicate.condition.variables)
+        (scan, *other_scans) = predicate.scope
+        own_variables = set(scan.variables.values())
+        earlier_steps = self._steps[: self._steps.index(predicate)]
+        return (
+            not other_scans
+            and variables <= own_variables
+            and not any(isinstance(step, LeftJoin) or step.scope == predicate.scope for step in earlier_steps)
+            and not any(
+                isinstance(step, Predicate)
+                and step.scope == predicate.scope
+                and not step.condition.is_fallible
+                for step in self._steps
+            )
+        )
+
+    def _apply_filter(self, predicate: Predicate) -> bool:
+        for index, pipeline in enumerate(self._pipelines):
+            if pipeline.can_evaluate(predicate.condition):
+                self._pipelines[index] = pipeline.add_filter(predicate.condition)
+                self._steps.remove(predicate)
+                return True
+        return False
+
+    def _apply_fallible_step(self, step: _Step) -> bool:
+        if isinstance(step, Predicate) and self._apply_filter(step):
+            return True
+        candidates = list(self._find_candidates(step, allow_fallible=True))
+        if candidates:
+            self._apply_join(min(candidates, key=self._rank_candidate))
+        return bool(candidates)
+
+    def _apply_join(self, join: _Candidate) -> None:
+        joined = join_pipelines(join.kind, join.left, join.right, join.pairs, join.conditions)
+        self._pipelines = [joined if p is join.left else p for p in self._pipelines if p is not join.right]
+        self._steps = [step for step in self._steps if step not in join.steps]
+
+    def _find_candidates(self, step: _Step, allow_fallible: bool) -> Iterator[_Candidate]:
+        if isinstance(step, LeftJoin):
+            candidates = self._find_left_joins(step)
+        else:
+            candidates = self._find_inner_joins(step)
+        return (candidate for candidate in candidates if allow_fallible or not candidate.is_fallible)
+
+    def _find_inner_joins(self, predicate: Predicate) -> Iterator[_Candidate]:
+        """Yield the join on `predicate` and on all infallible equalities, with each side as the driver."""
+        sides = [p for key in predicate.keys or () for p in self._pipelines if p.can_evaluate(key)]
+        if len(sides) != 2 or sides[0] is sides[1]:
+            return
+        for left, right in (sides, sides[::-1]):
+            pairs = {
+                step: pair
+                for step in self._steps
+                if isinstance(step, Predicate)
+                and (pair := _orient_keys(step, left, right))
+                and (step is predicate or not (pair.left.is_fallible or pair.right.is_fallible))
+            }
+            yield _Candidate("inner", left, right, list(pairs.values()), [], list(pairs))
+
+    def _find_left_joins(self, join: LeftJoin) -> Iterator[_Candidate]:
+        right, predicates = self._right_sides[join]
+        variables = {v for predicate in predicates for v in predicate.condition.variables}
+        for left in self._pipelines:
+            if variables - right.input_indexes.keys() <= left.input_indexes.keys():
+                pairs, conditions = _split_left_join_predicates(predicates, left, right)
+                if pairs:
+                    yield _Candidate("left", left, right, pairs, conditions, [join])
+
+    def _describe_unjoined(self) -> str:
+        scans: list[Scan] = [
+            s for step in self._steps if isinstance(step, LeftJoin) for s in step.right.scans
+        ]
+        if len(self._pipelines) > 1:
+            scans = [s for s in self._scans if s.primary_key[0] not in self._pipelines[0].input_indexes]
+        return f"at {scans[0].label}"
+
+
+def _plan_right_side(join: LeftJoin) -> tuple[Pipeline, list[Predicate]]:
+    """Return the right side with the infallible predicates on it alone, and the remaining predicates."""
+    variables = join.right.variables
+    pushed = [
+        p for p in join.predicates if not p.condition.is_fallible and variables >= set(p.condition.variables)
+    ]
+    right = order_joins(Block(join.right.scans, (*join.right.steps, *pushed)))
+    return right, [predicate for predicate in join.predicates if predicate not in pushed]
+
+
+def _orient_keys(predicate: Predicate, left: Pipeline, right: Pipeline) -> KeyPair | None:
+    if predicate.keys is not None:
+        for left_key, right_key in (predicate.keys, predicate.keys[::-1]):
+            if left.can_evaluate(left_key) and right.can_evaluate(right_key):
+                return KeyPair(left_key, right_key, predicate.condition)
+    return None
+
+
+def _split_left_join_predicates(
+    predicates: Sequence[Predicate], left: Pipeline, right: Pipeline
+) -> tuple[list[KeyPair], list[Scalar]]:
+    """Return the keys of a left join and its other conditions.
+
+    A fallible equality is a key only if there is no infallible one. Each of its sides is then evaluated
+    only where the conditions on that side alone are true, as in `a.kind = 'id' AND a.ref::INTEGER = b.id`.
+    """
+    pairs = {p: pair for p in predicates if (pair := _orient_keys(p, left, right))}
+    infallible = {
+        p: pair for p, pair in pairs.items() if not (pair.left.is_fallible or pair.right.is_fallible)
+    }
+    if pairs and not infallible:
+        predicate, pair = next(iter(pairs.items()))
+        index = predicates.index(predicate)
+        guards = [p.condition for i, p in enumerate(predicates) if i < index or not p.condition.is_fallible]
+
+        def guard_key(key: Scalar, side: Pipeline) -> Scalar:
+            guard = conjoin_scalars([condition for condition in guards if side.can_evaluate(condition)])
+            return guard_scalar(guard, key) if key.is_fallible else key
+
+        pairs = {
+            predicate: replace(pair, left=guard_key(pair.left, left), right=guard_key(pair.right, right))
+        }
+    else:
+        pairs = infallible
+    return list(pairs.values()), [p.condition for p in predicates if p not in pairs]

@@ -1,0 +1,232 @@
+"""A stage under construction, and the choice of how each joined input reaches it.
+
+The invariant is that of `plan.Stage`: every input but the first is replicated, or each of its rows is in
+the partition of all the rows that it matches. A `Pipeline` tracks its partition key to establish this.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from typing import Literal
+
+from crossfeed.planner.logical import Scan
+from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars, guard_scalar
+
+JoinKind = Literal["inner", "left"]
+
+SMALL_TABLE_ROW_COUNT = 100_000
+DIMENSION_ROW_COUNT = 2_000_000
+MAX_REPLICATED_ROW_COUNT = 50_000_000
+REPLICATION_SIZE_RATIO = 5
+
+
+@dataclass(frozen=True, eq=False)
+class Exchange:
+    """The output of the finished stage `source`: its variables and the `computed` ones.
+
+    It is hash-partitioned by `partition_by`, or replicated if that is empty.
+    """
+
+    source: "Pipeline"
+    computed: dict[Variable, Scalar]
+    partition_by: tuple[Variable, ...]
+
+
+@dataclass(frozen=True)
+class PipelineJoin:
+    """A `plan.Join`. `is_unique` is true if no left row has more than one match."""
+
+    kind: JoinKind
+    left_keys: tuple[Variable, ...]
+    right_keys: tuple[Variable, ...]
+    condition: Scalar | None
+    is_unique: bool
+
+
+@dataclass(frozen=True, eq=False)
+class Pipeline:
+    """`inputs` joined from left to right, where all `filters` are true.
+
+    Attributes:
+        input_indexes: The index of the input that holds each variable.
+        partitioning: For each column of the partition key, the variables that equal it unless they are
+            NULL. The first one is the column itself.
+        identity: Variables whose values occur once per shard, as far as the tables' primary keys show.
+        is_identity_unique: Whether the values of `identity` are also unique across shards.
+    """
+
+    inputs: tuple[Scan | Exchange, ...]
+    input_indexes: dict[Variable, int]
+    partitioning: tuple[tuple[Variable, ...], ...]
+    estimated_row_count: int
+    identity: frozenset[Variable] | None
+    is_identity_unique: bool
+    joins: tuple[PipelineJoin, ...] = ()
+    filters: tuple[Scalar, ...] = field(default=())
+
+    @staticmethod
+    def from_scan(scan: Scan) -> "Pipeline":
+        # A source may hold both 0.0 and -0.0 as keys, which a join treats as equal.
+        has_float_key = any(variable.type in ("FLOAT", "DOUBLE") for variable in scan.primary_key)
+        return Pipeline(
+            inputs=(scan,),
+            input_indexes=dict.fromkeys(scan.variables.values(), 0),
+            partitioning=tuple((variable,) for variable in scan.primary_key),
+            estimated_row_count=max(scan.table.estimated_row_count, 0),
+            identity=frozenset(scan.primary_key),
+            is_identity_unique=scan.table.shard_count == 1 and not has_float_key,
+        )
+
+    def can_evaluate(self, scalar: Scalar) -> bool:
+        return all(variable in self.input_indexes for variable in scalar.variables)
+
+    def add_filter(self, condition: Scalar) -> "Pipeline":
+        return replace(self, filters=(*self.filters, condition))
+
+    def is_identified_by(self, keys: Sequence[Scalar]) -> bool:
+        return self.identity is not None and self.identity <= {key.variable for key in keys}
+
+
+@dataclass(frozen=True)
+class KeyPair:
+    """An equality between the two sides of a join. `condition` is the same equality as an expression."""
+
+    left: Scalar
+    right: Scalar
+    condition: Scalar
+
+
+def rank_join(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair]) -> int:
+    """Return 0 for a co-partitioned join, 1 for a replicated one, and 2 if `left` needs a new stage."""
+    if _choose_probe_pairs(left, right, pairs) is None:
+        return 2
+    if _match_partitioning(left, [pair.left for pair in pairs]) is not None:
+        return 0
+    return 1 if _should_replicate(left, right, pairs) else 2
+
+
+def join_pipelines(
+    kind: JoinKind, left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair], conditions: Sequence[Scalar]
+) -> Pipeline:
+    """Return `left` joined to `right` where all `pairs` are equal and all `conditions` are true."""
+    is_unique = right.is_identified_by([pair.right for pair in pairs])
+    # Indexes of the pairs whose values place a row. None replicates the right side.
+    partition_indexes = _match_partitioning(left, [pair.left for pair in pairs])
+    must_repartition = partition_indexes is None and not _should_replicate(left, right, pairs)
+    if must_repartition:
+        right_indexes = _match_partitioning(right, [pair.right for pair in pairs])
+        partition_indexes = right_indexes or list(range(len(pairs)))
+
+    probe_pairs = _choose_probe_pairs(left, right, pairs)
+    left_keys = [pair.left for pair in pairs]
+    if must_repartition or probe_pairs is None:
+        left, left_keys = _finish_stage(left, left_keys, partition_indexes, can_replicate=False)
+        probe_pairs = list(range(len(pairs)))
+
+    right_keys = [pair.right for pair in pairs]
+    is_direct = (
+        not right.joins
+        and partition_indexes is not None
+        and [right_keys[index].variable for index in partition_indexes] == [c[0] for c in right.partitioning]
+        and all(right_keys[index].variable for index in probe_pairs)
+    )
+    if not is_direct:
+        right, right_keys = _finish_stage(right, right_keys, partition_indexes, can_replicate=True)
+
+    residuals = [pair.condition for index, pair in enumerate(pairs) if index not in probe_pairs]
+    conditions = [*right.filters, *residuals, *conditions]
+    # An inner join needs its residual equalities as its own condition only to keep `is_unique` true.
+    join_conditions = conditions if kind == "left" else [c for c in residuals if not c.is_fallible]
+    filters = [condition for condition in conditions if condition not in join_conditions]
+    join_condition = conjoin_scalars(join_conditions)
+    if join_condition is not None and join_condition.is_fallible:
+        join_condition = guard_scalar(conjoin_scalars(left.filters), join_condition)
+    join = PipelineJoin(
+        kind,
+        tuple(left_keys[index].variables[0] for index in probe_pairs),
+        tuple(right_keys[index].variables[0] for index in probe_pairs),
+        join_condition,
+        is_unique and right.is_identity_unique,
+    )
+
+    equal_keys = [(a.variable, b.variable) for a, b in zip(left_keys, right_keys, strict=True) if b.variable]
+    return Pipeline(
+        inputs=left.inputs + right.inputs,
+        input_indexes=left.input_indexes | dict.fromkeys(right.input_indexes, len(left.inputs)),
+        partitioning=tuple(
+            column + tuple(b for a, b in equal_keys if a in column) for column in left.partitioning
+        ),
+        estimated_row_count=max(left.estimated_row_count, 0 if is_unique else right.estimated_row_count),
+        identity=left.identity if is_unique else None,
+        is_identity_unique=left.is_identity_unique and join.is_unique,
+        joins=(*left.joins, join),
+        filters=(*left.filters, *filters),
+    )
+
+
+def _match_partitioning(pipeline: Pipeline, keys: Sequence[Scalar]) -> list[int] | None:
+    """Return, for each column of the partition key, the index of an equal one of `keys`, if all have one."""
+    indexes = []
+    for column in pipeline.partitioning:
+        matches = [index for index, key in enumerate(keys) if key.variable in column]
+        if not matches:
+            return None
+        indexes.append(matches[0])
+    return indexes
+
+
+def _should_replicate(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair]) -> bool:
+    """Return whether to copy `right` to every worker instead of repartitioning `left` by the join key.
+
+    A table that is joined on its primary key is a dimension, and references to it are often skewed.
+    """
+    row_count = right.estimated_row_count
+    if right.is_identified_by([pair.right for pair in pairs]) and row_count <= DIMENSION_ROW_COUNT:
+        return True
+    size_ratio = 1 if row_count <= SMALL_TABLE_ROW_COUNT else REPLICATION_SIZE_RATIO
+    return row_count <= MAX_REPLICATED_ROW_COUNT and row_count * size_ratio <= left.estimated_row_count
+
+
+def _choose_probe_pairs(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair]) -> list[int] | None:
+    """Return the indexes of the pairs that a `plan.Join` can use as keys with no new stage for `left`.
+
+    Their left keys are columns of one input. The other pairs become conditions, so a proper subset is
+    chosen only if it is a primary key of either side: any other could match almost every row.
+    """
+    indexes_by_input: dict[int, list[int]] = {}
+    for index, pair in enumerate(pairs):
+        if pair.left.variable:
+            indexes_by_input.setdefault(left.input_indexes[pair.left.variable], []).append(index)
+    for input_index, indexes in indexes_by_input.items():
+        relation = left.inputs[input_index]
+        origin = Pipeline.from_scan(relation) if isinstance(relation, Scan) else relation.source
+        if (
+            len(indexes) == len(pairs)
+            or right.is_identified_by([pairs[index].right for index in indexes])
+            or origin.is_identified_by([pairs[index].left for index in indexes])
+        ):
+            return indexes
+    return None
+
+
+def _finish_stage(
+    pipeline: Pipeline, keys: Sequence[Scalar], partition_indexes: Sequence[int] | None, can_replicate: bool
+) -> tuple[Pipeline, list[Scalar]]:
+    """End `pipeline`, and return a pipeline that reads its output, and `keys` as columns of that output.
+
+    The output is partitioned by the keys at `partition_indexes`. If that is None, the output is replicated
+    if `can_replicate`, and otherwise stays in its partitions.
+    """
+    variables = [key.variable or Variable("key", key.type) for key in keys]
+    computed = {variable: key for variable, key in zip(variables, keys, strict=True) if not key.variable}
+    partitioning = () if can_replicate else pipeline.partitioning
+    if partition_indexes is not None:
+        partitioning = tuple((variables[index],) for index in partition_indexes)
+    reader = replace(
+        pipeline,
+        inputs=(Exchange(pipeline, computed, tuple(column[0] for column in partitioning)),),
+        input_indexes=dict.fromkeys([*pipeline.input_indexes, *computed], 0),
+        partitioning=partitioning,
+        joins=(),
+        filters=(),
+    )
+    return reader, [Scalar.from_variable(variable) for variable in variables]

@@ -1,0 +1,114 @@
+"""What a view reads, and the text that identifies its definition. Neither needs a source's catalog."""
+
+import itertools
+from collections.abc import Iterator, Mapping
+from contextlib import closing
+from dataclasses import dataclass
+
+import duckdb
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.types import quote_identifier
+from crossfeed.planner.restrictions import check_query
+from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.syntax import (
+    Node,
+    find_view_name,
+    get_common_table_expressions,
+    get_name_path,
+    iterate_nodes,
+    name_view_in_errors,
+)
+
+
+@dataclass(frozen=True)
+class References:
+    """The dependencies of a view, including those of the views that it reads.
+
+    Attributes:
+        canonical_sql: The tokens of all these views. Whitespace, comments, the case of keywords and a
+            trailing semicolon do not change it.
+        tables: `(source_name, name_parts)` of each source table, as typed.
+    """
+
+    canonical_sql: str
+    tables: frozenset[tuple[str, tuple[str, ...]]]
+
+
+def find_references(view_name: str, view_sql: Mapping[str, str]) -> References:
+    """Return the references of `view_name`. Raises `ConfigError` for a cycle or an unsupported construct."""
+    with closing(Sandbox()) as sandbox:
+        queries = parse_views(view_name, view_sql, sandbox)
+    lines = [
+        ("" if name == view_name else f"{quote_identifier(name)}: ") + _normalize_sql(view_sql[name], query)
+        for name, query in queries.items()
+    ]
+    paths = [path for query in queries.values() for path in _find_table_paths(query, frozenset())]
+    return References("\n".join(lines), frozenset((p[0], tuple(p[1:])) for p in paths if len(p) > 1))
+
+
+def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -> dict[str, Node]:
+    """Return the checked queries of `view_name` and of every view that it reads, in dependency order."""
+    queries: dict[str, Node] = {}
+
+    def parse_view(name: str, readers: tuple[str, ...]) -> None:
+        if name in readers:
+            cycle = " -> ".join((*readers[readers.index(name) :], name))
+            raise ConfigError(f"views read each other in a cycle: {cycle}")
+        if name in queries:
+            return
+        with name_view_in_errors(name):
+            query = sandbox.parse_query(view_sql[name])
+            check_query(query)
+            for path in _find_table_paths(query, frozenset()):
+                if len(path) == 1:
+                    parse_view(find_view_name(path[0], view_sql), (*readers, name))
+        queries[name] = query
+
+    parse_view(view_name, ())
+    return queries
+
+
+def _find_table_paths(node: Node, cte_names: frozenset[str]) -> Iterator[list[str]]:
+    """Yield the dotted names of the source tables and views in the query or table reference `node`."""
+    if node["type"] == "SELECT_NODE":
+        for name, definition in get_common_table_expressions(node).items():
+            yield from _find_table_paths(definition["query_node"], cte_names)
+            cte_names |= {name}
+        yield from _find_table_paths(node["from_table"], cte_names)
+    elif node["type"] == "JOIN":
+        yield from _find_table_paths(node["left"], cte_names)
+        yield from _find_table_paths(node["right"], cte_names)
+    elif node["type"] == "SUBQUERY":
+        yield from _find_table_paths(node["subquery"]["node"], cte_names)
+    elif len(path := get_name_path(node)) > 1 or path[0].lower() not in cte_names:
+        yield path
+
+
+def _normalize_sql(sql: str, query: Node) -> str:
+    """Return the tokens of `sql`, in lowercase except for quoted text and names whose case is visible."""
+    names = _find_case_sensitive_names(query)
+    encoded = sql.encode()
+    starts = [*duckdb.tokenize(sql), (len(encoded), None)]
+    tokens = [
+        encoded[start:end].decode().strip()
+        for (start, token_type), (end, _) in itertools.pairwise(starts)
+        if token_type != duckdb.token_type.comment
+    ]
+    return " ".join(t.lower() if t.isidentifier() and t not in names else t for t in tokens if t != ";")
+
+
+def _find_case_sensitive_names(query: Node) -> set[str]:
+    """Return the names in `query` that become column or field names, or that a source looks up."""
+    names: set[str] = set()
+    for node in iterate_nodes(query):
+        names.add(node.get("alias", ""))
+        names.update(node.get("column_name_alias", ()))
+        names.update(entry["value"] for entry in node.get("rename_list", ()))
+        if node["type"] == "BASE_TABLE":
+            names.update(get_name_path(node))
+        elif node["type"] == "SELECT_NODE":
+            names.update(
+                name for cte in get_common_table_expressions(node).values() for name in cte["aliases"]
+            )
+    return names

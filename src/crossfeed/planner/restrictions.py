@@ -1,0 +1,164 @@
+"""Refuses, by name, the SQL constructs that Crossfeed cannot maintain incrementally."""
+
+from contextlib import closing
+from dataclasses import dataclass, field
+from functools import cache
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.syntax import Node, build_refusal, iterate_nodes
+
+_QUERY_HINT = "Apply it in the queries that read the view."
+_CONSTRUCTS_BY_TYPE = {
+    "DISTINCT_MODIFIER": "DISTINCT",
+    "ORDER_MODIFIER": "ORDER BY",
+    "LIMIT_MODIFIER": "LIMIT or OFFSET",
+    "RECURSIVE_CTE_NODE": "a recursive common table expression (WITH RECURSIVE)",
+    "TABLE_FUNCTION": "a table function (such as UNNEST, range or read_csv)",
+    "EXPRESSION_LIST": "VALUES",
+    "PIVOT": "PIVOT or UNPIVOT",
+    "SHOW_REF": "SHOW, DESCRIBE or SUMMARIZE",
+    "EMPTY": "SELECT without FROM",
+    "GROUPING_FUNCTION": "GROUPING",
+}
+_CONSTRUCTS_BY_CLASS = {
+    "SUBQUERY": "a subquery in an expression (scalar, IN, EXISTS or ANY)",
+    "WINDOW": "a window function (OVER)",
+    "PARAMETER": "a query parameter",
+    "POSITIONAL_REFERENCE": "a positional column reference (#n)",
+}
+_CONSTRUCTS_BY_CLAUSE = {
+    "group_expressions": "GROUP BY",
+    "group_sets": "GROUP BY",
+    "having": "HAVING",
+    "qualify": "QUALIFY",
+    "sample": "sampling (USING SAMPLE or TABLESAMPLE)",
+    "at_clause": "time travel (AT)",
+}
+_TABLE_TYPES = {"BASE_TABLE", "JOIN", "SUBQUERY", "SELECT_NODE", "ORDER_MODIFIER"}
+
+# DuckDB's catalog marks these as stable within a query, the same as `year` and `+`, or as constant.
+_CONTEXT_PREFIXES = ("current_", "get_current_", "__internal_", "json_serialize_")
+_CONTEXT_FUNCTIONS = {
+    "alias",
+    "getenv",
+    "getvariable",
+    "in_search_path",
+    "localtime",
+    "localtimestamp",
+    "now",
+    "session_user",
+    "today",
+    "transaction_timestamp",
+    "txid_current",
+    "user",
+    "version",
+}
+
+
+def check_query(query: Node) -> None:
+    """Raise `ConfigError` for the first unsupported construct in `query`."""
+    nodes = list(iterate_nodes(query))
+    for node in nodes:
+        if node.get("class") == "FUNCTION":
+            _check_function(node)
+        elif node.get("class") in _CONSTRUCTS_BY_CLASS:
+            raise build_refusal(_CONSTRUCTS_BY_CLASS[node["class"]], _QUERY_HINT)
+    for node in nodes:
+        if construct := _find_unsupported_construct(node):
+            raise build_refusal(construct)
+
+
+def check_unresolved_name(name: str) -> None:
+    """Raise `ConfigError` if `name`, which is not a column, is a keyword such as `current_date`."""
+    if _depends_on_context(name.lower()):
+        raise _build_nondeterminism_error(name)
+
+
+def _find_unsupported_construct(node: Node) -> str | None:
+    node_type = node["type"]
+    if node_type == "SET_OPERATION_NODE":
+        return f"a set operation ({node['setop_type'].replace('_', ' ')})"
+    if node_type in _CONSTRUCTS_BY_TYPE and node.get("orders") != []:
+        return _CONSTRUCTS_BY_TYPE[node_type]
+    if node.get("aggregate_handling") == "FORCE_AGGREGATES":
+        return "GROUP BY"
+    if node_type == "JOIN":
+        return _find_unsupported_join(node)
+    if node_type == "STAR" and (node["columns"] or node["expr"]):
+        return "COLUMNS(...)"
+    if "class" not in node and "expression" not in node and node_type not in _TABLE_TYPES:
+        return str(node_type)
+    return next((construct for key, construct in _CONSTRUCTS_BY_CLAUSE.items() if node.get(key)), None)
+
+
+def _find_unsupported_join(join: Node) -> str | None:
+    if join["ref_type"] not in ("REGULAR", "NATURAL") and not join["is_implicit"]:
+        return f"{join['ref_type']} JOIN"
+    if join["join_type"] not in ("INNER", "LEFT"):
+        return f"{join['join_type'].replace('OUTER', 'FULL')} JOIN"
+    return None
+
+
+def _check_function(call: Node) -> None:
+    name = call["function_name"].lower()
+    catalog = _load_function_catalog()
+    if name in ("unnest", "unlist"):
+        raise build_refusal("UNNEST", _QUERY_HINT)
+    if name in catalog.aggregates:
+        raise build_refusal(f"the aggregate function {name.removesuffix('_star')}()", _QUERY_HINT)
+    # With one argument, `age` subtracts it from the current date.
+    is_age_from_today = name == "age" and len(call["arguments"]) + bool(call["schema"]) < 2
+    if name in catalog.volatile or _depends_on_context(name) or is_age_from_today:
+        raise _build_nondeterminism_error(f"{name}()")
+    if reason := _find_macro_refusal(name):
+        raise ConfigError(f"{name}() is a macro, and {reason}")
+
+
+def _depends_on_context(name: str) -> bool:
+    return name in _CONTEXT_FUNCTIONS or name.startswith(_CONTEXT_PREFIXES)
+
+
+def _build_nondeterminism_error(name: str) -> ConfigError:
+    return build_refusal(f"the non-deterministic (volatile or time-dependent) function {name}", _QUERY_HINT)
+
+
+@dataclass
+class _FunctionCatalog:
+    aggregates: set[str] = field(default_factory=set)
+    volatile: set[str] = field(default_factory=set)
+    macro_definitions: dict[str, list[str]] = field(default_factory=dict)
+
+
+@cache
+def _load_function_catalog() -> _FunctionCatalog:
+    catalog = _FunctionCatalog()
+    with closing(Sandbox()) as sandbox:
+        sql = "SELECT function_name, function_type, stability, macro_definition FROM duckdb_functions()"
+        for name, function_type, stability, definition in sandbox.fetch_rows(sql):
+            if function_type == "aggregate":
+                catalog.aggregates.add(name)
+            elif function_type == "macro":
+                catalog.macro_definitions.setdefault(name, []).append(definition)
+            elif stability == "VOLATILE":
+                catalog.volatile.add(name)
+    return catalog
+
+
+@cache
+def _find_macro_refusal(name: str) -> str | None:
+    """Return why the expansion of the built-in macro `name` is refused, or None if it is supported."""
+    for definition in _load_function_catalog().macro_definitions.get(name, []):
+        with closing(Sandbox()) as sandbox:
+            expression = sandbox.parse_query(f"SELECT {definition}")["select_list"][0]
+        try:
+            for node in iterate_nodes(expression):
+                if node.get("class") == "COLUMN_REF":
+                    check_unresolved_name(node["column_names"][0])
+                elif node.get("class") == "SUBQUERY":
+                    raise build_refusal(_CONSTRUCTS_BY_CLASS["SUBQUERY"])
+                elif node.get("class") == "FUNCTION" and node["function_name"] not in (name, "error"):
+                    _check_function(node)
+        except ConfigError as error:
+            return error.message
+    return None

@@ -1,0 +1,116 @@
+"""An empty DuckDB database that parses, prints and binds SQL. It never runs a view's query."""
+
+import json
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Any
+
+import duckdb
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.schema import Column
+from crossfeed.model.types import normalize_type, quote_identifier
+from crossfeed.planner.syntax import MAX_SQL_LENGTH, Node, build_refusal
+
+_RESERVED_CATALOGS = {"main", "memory", "system", "temp", "pg_catalog", "information_schema"}
+
+
+class Sandbox:
+    """A connection with no access to files, the network or extensions. Methods raise `ConfigError`."""
+
+    def __init__(self) -> None:
+        self._connection = duckdb.connect(
+            config={
+                "enable_external_access": False,
+                "autoinstall_known_extensions": False,
+                "autoload_known_extensions": False,
+                "threads": 1,
+            }
+        )
+        self.fetch_rows("SET TimeZone = 'UTC'")
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def fetch_rows(self, sql: str, *parameters: str) -> list[tuple[Any, ...]]:
+        try:
+            return self._connection.execute(sql, parameters).fetchall()
+        except duckdb.Error as error:
+            raise _convert_error(error) from None
+
+    def parse_query(self, sql: str) -> Node:
+        """Return the tree of `sql`, which must be exactly one query."""
+        if len(sql) > MAX_SQL_LENGTH:
+            raise ConfigError(f"the SQL has {len(sql):,} characters; the limit is {MAX_SQL_LENGTH:,}")
+        if "\0" in sql:
+            raise ConfigError("the SQL contains a NUL character")
+        result = json.loads(self.fetch_rows("SELECT json_serialize_sql(?)", sql)[0][0])
+        if result["error"] and result["error_type"] == "parser":
+            raise ConfigError(result["error_message"])
+        if result["error"]:
+            raise build_refusal("a statement other than a plain SELECT (such as PIVOT, CREATE or INSERT)")
+        if len(result["statements"]) != 1:
+            raise ConfigError(f"the SQL must be one SELECT statement, but has {len(result['statements'])}")
+        query: Node = result["statements"][0]["node"]
+        return query
+
+    def format_query(self, query: Node) -> str:
+        document = json.dumps({"error": False, "statements": [{"node": query}]})
+        return str(self.fetch_rows("SELECT json_deserialize_sql(?)", document)[0][0])
+
+    def format_expression(self, expression: Node) -> str:
+        """Return the SQL of `expression` without its alias, which is also its name as a column."""
+        query = self._empty_query | {"select_list": [expression | {"alias": ""}]}
+        return self.format_query(query).removeprefix("SELECT ")
+
+    @cached_property
+    def _empty_query(self) -> Node:
+        return self.parse_query("SELECT 1")
+
+    def describe_query(self, sql: str) -> list[Column]:
+        """Bind `sql` and return its output columns."""
+        try:
+            relation = self._connection.sql(sql)
+            return [Column(n, str(t)) for n, t in zip(relation.columns, relation.types, strict=True)]
+        except duckdb.Error as error:
+            raise _convert_error(error) from None
+
+    def create_table(self, path: Sequence[str], columns: Sequence[Column]) -> list[str]:
+        """Create an empty table for the name `source.[schema.]table` in `path`, and return its own path."""
+        catalog = f"{path[0]}_source" if path[0].lower() in _RESERVED_CATALOGS else path[0]
+        names = [quote_identifier(name) for name in (catalog, *path[1:])]
+        self.fetch_rows(f"ATTACH IF NOT EXISTS ':memory:' AS {names[0]}")
+        if len(names) == 3:
+            self.fetch_rows(f"CREATE SCHEMA IF NOT EXISTS {names[0]}.{names[1]}")
+        definitions = ", ".join(f"{quote_identifier(column.name)} {column.type}" for column in columns)
+        self.fetch_rows(f"CREATE OR REPLACE TABLE {'.'.join(names)} ({definitions})")
+        return [catalog, *path[1:]]
+
+    def find_comparison_type(self, left_type: str, right_type: str) -> str | None:
+        """Return the type to which DuckDB casts both operands of `=`, or None if there is no scalar one."""
+        if left_type == right_type:
+            return left_type
+        sql = f"SELECT a = b FROM ({build_empty_query([Column('a', left_type), Column('b', right_type)])})"
+        result = json.loads(self.fetch_rows("SELECT json_serialize_plan(?, optimize := false)", sql)[0][0])
+        if result["error"]:
+            return None
+        left, right = result["plans"][0]["expressions"][0]["children"]
+        if left["type"] != "OPERATOR_CAST":
+            return left_type
+        if right["type"] != "OPERATOR_CAST":
+            return right_type
+        type_id, details = left["return_type"]["id"], left["return_type"]["type_info"]
+        if type_id == "DECIMAL":
+            return f"DECIMAL({details['width']},{details['scale']})"
+        return None if details else normalize_type(type_id)
+
+
+def build_empty_query(columns: Sequence[Column]) -> str:
+    """Return a query whose output has the names and types of `columns`."""
+    items = [f"CAST(NULL AS {column.type}) AS {quote_identifier(column.name)}" for column in columns]
+    return f"SELECT {', '.join(items or ['NULL'])}"
+
+
+def _convert_error(error: duckdb.Error) -> ConfigError:
+    # The excerpt after "LINE" quotes the rewritten query, not the user's text.
+    return ConfigError(str(error).split("\n\nLINE ")[0].strip())
