@@ -1,0 +1,117 @@
+"""The queries that a source and its sessions send beside the replication stream."""
+
+import threading
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import hiredis
+
+from crossfeed.sources.base import ShardContext
+from crossfeed.sources.valkey.connection import Connection, Request
+from crossfeed.sources.valkey.table_copy import UNKNOWN, Value
+from crossfeed.sources.valkey.table_layout import TableLayout, pack_fields
+
+_REPLICATION_INFO_REQUEST = ("INFO", "replication")
+
+
+@dataclass(frozen=True)
+class KeyRead:
+    """The result of one read-only transaction.
+
+    Attributes:
+        values: Per table, the value of each requested key.
+        info: `INFO replication` inside the transaction. Its offset excludes the deletes that the
+            transaction itself causes by reading expired keys.
+        later_info: `INFO replication` after the transaction.
+    """
+
+    values: dict[TableLayout, list[Value]]
+    info: dict[str, str]
+    later_info: dict[str, str]
+
+
+class Client:
+    """Read-only queries on one connection. Thread-safe."""
+
+    def __init__(self, context: ShardContext) -> None:
+        self.connection = Connection(context)
+        self._lock = threading.Lock()
+        # Both are optional. NO-TOUCH keeps scans out of the server's LRU and LFU statistics.
+        self.connection.execute_pipeline([("CLIENT", "SETNAME", "crossfeed"), ("CLIENT", "NO-TOUCH", "ON")])
+
+    def close(self) -> None:
+        self.connection.close()
+
+    def execute(self, *request: bytes | str | int) -> Any:
+        with self._lock:
+            return self.connection.execute(*request)
+
+    def execute_pipeline(self, requests: Sequence[Request]) -> list[Any]:
+        """Return the replies to `requests`. Raises for the first error reply."""
+        with self._lock:
+            replies = self.connection.execute_pipeline(requests)
+        for request, reply in zip(requests, replies, strict=True):
+            if isinstance(reply, hiredis.ReplyError):
+                raise self.connection.translate_error_reply(request[0], str(reply))
+        return replies
+
+    def fetch_info(self, section: str) -> dict[str, str]:
+        return _parse_info(self.execute("INFO", section))
+
+    def declares_keys(self, command_name: bytes) -> bool:
+        """Return whether the server knows key arguments of the command."""
+        (description,) = self.execute("COMMAND", "INFO", command_name)
+        first_key_index, key_specifications = 3, 8
+        return bool(description and (description[first_key_index] or description[key_specifications]))
+
+    def scan_keys(self, layout: TableLayout, cursor: bytes, count: int) -> tuple[bytes | None, list[bytes]]:
+        """Return the next cursor, or None at the end, and the table's keys among about `count` keys."""
+        key_type = "hash" if layout.is_hash else "string"
+        request = ("SCAN", cursor, "MATCH", layout.pattern.glob, "COUNT", count, "TYPE", key_type)
+        cursor, keys = self.execute(*request)
+        return None if cursor == b"0" else cursor, list(filter(layout.pattern.match, keys))
+
+    def read_keys(self, keys: Mapping[TableLayout, Sequence[bytes]], *, checks_existence: bool) -> KeyRead:
+        """Read the non-empty lists of `keys` atomically.
+
+        A hash without any captured field reads like a missing key. `checks_existence` tells them apart at
+        the cost of a second command per key. Without it their value is `UNKNOWN`.
+        """
+        requests: list[Request] = [("MULTI",)]
+        for layout, table_keys in keys.items():
+            if not layout.is_hash:
+                requests.append(("MGET", *table_keys))
+                continue
+            if layout.fields:
+                requests += [("HMGET", key, *layout.fields) for key in table_keys]
+            if checks_existence or not layout.fields:
+                requests += [("HLEN", key) for key in table_keys]
+        requests += [_REPLICATION_INFO_REQUEST, ("EXEC",), _REPLICATION_INFO_REQUEST]
+        *_, results, later_info = self.execute_pipeline(requests)
+        for request, result in zip(requests[1:], results, strict=False):
+            if isinstance(result, hiredis.ReplyError) and not str(result).startswith("WRONGTYPE"):
+                raise self.connection.translate_error_reply(request[0], str(result))
+        remaining = iter(results)
+        values: dict[TableLayout, list[Value]] = {}
+        for layout, table_keys in keys.items():
+            if not layout.is_hash:
+                values[layout] = next(remaining)
+                continue
+            rows: list = [next(remaining) if layout.fields else [] for _ in table_keys]
+            has_lengths = checks_existence or not layout.fields
+            lengths = [next(remaining) if has_lengths else None for _ in table_keys]
+            values[layout] = list(map(_pack_hash, rows, lengths))
+        return KeyRead(values, _parse_info(next(remaining)), _parse_info(later_info))
+
+
+def _pack_hash(fields: list | hiredis.ReplyError, length: int | hiredis.ReplyError | None) -> Value:
+    if isinstance(fields, hiredis.ReplyError) or isinstance(length, hiredis.ReplyError) or length == 0:
+        return None
+    if length is None and fields.count(None) == len(fields):
+        return UNKNOWN
+    return pack_fields(fields)
+
+
+def _parse_info(reply: bytes) -> dict[str, str]:
+    return dict(line.split(":", 1) for line in reply.decode(errors="replace").splitlines() if ":" in line)

@@ -1,0 +1,222 @@
+"""A RESP2 connection that raises only Crossfeed's errors.
+
+The replication stream needs the raw socket, which client libraries do not expose.
+"""
+
+import contextlib
+import socket
+import ssl
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+from urllib.parse import parse_qsl, unquote, urlsplit
+
+import hiredis
+
+from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
+from crossfeed.sources.base import ShardContext
+
+_TIMEOUT_SECONDS = 10.0
+_ACL_COMMANDS = (
+    "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hmget +hlen +mget +command|info"
+)
+
+# hiredis moves its unread buffer after every kilobyte that it parses, so large reads are slower.
+_RECEIVE_SIZE = 16384
+_URL_HINT = (
+    "Write valkey://[USER:PASSWORD@]HOST[:PORT][/DATABASE], or valkeys:// for TLS, and percent-encode "
+    "the characters / ? # [ ] in the password."
+)
+_TLS_PARAMETERS = ("ssl_ca_certs", "ssl_certfile", "ssl_keyfile")
+
+Request = tuple[bytes | str | int, ...]
+
+encode_command: Callable[[Any], bytes] = hiredis.pack_command
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """The parts of a source URL."""
+
+    host: str
+    port: int
+    database: int
+    username: str
+    password: str = field(repr=False)
+    tls_context: ssl.SSLContext | None
+
+
+def parse_url(url: str, label: str) -> Endpoint:
+    """Parse `url`. Errors quote no part of it, because a malformed URL has its password in any part."""
+    try:
+        parts = urlsplit(url.strip())
+        parameters = dict(parse_qsl(parts.query))
+        database = int(parameters.pop("db", None) or parts.path.strip("/") or 0)
+        port = parts.port or 6379
+    except ValueError:
+        raise ConfigError(f"{label}: the URL has an invalid port or database number.", _URL_HINT) from None
+    if parts.scheme not in ("valkey", "valkeys", "redis", "rediss") or not parts.hostname or parts.fragment:
+        raise ConfigError(f"{label}: the URL is not a Valkey URL.", _URL_HINT)
+    uses_tls = parts.scheme in ("valkeys", "rediss")
+    if not set(parameters) <= set(_TLS_PARAMETERS if uses_tls else ()):
+        raise ConfigError(
+            f"{label}: the URL has an unsupported query parameter.",
+            f"Supported are db and, with valkeys:// or rediss://, {', '.join(_TLS_PARAMETERS)}.",
+        )
+    tls_context = _create_tls_context(parameters, label) if uses_tls else None
+    username, password = unquote(parts.username or ""), unquote(parts.password or "")
+    if parts.password is None:  # valkey-cli reads a lone user-info component as the password.
+        username, password = "", username
+    return Endpoint(parts.hostname, port, database, username, password, tls_context)
+
+
+def _create_tls_context(parameters: dict[str, str], label: str) -> ssl.SSLContext:
+    try:
+        context = ssl.create_default_context(cafile=parameters.get("ssl_ca_certs"))
+        if "ssl_certfile" in parameters:
+            context.load_cert_chain(parameters["ssl_certfile"], parameters.get("ssl_keyfile"))
+    except OSError as error:
+        raise ConfigError(
+            f"{label}: cannot load the TLS files {parameters}: {error}.", "Each must be a readable PEM file."
+        ) from None
+    return context
+
+
+class Connection:
+    """An authenticated connection to the URL's database. Only `close` may be called concurrently."""
+
+    def __init__(self, context: ShardContext) -> None:
+        self.endpoint = endpoint = parse_url(context.url, context.label)
+        self.label = f"{context.label} ({endpoint.host}:{endpoint.port})"
+        self._rate_limiter = context.rate_limiter
+        self._reader = hiredis.Reader()
+        with self._translate_errors():
+            self._socket = socket.create_connection((endpoint.host, endpoint.port), _TIMEOUT_SECONDS)
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if endpoint.tls_context:
+                self._socket = endpoint.tls_context.wrap_socket(self._socket, server_hostname=endpoint.host)
+        try:
+            self._authenticate()
+            self._select_database()
+        except CrossfeedError:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+        self._socket.close()
+
+    def execute(self, *request: bytes | str | int) -> Any:
+        """Return the reply to one command. Raises for an error reply."""
+        (reply,) = self.execute_pipeline([request])
+        if isinstance(reply, hiredis.ReplyError):
+            raise self.translate_error_reply(request[0], str(reply))
+        return reply
+
+    def execute_pipeline(self, requests: Sequence[Request]) -> list[Any]:
+        """Return the replies to `requests`, error replies included, in one round trip."""
+        self._rate_limiter.acquire()
+        self.send(requests)
+        replies: list[Any] = []
+        while len(replies) < len(requests):
+            if not (data := self.poll(_TIMEOUT_SECONDS)):
+                raise TransientError(f"{self.label} has not replied for {_TIMEOUT_SECONDS:g} seconds.")
+            replies += self.parse(data)
+        return replies
+
+    def send(self, requests: Sequence[Request]) -> None:
+        with self._translate_errors():
+            self._socket.settimeout(_TIMEOUT_SECONDS)
+            self._socket.sendall(b"".join(map(encode_command, requests)))
+
+    def poll(self, timeout: float) -> bytes:
+        """Return the next bytes from the server, or no bytes after the positive `timeout`."""
+        with self._translate_errors():
+            self._socket.settimeout(timeout)
+            try:
+                data = self._socket.recv(_RECEIVE_SIZE)
+            except TimeoutError:
+                return b""
+            if not data:
+                raise ConnectionError("the server closed the connection")
+            return data
+
+    def parse(self, data: bytes) -> list[Any]:
+        """Return the RESP values that `data` completes."""
+        self._reader.feed(data)
+        try:
+            values = []
+            while (value := self._reader.gets()) is not False:
+                values.append(value)
+        except hiredis.ProtocolError:
+            raise ConfigError(
+                f"{self.label} does not reply in the Valkey protocol.", "Check the URL's host and port."
+            ) from None
+        return values
+
+    def translate_error_reply(self, command_name: object, reply: str) -> CrossfeedError:
+        """Return the exception for the error `reply` to `command_name`."""
+        code = reply.partition(" ")[0]
+        message = f"{self.label} rejected {command_name}: {reply}"
+        if code == "NOAUTH":
+            return ConfigError(f"{self.label} requires a password.", _URL_HINT)
+        if code == "NOPERM":
+            user = self.endpoint.username or "default"
+            return ConfigError(message, f"Run: ACL SETUSER {user} {_ACL_COMMANDS} %R~*")
+        if reply.startswith("ERR unknown command"):
+            return ConfigError(
+                message,
+                f"Enable {command_name}: remove its rename-command line from the server's configuration, or "
+                "ask the provider of a managed service. Otherwise use a self-hosted server.",
+            )
+        if code == "DENIED":
+            return ConfigError(message, "Set a password on the server, and add it to the URL.")
+        return TransientError(message)
+
+    def _authenticate(self) -> None:
+        username, password = self.endpoint.username, self.endpoint.password
+        if not (username or password):
+            return
+        (reply,) = self.execute_pipeline([("AUTH", username, password) if username else ("AUTH", password)])
+        if not isinstance(reply, hiredis.ReplyError):
+            return
+        # The reply is not quoted, because "unknown command" replies repeat the arguments.
+        if "max number of clients" in str(reply):
+            raise TransientError(f"{self.label} has reached its maxclients limit.")
+        if "without any password configured" in str(reply):
+            raise ConfigError(
+                f"{self.label} has no password configured.", "Remove the password from the URL."
+            )
+        raise ConfigError(
+            f"{self.label} rejected the password of user {username or 'default'!r}.",
+            f"Correct the user name and password in the URL. {_URL_HINT}",
+        )
+
+    def _select_database(self) -> None:
+        database = self.endpoint.database
+        if database == 0:
+            return
+        (reply,) = self.execute_pipeline([("SELECT", database)])
+        if not isinstance(reply, hiredis.ReplyError):
+            return
+        if "out of range" in str(reply) or "cluster mode" in str(reply):
+            raise ConfigError(
+                f"{self.label} has no database {database}: {reply}", "Correct the URL's database number."
+            )
+        raise self.translate_error_reply("SELECT", str(reply))
+
+    @contextlib.contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except ssl.SSLCertVerificationError as error:
+            raise ConfigError(
+                f"{self.label} has an untrusted TLS certificate: {error.verify_message}",
+                "Use the certificate's host name in the URL, and add ?ssl_ca_certs=PATH for a private CA.",
+            ) from None
+        except (OSError, UnicodeError) as error:
+            raise TransientError(
+                f"{self.label} is unreachable: {error}.",
+                "Check that the server is running, and the URL's host, port and scheme (valkeys:// for TLS).",
+            ) from None

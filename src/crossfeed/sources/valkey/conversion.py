@@ -1,0 +1,103 @@
+"""Conversion of stored bytes to a column's type, without loss.
+
+DuckDB parses the text, but its casts round `1.5` to the integer 2 and drop the time of day from a date. So
+a cast counts only if the text also has a form that the type holds exactly.
+"""
+
+import re
+from decimal import Decimal, InvalidOperation
+from functools import cache
+
+import duckdb
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.model.types import get_arrow_type, get_carried_type
+
+_EXACT_NUMBER_TYPE = re.compile(r"U?(?:TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL\(\d+,(\d+)\)")
+_DATE = r"\d{4,}[-/]\d\d?[-/]\d\d?"
+_TIME = r"\d\d?:\d\d(:\d\d(\.\d{0,6}0*)?)?"
+_UTC = r"( ?(Z|UTC|[+-]00(:?00)?))?"
+_EXACT_FORMS = {
+    "BOOLEAN": ".*",
+    "UUID": ".*",
+    "JSON": ".*",
+    "DATE": rf"{_DATE}([ T]00:00(:00(\.0*)?)?{_UTC})?|-?infinity",
+    "TIME": _TIME,
+    "TIMESTAMP": rf"{_DATE}([ T]{_TIME}{_UTC})?|-?infinity",
+    "TIMESTAMP WITH TIME ZONE": rf"{_DATE}([ T]{_TIME}([^\d.:].*)?)?|-?infinity",
+}
+
+
+class ConversionError(ValueError):
+    """The value at `index` does not convert."""
+
+    def __init__(self, index: int) -> None:
+        super().__init__(index)
+        self.index = index
+
+
+def convert_values(values: pa.Array, sql_type: str, *, is_key: bool) -> pa.Array:
+    """Convert the binary array `values` to the Arrow type that carries `sql_type`.
+
+    If `is_key`, only the canonical text of each value is accepted, so that distinct keys stay distinct.
+    """
+    if sql_type == "BLOB":
+        return values
+    texts = _decode_utf8(values)
+    if sql_type == "VARCHAR":
+        return texts
+    condition = "text = value::VARCHAR" if is_key else _build_exactness_condition(sql_type)
+    with _get_database().cursor() as cursor:
+        cursor.register("texts", pa.table({"text": texts}))
+        result = cursor.sql(
+            f"SELECT value::{get_carried_type(sql_type)} AS value, "
+            f"text IS NULL OR (value IS NOT NULL AND ({condition})) AS is_exact "
+            f"FROM (SELECT text, TRY_CAST(text AS {sql_type}) AS value FROM texts)"
+        ).to_arrow_table()
+    converted = result["value"].cast(get_arrow_type(sql_type)).combine_chunks()
+    may_have_exponent = not is_key and _EXACT_NUMBER_TYPE.fullmatch(sql_type)
+    for index in pc.indices_nonzero(pc.invert(result["is_exact"])).to_pylist():
+        if not (may_have_exponent and _is_same_number(texts[index].as_py(), converted[index].as_py())):
+            raise ConversionError(index)
+    return converted
+
+
+@cache
+def _get_database() -> duckdb.DuckDBPyConnection:
+    database = duckdb.connect(config={"threads": 1})
+    database.execute("SET GLOBAL TimeZone = 'UTC'")
+    return database
+
+
+def _build_exactness_condition(sql_type: str) -> str:
+    """Return an SQL condition under which the non-NULL cast `value` equals its `text`."""
+    if match := _EXACT_NUMBER_TYPE.fullmatch(sql_type):
+        return rf"regexp_full_match(text, '[+-]?\d+(\.\d{{0,{match[1] or 0}}}0*)?')"
+    if sql_type in ("FLOAT", "DOUBLE"):
+        overflows = "isinf(value) AND text NOT ILIKE '%inf%'"
+        underflows = "value = 0 AND regexp_matches(text, '^[^eE]*[1-9]')"
+        return f"NOT ({overflows}) AND NOT ({underflows})"
+    if sql_type in _EXACT_FORMS:
+        return rf"regexp_full_match(text, '(?is)\s*({_EXACT_FORMS[sql_type]})\s*')"
+    without_quoting = """regexp_replace({}, '[\\s"'']', '', 'g')"""
+    return f"{without_quoting.format('text')} = {without_quoting.format('value::VARCHAR')}"
+
+
+def _is_same_number(text: str, value: int | Decimal | str | None) -> bool:
+    try:
+        return value is not None and Decimal(text) == Decimal(value)
+    except InvalidOperation:
+        return False
+
+
+def _decode_utf8(values: pa.Array) -> pa.Array:
+    try:
+        return values.cast(pa.large_string())
+    except pa.ArrowInvalid:
+        for index, value in enumerate(values.to_pylist()):
+            try:
+                (value or b"").decode()
+            except UnicodeDecodeError:
+                raise ConversionError(index) from None
+        raise

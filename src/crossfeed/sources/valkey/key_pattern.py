@@ -1,0 +1,61 @@
+"""Key patterns such as `tier:{customer_id}`."""
+
+import re
+import string
+from collections.abc import Mapping
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+_TEXT_TYPE_PREFIXES = ("VARCHAR", "BLOB", "TIME")
+# Tried first, so that the hyphens in these values are not taken for a separator of the pattern.
+_HYPHENATED_SHAPES = {"UUID": "[0-9a-f]{8}-[0-9a-f-]{27}|", "DATE": r"\d{4}-\d\d-\d\d|"}
+
+
+class KeyPattern:
+    """Literal text with `{column}` placeholders. `{{` and `}}` are literal braces.
+
+    A placeholder matches the shortest text that lets the rest match. That text has no colon, unless values
+    of the column's type can have one.
+
+    Attributes:
+        column_names: The placeholders, in order.
+        glob: For `SCAN MATCH`. Matches a superset of the keys.
+        match: Returns a true value if its argument is a key of the pattern.
+    """
+
+    def __init__(self, text: str, column_types: Mapping[str, str]) -> None:
+        """Raises `ValueError` with the cause if `text` is invalid."""
+        names: list[str] = []
+        regex, glob = "(?s)", ""
+        for literal, name, format_spec, conversion in string.Formatter().parse(text):
+            # Both `re` and Arrow's RE2 read \xNN as one byte of a binary string.
+            regex += "".join(f"\\x{byte:02x}" for byte in literal.encode())
+            glob += re.sub(r"[*?\[\]\\]", r"\\\g<0>", literal)
+            if name is None:
+                continue
+            if format_spec or conversion:
+                raise ValueError(f"the placeholder of {name!r} has text after the column name")
+            if name not in column_types:
+                raise ValueError(f"the placeholder {{{name}}} is not in columns ({', '.join(column_types)})")
+            if name in names:
+                raise ValueError(f"the placeholder {{{name}}} occurs twice")
+            if names and regex.endswith(")"):
+                raise ValueError(f"no text separates the placeholders {{{names[-1]}}} and {{{name}}}")
+            sql_type = column_types[name]
+            character = "." if sql_type.startswith(_TEXT_TYPE_PREFIXES) else "[^:]"
+            regex += f"(?P<column{len(names)}>{_HYPHENATED_SHAPES.get(sql_type, '')}{character}*?)"
+            glob += "*"
+            names.append(name)
+        if not names:
+            raise ValueError("it has no {column} placeholder")
+        self.text = text
+        self.column_names = tuple(names)
+        self.glob = glob.encode()
+        self.match = re.compile(regex.encode()).fullmatch
+        self._regex = regex
+
+    def split_keys(self, keys: pa.Array) -> dict[str, pa.Array]:
+        """Return the bytes of each placeholder in the binary array `keys`, which all match."""
+        groups = pc.extract_regex(keys, rf"\A{self._regex}\z")
+        return dict(zip(self.column_names, groups.flatten(), strict=True))

@@ -1,0 +1,160 @@
+"""A capture session: the difference between consecutive exact states of the table copies.
+
+A change is the complete row at a checkpoint, so it is a blind write whatever commands produced it. A full
+resync needs no separate path: it starts a scan, and the next difference spans the gap.
+
+Backfill chunks come from the copies at a checkpoint, never from between two. A value that changes and
+changes back between checkpoints is in no difference, so nothing would correct a chunk that had seen it.
+"""
+
+import contextlib
+import math
+import threading
+import zlib
+from collections import deque
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+
+from crossfeed.config.sources import ValkeyConfig
+from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.errors import DataError
+from crossfeed.model.positions import Checkpoint, LogOffset, Position
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, SourceSession
+from crossfeed.sources.valkey.client import Client
+from crossfeed.sources.valkey.connection import Connection
+from crossfeed.sources.valkey.follower import Follower
+from crossfeed.sources.valkey.state import ChunkDescriptor, ResumeToken, StateLog, decode_record
+from crossfeed.sources.valkey.stream import ReplicationStream
+from crossfeed.sources.valkey.table_copy import Difference, TableCopy
+from crossfeed.sources.valkey.table_layout import TableLayout
+
+_MAX_BATCH_BYTES = 64 << 20
+_ROW_OVERHEAD_BYTES = 256
+
+
+class ValkeySession(SourceSession):
+    def __init__(self, context: ShardContext[ValkeyConfig], request: SessionRequest) -> None:
+        self._chunk_row_count = request.chunk_row_count
+        self._tables = {t.name: TableCopy(TableLayout(context, t.name, t.columns)) for t in request.tables}
+        self._batches: deque[LogBatch] = deque()
+        self._has_skipped_to_head = False
+        # Guards `_committed_offset`, `_chunk_keys` and the tables' committed values.
+        self._lock = threading.Lock()
+        self._committed_offset = 0
+        self._chunk_keys: dict[tuple[str, bytes], list[bytes]] = {}
+        tables = list(self._tables.values())
+        position = request.checkpoint.position if request.checkpoint else Position(0, 0)
+        token = decode_record(request.checkpoint.resume_token, ResumeToken) if request.checkpoint else None
+        with contextlib.ExitStack() as connections:
+            client = connections.enter_context(contextlib.closing(Client(context)))
+            connection = connections.enter_context(contextlib.closing(Connection(context)))
+            self._stream = ReplicationStream(
+                connection, client, token.replication_id if token else None, position.offset
+            )
+            self._state_log = StateLog(tables, connection.endpoint.database)
+            self._new_tables, self._redefined_tables = self._state_log.restore(request.state)
+            if token and self._stream.is_continued:
+                self._generation, selected_database = position.generation, token.selected_database
+            else:
+                self._generation, selected_database = position.generation + 1, self._stream.initial_database
+                for table in tables:
+                    table.start_scan()
+            self._follower = Follower(client, self._stream, tables, selected_database)
+            self._connections = connections.pop_all()
+
+    def read_log(self, duration: float) -> LogBatch:
+        if not self._batches and self._follower.advance(duration):
+            try:
+                self._commit()
+                self._has_skipped_to_head = False
+            except DataError:
+                # The value may have been corrected since. Otherwise every restart would fail here again.
+                if self._has_skipped_to_head:
+                    raise
+                self._has_skipped_to_head = True
+                self._follower.require_head()
+        return self._batches.popleft() if self._batches else LogBatch({}, None)
+
+    def fetch_head(self) -> LogOffset:
+        return (self._generation, self._follower.fetch_head_offset())
+
+    def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
+        chunk_count = max(1, math.ceil(len(self._tables[table.name].committed) / self._chunk_row_count))
+        return _encode_descriptors(chunk_count, start.position.log_offset)
+
+    def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
+        table_copy = self._tables[table.name]
+        with self._lock:
+            if (table.name, descriptor) not in self._chunk_keys:
+                self._partition_keys(table_copy, decode_record(descriptor, ChunkDescriptor))
+            committed = table_copy.committed
+            keys = [key for key in self._chunk_keys.pop((table.name, descriptor)) if key in committed]
+            values = [committed[key] for key in keys]
+            high_offset = (self._generation, self._committed_offset)
+        rows = table_copy.layout.build_rows(keys, values)
+        return Chunk(rows.select(table.arrow_schema.names), high_offset)
+
+    def close(self) -> None:
+        self._connections.close()
+
+    def _partition_keys(self, table: TableCopy, descriptor: ChunkDescriptor) -> None:
+        """Assign the keys to all chunks of a plan in one pass. The log inserts any later key."""
+        partitions: list[list[bytes]] = [[] for _ in range(descriptor.chunk_count)]
+        for key in table.committed:
+            partitions[zlib.crc32(key) % descriptor.chunk_count].append(key)
+        descriptors = _encode_descriptors(descriptor.chunk_count, descriptor.start_offset)
+        for data, keys in zip(descriptors, partitions, strict=True):
+            self._chunk_keys[table.layout.schema.name, data] = keys
+
+    def _commit(self) -> None:
+        """Queue the batches that lead to the stream's offset, at which the copies are exact."""
+        differences = {table: table.compute_difference() for table in self._tables.values()}
+        batches: list[dict[str, Changes]] = [{}]
+        for name, table in self._tables.items():
+            # Converting a new table's rows keeps values that are not valid rows out of the copy.
+            for changes in _build_changes(table, differences[table], table in self._redefined_tables):
+                if table not in self._new_tables:
+                    if name in batches[-1]:
+                        batches.append({})
+                    batches[-1][name] = changes
+        with self._lock:
+            for table, difference in differences.items():
+                table.commit(difference)
+            self._committed_offset = self._stream.offset
+        self._new_tables.clear()
+        self._redefined_tables.clear()
+        self._batches += [LogBatch(changes, None) for changes in batches[:-1]]
+        state_update = self._state_log.build_update(differences)
+        self._batches.append(LogBatch(batches[-1], self._build_checkpoint(), state_update))
+
+    def _build_checkpoint(self) -> Checkpoint:
+        replication_id, offset = self._stream.replication_id, self._stream.offset
+        token = ResumeToken(replication_id, self._follower.interpreter.selected_database)
+        position = Position(self._generation, offset, f"{replication_id}:{offset}")
+        return Checkpoint(position, msgspec.msgpack.encode(token))
+
+
+def _encode_descriptors(chunk_count: int, start_offset: LogOffset) -> list[bytes]:
+    return [
+        msgspec.msgpack.encode(ChunkDescriptor(index, chunk_count, start_offset))
+        for index in range(chunk_count)
+    ]
+
+
+def _build_changes(table: TableCopy, difference: Difference, truncates: bool) -> Iterator[Changes]:
+    """Return `difference` in parts of about `_MAX_BATCH_BYTES`."""
+    if truncates:
+        yield Changes(table.layout.schema.arrow_schema.empty_table(), np.empty(0, np.uint8), truncate=True)
+    if not difference:
+        return
+    keys, values = list(difference), list(difference.values())
+    size = sum(map(len, filter(None, values))) + _ROW_OVERHEAD_BYTES * len(keys)
+    row_count = max(1, len(keys) * _MAX_BATCH_BYTES // size)
+    for start in range(0, len(keys), row_count):
+        part = values[start : start + row_count]
+        is_deleted = [value is None for value in part]
+        operations = np.where(is_deleted, Operation.DELETE, Operation.UPSERT).astype(np.uint8)
+        yield Changes(table.layout.build_rows(keys[start : start + row_count], part), operations)

@@ -1,0 +1,106 @@
+"""The connector for Valkey and Redis. Tables are declared in the configuration."""
+
+import contextlib
+from collections import Counter
+from collections.abc import Sequence
+
+import hiredis
+
+from crossfeed.config.sources import ValkeyConfig
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.valkey.client import Client
+from crossfeed.sources.valkey.session import ValkeySession
+from crossfeed.sources.valkey.stream import HANDSHAKE_REQUEST
+from crossfeed.sources.valkey.table_layout import TableLayout
+
+_SAMPLE_KEY_COUNT = 1000
+
+
+class ValkeySource(Source[ValkeyConfig]):
+    def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
+        layout = TableLayout(self.context, self._resolve_table_name(".".join(name_parts)))
+        with contextlib.closing(Client(self.context)) as client:
+            _check_server(client)
+            sample = _sample_keys(client)
+            key_count = client.execute("DBSIZE")
+        match_count = sum(1 for key in sample if layout.pattern.match(key))
+        return TableDescription(layout.schema, key_count * match_count // max(len(sample), 1))
+
+    def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
+        layouts = [TableLayout(self.context, self._resolve_table_name(t.name), t.columns) for t in tables]
+        with contextlib.closing(Client(self.context)) as client:
+            _check_server(client)
+            _check_replication(client)
+            client.declares_keys(b"GET")
+            sample = _sample_keys(client)
+            for layout in layouts:
+                _check_table(client, layout, list(filter(layout.pattern.match, sample)))
+
+    def open_session(self, request: SessionRequest) -> SourceSession:
+        return ValkeySession(self.context, request)
+
+    def _resolve_table_name(self, name: str) -> str:
+        declared = self.context.config.tables
+        if name in declared:
+            return name
+        matches = [candidate for candidate in declared if candidate.lower() == name.lower()]
+        if len(matches) == 1:
+            return matches[0]
+        if matches:
+            raise ConfigError(
+                f"{self.context.label}: the table name {name!r} matches {' and '.join(matches)}.",
+                "Write the name in the letter case of its declaration.",
+            )
+        raise ConfigError(
+            f"{self.context.label} has no table {name!r}. Declared tables: {', '.join(declared) or 'none'}.",
+            f"Add [sources.{self.context.source_name}.tables.{name}] with, for example, "
+            f'key_pattern = "{name}:{{id}}" and columns = {{ id = "BIGINT", name = "VARCHAR" }}.',
+        )
+
+
+def _sample_keys(client: Client) -> list[bytes]:
+    return client.execute("SCAN", 0, "COUNT", _SAMPLE_KEY_COUNT)[1]
+
+
+def _check_server(client: Client) -> None:
+    label = client.connection.label
+    info = client.fetch_info("server")
+    mode = info.get("server_mode") or info.get("redis_mode")
+    if mode == "cluster":
+        raise ConfigError(
+            f"{label} runs in cluster mode, which is not supported.",
+            "Use servers with cluster-enabled no, and list one URL per shard in urls.",
+        )
+    if mode == "sentinel":
+        raise ConfigError(
+            f"{label} is a Sentinel, which holds no data.",
+            "Use the address that SENTINEL GET-MASTER-ADDR-BY-NAME returns, or a name that follows it.",
+        )
+    version = info.get("redis_version", "0")
+    if int(version.partition(".")[0]) < 7:
+        raise ConfigError(f"{label} has version {version}.", "Upgrade to Valkey, or to Redis 7.0 or later.")
+
+
+def _check_replication(client: Client) -> None:
+    client.execute(*HANDSHAKE_REQUEST)
+    # The server checks that PSYNC exists and is permitted, then rejects the offset and starts nothing.
+    (reply,) = client.connection.execute_pipeline([("PSYNC", "?", "invalid")])
+    if isinstance(reply, hiredis.ReplyError) and "not an integer" not in str(reply):
+        raise client.connection.translate_error_reply("PSYNC", str(reply))
+
+
+def _check_table(client: Client, layout: TableLayout, sample: Sequence[bytes]) -> None:
+    example_key = layout.pattern.text.format_map(dict.fromkeys(layout.pattern.column_names, 0)).encode()
+    client.read_keys({layout: [example_key]}, checks_existence=True)
+    type_counts = Counter(client.execute_pipeline([("TYPE", key) for key in sample]))
+    del type_counts[b"none"]
+    expected_type = b"hash" if layout.is_hash else b"string"
+    if type_counts and expected_type not in type_counts:
+        actual_type = type_counts.most_common(1)[0][0].decode()
+        raise ConfigError(
+            f"{client.connection.label}: the sampled keys that match {layout.pattern.text!r} have type "
+            f"{actual_type}, but {layout.section} declares {expected_type.decode()} keys.",
+            "Set value_column for string keys, and omit it for hash keys. Other types cannot be tables.",
+        )

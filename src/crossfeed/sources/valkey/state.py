@@ -1,0 +1,154 @@
+"""The stored forms of a session's state: resume tokens, chunk descriptors and the table copies."""
+
+from collections.abc import Mapping, Sequence
+from typing import TypeVar
+
+import msgspec
+import pyarrow as pa
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.sources.base import StateUpdate
+from crossfeed.sources.valkey.table_copy import Difference, TableCopy
+from crossfeed.sources.valkey.table_layout import TableLayout, pack_fields, unpack_fields
+
+_FORMAT_VERSION = 1
+# Each increment is an object to store and to fetch at a restart, so it counts as at least this size.
+_MIN_INCREMENT_BYTES = 4096
+_MIN_SNAPSHOT_BYTES = 16 * _MIN_INCREMENT_BYTES
+
+
+class Record(msgspec.Struct, kw_only=True):
+    format_version: int = _FORMAT_VERSION
+
+
+class ResumeToken(Record):
+    replication_id: str
+    selected_database: int
+
+
+class ChunkDescriptor(Record):
+    """The keys whose CRC-32 modulo `chunk_count` is `index`."""
+
+    index: int
+    chunk_count: int
+    start_offset: tuple[int, int]
+
+
+class TableDefinition(msgspec.Struct):
+    """What decides which keys are a table's rows, and what their primary keys are."""
+
+    database: int
+    key_pattern: str
+    key_types: dict[str, str]
+    is_hash: bool
+
+
+class TableState(msgspec.Struct):
+    """All values in a snapshot, or the changed values in an increment."""
+
+    definition: TableDefinition
+    fields: tuple[bytes, ...]
+    values: Difference
+
+
+class _CompressedTables(Record):
+    """`data` is a `dict[str, TableState]`, as `size` bytes of MessagePack compressed with Zstandard."""
+
+    size: int
+    data: bytes
+
+
+RecordT = TypeVar("RecordT", bound=Record)
+
+
+def decode_record(data: bytes, record_type: type[RecordT]) -> RecordT:
+    version = msgspec.msgpack.decode(data, type=Record).format_version
+    if version > _FORMAT_VERSION:
+        raise ConfigError(
+            f"The stored state of a Valkey source has format version {version}, but this release reads "
+            f"versions up to {_FORMAT_VERSION}.",
+            "Upgrade Crossfeed.",
+        )
+    return msgspec.msgpack.decode(data, type=record_type)
+
+
+class StateLog:
+    """Restores the table copies from state updates, and produces the next updates."""
+
+    def __init__(self, tables: Sequence[TableCopy], database: int) -> None:
+        self._tables = tables
+        self._database = database
+        self._remaining_bytes = 0
+
+    def restore(self, updates: Sequence[bytes]) -> tuple[set[TableCopy], set[TableCopy]]:
+        """Load the copies, and start a scan of each that `updates` do not cover completely.
+
+        Returns the tables that are new, and those whose stored keys belong to another definition.
+        """
+        states = _decode_tables(updates[0]) if updates else {}
+        for update in updates[1:]:
+            for name, increment in _decode_tables(update).items():
+                states[name].values.update(increment.values)
+        new_tables: set[TableCopy] = set()
+        redefined_tables: set[TableCopy] = set()
+        is_unchanged = len(states) == len(self._tables)
+        for table in self._tables:
+            layout = table.layout
+            state = states.pop(layout.schema.name, None)
+            if state is None or state.definition != self._build_definition(layout):
+                (new_tables if state is None else redefined_tables).add(table)
+                table.start_scan()
+                is_unchanged = False
+                continue
+            table.committed = {key: value for key, value in state.values.items() if value is not None}
+            if layout.is_hash and state.fields != layout.fields:
+                _project_fields(table, state.fields)
+                is_unchanged = False
+        if updates and is_unchanged:
+            self._reset_budget(updates[0])
+            self._remaining_bytes -= sum(max(len(update), _MIN_INCREMENT_BYTES) for update in updates[1:])
+        return new_tables, redefined_tables
+
+    def build_update(self, differences: Mapping[TableCopy, Difference]) -> StateUpdate | None:
+        """Return the update for `differences`, which the copies have already committed."""
+        if self._remaining_bytes <= 0:
+            data = self._encode_tables({table: table.committed for table in self._tables})
+            self._reset_budget(data)
+            return StateUpdate(data, is_snapshot=True)
+        if not any(differences.values()):
+            return None
+        data = self._encode_tables({table: values for table, values in differences.items() if values})
+        self._remaining_bytes -= max(len(data), _MIN_INCREMENT_BYTES)
+        return StateUpdate(data, is_snapshot=False)
+
+    def _reset_budget(self, snapshot: bytes) -> None:
+        self._remaining_bytes = max(len(snapshot), _MIN_SNAPSHOT_BYTES)
+
+    def _build_definition(self, layout: TableLayout) -> TableDefinition:
+        key_types = {column.name: column.type for column in layout.schema.select_columns(()).columns}
+        return TableDefinition(self._database, layout.pattern.text, key_types, layout.is_hash)
+
+    def _encode_tables(self, values: Mapping[TableCopy, dict]) -> bytes:
+        states = {
+            table.layout.schema.name: TableState(
+                self._build_definition(table.layout), table.layout.fields, table_values
+            )
+            for table, table_values in values.items()
+        }
+        data = msgspec.msgpack.encode(states)
+        return msgspec.msgpack.encode(_CompressedTables(len(data), pa.compress(data, "zstd", asbytes=True)))
+
+
+def _decode_tables(update: bytes) -> dict[str, TableState]:
+    record = decode_record(update, _CompressedTables)
+    return msgspec.msgpack.decode(pa.decompress(record.data, record.size, "zstd"), type=dict[str, TableState])
+
+
+def _project_fields(table: TableCopy, stored_fields: Sequence[bytes]) -> None:
+    """Convert packed values from `stored_fields` to the table's fields, and scan if a field is new."""
+    fields = table.layout.fields
+    for key, packed in table.committed.items():
+        stored = dict(zip(stored_fields, unpack_fields(packed), strict=True))
+        table.committed[key] = pack_fields([stored.get(field) for field in fields])
+    if not set(fields) <= set(stored_fields):
+        table.start_scan()

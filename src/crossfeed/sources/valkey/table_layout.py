@@ -1,0 +1,101 @@
+"""The mapping between a table's rows and Valkey keys.
+
+A key's *packed value* is what the session stores for it: the bytes of a string key, or the MessagePack array
+of a hash's captured fields.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+import pyarrow as pa
+
+from crossfeed.config.sources import ValkeyConfig
+from crossfeed.model.errors import ConfigError, DataError
+from crossfeed.model.schema import Column, TableSchema
+from crossfeed.sources.base import ShardContext
+from crossfeed.sources.valkey.conversion import ConversionError, convert_values
+from crossfeed.sources.valkey.key_pattern import KeyPattern
+
+pack_fields = msgspec.msgpack.encode
+unpack_fields = msgspec.msgpack.decode
+
+_MAX_QUOTED_LENGTH = 100
+
+
+class TableLayout:
+    """A declared table, limited to the captured columns.
+
+    Attributes:
+        section: The table's section in the configuration.
+        is_hash: Whether rows are hashes. Otherwise they are strings.
+        fields: The names of the non-key columns, in the order of a hash's packed value.
+    """
+
+    def __init__(
+        self, context: ShardContext[ValkeyConfig], name: str, columns: Sequence[Column] | None = None
+    ) -> None:
+        """`columns` defaults to every declared column."""
+        config = context.config.tables[name]
+        self.section = f"[sources.{context.source_name}.tables.{name}]"
+        self._label = context.label
+        try:
+            self.pattern = KeyPattern(config.key_pattern, config.columns)
+        except ValueError as error:
+            raise ConfigError(
+                f"{self.section} has an invalid key_pattern {config.key_pattern!r}: {error}.",
+                'Name each key column once, as in key_pattern = "tier:{customer_id}", and declare it in '
+                "columns. Write a literal brace twice.",
+            ) from None
+        primary_key = self.pattern.column_names
+        value_names = [name for name in config.columns if name not in primary_key]
+        if config.value_column is not None and value_names != [config.value_column]:
+            raise ConfigError(
+                f"{self.section} has value_column = {config.value_column!r}, but its non-key columns are "
+                f"{value_names}.",
+                "A table of string keys has one column per placeholder, plus value_column. For hash keys, "
+                "remove value_column.",
+            )
+        columns = columns or [Column(*item) for item in config.columns.items()]
+        self.schema = TableSchema(context.source_name, name, tuple(columns), primary_key)
+        self.is_hash = config.value_column is None
+        self.fields = tuple(column.name.encode() for column in columns if column.name not in primary_key)
+
+    def build_rows(self, keys: Sequence[bytes], packed_values: Sequence[bytes | None]) -> pa.Table:
+        """Return one row per key. A packed value of None gives NULL in every non-key column."""
+        raw_columns = self.pattern.split_keys(pa.array(keys, pa.large_binary()))
+        if self.is_hash:
+            null_fields = [None] * len(self.fields)
+            rows = [null_fields if packed is None else unpack_fields(packed) for packed in packed_values]
+        for index, field in enumerate(self.fields):
+            values = [row[index] for row in rows] if self.is_hash else packed_values
+            raw_columns[field.decode()] = pa.array(values, pa.large_binary())
+        arrays = []
+        for column in self.schema.columns:
+            raw_values = raw_columns[column.name]
+            is_key = column.name in self.schema.primary_key
+            try:
+                arrays.append(convert_values(raw_values, column.type, is_key=is_key))
+            except ConversionError as error:
+                raise self._build_error(column, keys[error.index], raw_values[error.index].as_py()) from None
+        return pa.Table.from_arrays(arrays, schema=self.schema.arrow_schema)
+
+    def _build_error(self, column: Column, key: bytes, value: bytes) -> DataError:
+        fallback_type = "VARCHAR" if value.decode(errors="ignore").encode() == value else "BLOB"
+        redeclare = f"declare {column.name} as {fallback_type} in {self.section} and cast it in the view"
+        if column.name in self.schema.primary_key:
+            return DataError(
+                f"{self._label}: key {_quote(key)} has {_quote(value)} for {{{column.name}}}, which is not "
+                f"the canonical text of a {column.type} value.",
+                f"Rename or delete the key, or {redeclare}.",
+            )
+        subject = f"field {column.name!r} of key {_quote(key)}" if self.is_hash else f"key {_quote(key)}"
+        return DataError(
+            f"{self._label}: {subject} has the value {_quote(value)}, which does not convert to "
+            f"{column.type} without loss.",
+            f"Correct or delete the value, or {redeclare}.",
+        )
+
+
+def _quote(value: bytes) -> str:
+    suffix = "..." if len(value) > _MAX_QUOTED_LENGTH else ""
+    return repr(value[:_MAX_QUOTED_LENGTH].decode(errors="backslashreplace")) + suffix

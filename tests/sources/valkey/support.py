@@ -1,0 +1,100 @@
+"""A Valkey source with a hash table and a string table, and their rows as a plain client reads them."""
+
+import contextlib
+
+import valkey
+
+from crossfeed.config.sources import ValkeyConfig
+from crossfeed.sources.registry import create_source
+from crossfeed.testbed.servers import ValkeyServer
+from tests.sources.replica import Replica
+
+TABLES = {
+    "tiers": {
+        "key_pattern": "tier:{customer_id}",
+        "columns": {"customer_id": "BIGINT", "tier": "VARCHAR", "points": "BIGINT"},
+    },
+    "notes": {
+        "key_pattern": "note:{note_id}",
+        "columns": {"note_id": "BIGINT", "body": "BLOB"},
+        "value_column": "body",
+    },
+}
+SETTINGS = {"save": "", "shutdown-timeout": 0, "enable-debug-command": "local"}
+
+
+def build_server(directory, settings=None):
+    return ValkeyServer(directory, SETTINGS | (settings or {}))
+
+
+def build_server_with_renamed_command(directory, name, new_name):
+    path = directory / "rename.conf"
+    path.write_text(f'rename-command {name} "{new_name}"\n')
+    return build_server(directory, {"include": str(path)})
+
+
+def connect(server, **options):
+    """Return a client whose `execute_command` does not reinterpret replies, except those of INFO."""
+    client = valkey.Valkey("127.0.0.1", server.port, **options)
+    info_callback = client.response_callbacks["INFO"]
+    client.response_callbacks.clear()
+    client.set_response_callback("INFO", info_callback)
+    return client
+
+
+def run_commands(client, commands):
+    """Run the semicolon-separated `commands`."""
+    for command in commands.split(";"):
+        client.execute_command(*command.split())
+
+
+def build_source(url, tables=TABLES):
+    return create_source("crm", 0, ValkeyConfig(type="valkey", urls=[url], tables=tables), "0123456789ab")
+
+
+def build_replica(url, tables=TABLES, **options):
+    source = build_source(url, tables)
+    return Replica(source, [source.describe_table([name]).schema for name in tables], **options)
+
+
+@contextlib.contextmanager
+def start_replica(url, tables=TABLES, **options):
+    with build_replica(url, tables, **options) as replica:
+        replica.backfill()
+        yield replica
+
+
+def fetch_expected_rows(client):
+    """Return the rows of `TABLES` in the client's database."""
+    rows = {"tiers": {}, "notes": {}}
+    for key in client.keys("*"):
+        prefix, _, suffix = key.partition(b":")
+        if prefix == b"tier" and suffix.isdigit() and client.type(key) == b"hash":
+            tier, points = client.hmget(key, "tier", "points")
+            rows["tiers"][(int(suffix),)] = build_tier_row(int(suffix), tier, points)
+        elif prefix == b"note" and suffix.isdigit() and client.type(key) == b"string":
+            rows["notes"][(int(suffix),)] = {"note_id": int(suffix), "body": client.get(key)}
+    return rows
+
+
+def build_tier_row(customer_id, tier, points):
+    return {
+        "customer_id": customer_id,
+        "tier": None if tier is None else tier.decode(),
+        "points": None if points is None else int(points),
+    }
+
+
+def assert_converges(replica, client):
+    expected = fetch_expected_rows(client)
+    replica.catch_up()
+    assert dict(replica.rows) == expected
+
+
+def count_calls(client, *command_names):
+    statistics = client.info("commandstats")
+    return sum(statistics.get(f"cmdstat_{name}", {}).get("calls", 0) for name in command_names)
+
+
+def count_key_reads(client):
+    return count_calls(client, "scan", "hmget", "hlen", "mget")
