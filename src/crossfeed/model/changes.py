@@ -49,6 +49,12 @@ class Changes:
         """Return changes that apply `operation` to each of the complete `rows`."""
         return Changes(rows, np.full(rows.num_rows, operation, np.uint8))
 
+    @property
+    def has_partial_moves(self) -> bool:
+        """Whether collapsing these changes with others may leave a `MOVE` that reads its old key's row."""
+        is_move = self.operations == Operation.MOVE
+        return any((mask & is_move).any() for mask in self.unchanged.values())
+
     def take(self, indexes: NDArray[np.integer]) -> "Changes":
         """Return the changes at `indexes`."""
         return Changes(
@@ -86,4 +92,29 @@ def concatenate_changes(parts: Sequence[Changes]) -> Changes:
         unchanged,
         old_keys,
         parts[0].truncate,
+    )
+
+
+def encode_changes(changes: Changes) -> pa.Table:
+    """Return `changes` as one table. A prefix on each name keeps users' columns apart from the others."""
+    columns = {"operation": pa.array(changes.operations)}
+    columns |= {f"value:{name}": changes.rows.column(name) for name in changes.rows.column_names}
+    columns |= {f"unchanged:{name}": pa.array(mask) for name, mask in changes.unchanged.items()}
+    if changes.old_keys is not None:
+        columns |= {f"old:{name}": changes.old_keys.column(name) for name in changes.old_keys.column_names}
+    return pa.table(columns, metadata={"truncate": "true"} if changes.truncate else None)
+
+
+def decode_changes(table: pa.Table) -> Changes:
+    """The inverse of `encode_changes`."""
+    groups: dict[str, dict[str, pa.ChunkedArray]] = {"operation": {}, "value": {}, "unchanged": {}, "old": {}}
+    for prefixed_name, column in zip(table.column_names, table.columns, strict=True):
+        prefix, _, name = prefixed_name.partition(":")
+        groups[prefix][name] = column
+    return Changes(
+        pa.table(groups["value"]),
+        groups["operation"][""].to_numpy(),
+        {name: column.to_numpy() for name, column in groups["unchanged"].items()},
+        pa.table(groups["old"]) if groups["old"] else None,
+        b"truncate" in (table.schema.metadata or {}),
     )

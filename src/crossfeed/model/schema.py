@@ -36,6 +36,11 @@ class TableSchema(msgspec.Struct, frozen=True):
     primary_key: tuple[str, ...]
 
     @property
+    def label(self) -> str:
+        """The table's name in messages."""
+        return f"{self.source}.{self.name}"
+
+    @property
     def arrow_schema(self) -> pa.Schema:
         return build_arrow_schema(self.columns)
 

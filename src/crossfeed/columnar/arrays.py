@@ -1,0 +1,126 @@
+"""Zero-copy access to the buffers of flat Arrow arrays, and comparisons of their bytes."""
+
+from collections.abc import Sequence
+
+import numba
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+Indexes = NDArray[np.int64]
+Mask = NDArray[np.bool_]
+
+
+def get_array(table: pa.Table, name: str) -> pa.Array:
+    """Return the column `name` as one contiguous array."""
+    column = table.column(name)
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+
+
+def get_arrays(table: pa.Table, names: Sequence[str]) -> list[pa.Array]:
+    return [get_array(table, name) for name in names]
+
+
+def is_variable_width(arrow_type: pa.DataType) -> bool:
+    return pa.types.is_large_string(arrow_type) or pa.types.is_large_binary(arrow_type)
+
+
+def get_value_dtype(arrow_type: pa.DataType) -> np.dtype:
+    """Return an uninterpreted NumPy type as wide as one value of the fixed-width `arrow_type`."""
+    if pa.types.is_boolean(arrow_type):
+        return np.dtype(np.bool_)
+    return np.dtype("V16" if arrow_type.byte_width == 16 else f"u{arrow_type.byte_width}")
+
+
+def _view_buffer(buffer: pa.Buffer | None, dtype: np.dtype, offset: int, length: int) -> np.ndarray:
+    values = np.frombuffer(buffer or b"", dtype, length, offset * dtype.itemsize)
+    # Numba compiles a kernel once per writability of each argument, so all views are read-only.
+    values.flags.writeable = False
+    return values
+
+
+def get_values(array: pa.Array) -> np.ndarray:
+    """Return the bits of a fixed-width array's values. The value of a NULL is arbitrary."""
+    if pa.types.is_boolean(array.type):
+        return array.fill_null(False).to_numpy(zero_copy_only=False)
+    return _view_buffer(array.buffers()[1], get_value_dtype(array.type), array.offset, len(array))
+
+
+def get_offsets_and_data(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
+    """Return the `len(array) + 1` offsets and the bytes of a non-empty variable-width array."""
+    _, offsets, data = array.buffers()
+    return (
+        _view_buffer(offsets, np.dtype(np.int64), array.offset, len(array) + 1),
+        _view_buffer(data, np.dtype(np.uint8), 0, data.size if data else 0),
+    )
+
+
+def get_validity(array: pa.Array) -> Mask:
+    """Return true for each value that is not NULL."""
+    if array.null_count == 0:
+        return np.ones(len(array), np.bool_)
+    return array.is_valid().to_numpy(zero_copy_only=False)
+
+
+def build_array(arrow_type: pa.DataType, buffers: Sequence[np.ndarray], validity: Mask | None) -> pa.Array:
+    """Wrap values, or offsets and data, as an Arrow array. A `validity` of None means no NULLs."""
+    length = len(buffers[0]) - is_variable_width(arrow_type)
+    if pa.types.is_boolean(arrow_type):
+        buffers = [np.packbits(buffers[0], bitorder="little")]
+    bitmap = None if validity is None else pa.py_buffer(np.packbits(validity, bitorder="little"))
+    return pa.Array.from_buffers(arrow_type, length, [bitmap, *map(pa.py_buffer, buffers)])
+
+
+def normalize_key(array: pa.Array) -> pa.Array:
+    """Return `array` in a form whose bytes are equal exactly where the SQL values are equal."""
+    if pa.types.is_signed_integer(array.type):
+        return array if array.type == pa.int64() else array.cast(pa.int64())
+    if pa.types.is_floating(array.type):
+        without_negative_zero = pc.add(array.cast(pa.float64()), 0.0)
+        return pc.if_else(pc.is_nan(array), float("nan"), without_negative_zero)
+    return array
+
+
+@numba.njit(cache=True, nogil=True)
+def _compare_strings(
+    left_offsets: np.ndarray, left_data: np.ndarray, right_offsets: np.ndarray, right_data: np.ndarray
+) -> np.ndarray:
+    equal = np.empty(len(left_offsets) - 1, np.bool_)
+    for row in range(len(equal)):
+        left, right = left_offsets[row], right_offsets[row]
+        length = left_offsets[row + 1] - left
+        is_equal = length == right_offsets[row + 1] - right
+        index = 0
+        while is_equal and index < length:
+            is_equal = left_data[left + index] == right_data[right + index]
+            index += 1
+        equal[row] = is_equal
+    return equal
+
+
+def compare_arrays(left: pa.Array, right: pa.Array) -> Mask:
+    """Return true where two arrays of one type hold the same bytes, or both hold NULL."""
+    if len(left) == 0:
+        return np.empty(0, np.bool_)
+    if is_variable_width(left.type):
+        equal = _compare_strings(*get_offsets_and_data(left), *get_offsets_and_data(right))
+    else:
+        equal = get_values(left) == get_values(right)
+    if left.null_count or right.null_count:
+        left_validity = get_validity(left)
+        return (left_validity == get_validity(right)) & (equal | ~left_validity)
+    return equal
+
+
+def assign_group_ids(columns: Sequence[pa.Array]) -> tuple[Indexes, int]:
+    """Number the distinct rows of `columns` from 0. Return each row's number, and how many there are."""
+    group_ids, group_count = None, 0
+    for column in columns:
+        encoded = pc.dictionary_encode(normalize_key(column), null_encoding="encode")
+        if group_ids is not None:
+            pairs = group_ids * len(encoded.dictionary) + encoded.indices.to_numpy()
+            encoded = pc.dictionary_encode(pa.array(pairs))
+        group_ids, group_count = encoded.indices.to_numpy().astype(np.int64), len(encoded.dictionary)
+    assert group_ids is not None
+    return group_ids, group_count

@@ -1,0 +1,78 @@
+"""The 64-bit hash of key columns.
+
+The hash decides a row's partition, so it is part of the stored format and must never change.
+"""
+
+from collections.abc import Sequence
+
+import numba
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from crossfeed.columnar.arrays import (
+    get_offsets_and_data,
+    get_validity,
+    get_values,
+    is_variable_width,
+    normalize_key,
+)
+from crossfeed.model.partitions import PARTITION_BITS
+
+Hashes = NDArray[np.uint64]
+
+
+@numba.njit(cache=True, nogil=True)
+def _mix(state: np.uint64, word: np.uint64) -> np.uint64:
+    """One SplitMix64 round. For a given `state` it maps distinct words to distinct hashes."""
+    value = state + word + np.uint64(0x9E3779B97F4A7C15)
+    value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return value ^ (value >> np.uint64(31))
+
+
+@numba.njit(cache=True, nogil=True)
+def _mix_words(hashes: np.ndarray, words: np.ndarray) -> None:
+    for row in range(len(hashes)):
+        hashes[row] = _mix(hashes[row], words[row])
+
+
+@numba.njit(cache=True, nogil=True)
+def _mix_strings(hashes: np.ndarray, offsets: np.ndarray, data: np.ndarray) -> None:
+    for row in range(len(hashes)):
+        end = offsets[row + 1]
+        state = _mix(hashes[row], np.uint64(end - offsets[row]))
+        for start in range(offsets[row], end, 8):
+            word = np.uint64(0)
+            for index in range(start, min(start + 8, end)):
+                word = (word << np.uint64(8)) | np.uint64(data[index])
+            state = _mix(state, word)
+        hashes[row] = state
+
+
+def hash_columns(columns: Sequence[pa.Array]) -> Hashes:
+    """Return the hash of each row of `columns`. Equal keys hash equally, whatever their integer width."""
+    hashes = np.zeros(len(columns[0]), np.uint64)
+    if len(hashes) == 0:
+        return hashes
+    for column in map(normalize_key, columns):
+        if is_variable_width(column.type):
+            _mix_strings(hashes, *get_offsets_and_data(column))
+        elif (values := get_values(column)).itemsize == 16:
+            _mix_words(hashes, values.view(np.uint64)[0::2].copy())
+            _mix_words(hashes, values.view(np.uint64)[1::2].copy())
+        else:
+            _mix_words(hashes, values.astype(np.uint64))
+        if column.null_count:
+            hashes[~get_validity(column)] = 0
+    return hashes
+
+
+def is_hash_exact(key_types: Sequence[pa.DataType]) -> bool:
+    """Return whether equal hashes imply equal keys, for keys that have no NULL."""
+    return len(key_types) == 1 and not is_variable_width(key_types[0]) and key_types[0].bit_width <= 64
+
+
+def compute_partitions(columns: Sequence[pa.Array]) -> NDArray[np.uint16]:
+    """Return each row's partition: the top bits of its hash, since indexes use the bottom bits."""
+    return (hash_columns(columns) >> np.uint64(64 - PARTITION_BITS)).astype(np.uint16)

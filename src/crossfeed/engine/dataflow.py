@@ -1,0 +1,221 @@
+"""One view's plan, run over one range of partitions.
+
+All ranges run a step together, in rounds of all-to-all exchange:
+
+1. Only if the step has primary key updates with unchanged columns: these go to the owner of the old key,
+   which completes them.
+2. Changes go to the owner of their primary key, which resolves them against its mirror.
+3. For each level of the plan but the last, stage outputs go to the owners of their partitions.
+"""
+
+from collections import defaultdict
+from collections.abc import Generator, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes
+from crossfeed.engine.collapse import collapse_changes
+from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.layout import build_layouts
+from crossfeed.engine.relation import Relation
+from crossfeed.engine.resolve import MirrorResolver
+from crossfeed.engine.stage import StageOperator
+from crossfeed.model.changes import Changes, Operation, concatenate_changes, decode_changes, encode_changes
+from crossfeed.model.deltas import Delta
+from crossfeed.model.errors import DataError
+from crossfeed.model.partitions import PARTITION_COLUMN, PARTITION_COUNT, PartitionRange
+from crossfeed.model.plan import Plan
+
+Channel = tuple[str, int]
+"""A mirror's name and a shard, or a stage's name and `_DELETED` or `_INSERTED`."""
+Message = list[tuple[Channel, pa.Table]]
+"""What one range sends to another in one round."""
+_DELETED, _INSERTED = 0, 1
+
+
+@dataclass(frozen=True)
+class Step:
+    """What all ranges must agree on in one step.
+
+    Attributes:
+        first_row_id: Greater than every row id that the view has used.
+        has_partial_moves: Whether any range's input has a `MOVE` with unchanged columns.
+        is_exact: False until the log has been replayed over the backfill.
+    """
+
+    first_row_id: int
+    has_partial_moves: bool
+    is_exact: bool
+
+
+@dataclass(frozen=True)
+class StepResult:
+    """The deltas of this range's partitions by relation name, and a bound above the row ids it used."""
+
+    deltas: dict[str, Delta]
+    next_row_id: int
+
+
+class Dataflow:
+    """The state of `plan` for `ranges[range_index]`. For use by one thread at a time."""
+
+    def __init__(self, plan: Plan, ranges: Sequence[PartitionRange], range_index: int) -> None:
+        self.layouts = build_layouts(plan)
+        self._range = ranges[range_index]
+        self._range_index = range_index
+        self._range_count = len(ranges)
+        self._owners = np.empty(PARTITION_COUNT, np.uint16)
+        for index, owned in enumerate(ranges):
+            self._owners[owned.start : owned.end] = index
+        self._next_row_id = 0
+
+        *stages, view_stage = plan.stages
+        self.relations = {
+            n: Relation(item.schema) for n, item in self.layouts.items() if n != view_stage.name
+        }
+        self._resolvers = {
+            mirror.name: MirrorResolver(mirror, self.layouts[mirror.name], self.relations[mirror.name])
+            for mirror in plan.mirrors
+        }
+        evaluator = ExpressionEvaluator()
+        self._view_operator = StageOperator(view_stage, (), self.relations, self.layouts, evaluator)
+        depths = dict.fromkeys(self._resolvers, 0)
+        levels = defaultdict(list)
+        for stage in stages:
+            depths[stage.name] = 1 + max(depths[name] for name in stage.inputs)
+            operator = StageOperator(stage, stage.partition_by, self.relations, self.layouts, evaluator)
+            levels[depths[stage.name]].append(operator)
+            self.relations[stage.name].create_index(self.relations[stage.name].key_names)
+        self._levels = [levels[depth] for depth in sorted(levels)]
+
+    def get_held_range(self, relation_name: str) -> PartitionRange:
+        """Return the partitions of a relation that this dataflow holds."""
+        return PartitionRange() if self.layouts[relation_name].is_replicated else self._range
+
+    def run_step(
+        self, step: Step, inputs: Mapping[Channel, Changes]
+    ) -> Generator[list[Message], list[Message], StepResult]:
+        """Run one step. Each `yield` gives a message for every range, and takes the message from each.
+
+        `inputs` are the changes that this range has read, by mirror name and shard. Within one step, all
+        changes to one key of a shard must be in the inputs of one range.
+        """
+        self._next_row_id = step.first_row_id
+        changes = [(channel, self._collapse(channel[0], part)) for channel, part in inputs.items()]
+        if step.has_partial_moves:
+            changes = yield from self._complete_moves(changes, step.is_exact)
+        received = yield self._route_changes(changes, by_old_key=False)
+        for (name, shard), part in self._merge_changes(received).items():
+            self._resolvers[name].apply_changes(shard, part, step.is_exact, self._allocate_row_ids)
+
+        for operators in self._levels:
+            received = yield self._route_deltas(operators)
+            self._apply_deltas(received)
+
+        deltas = {name: self._read_owned_delta(name) for name in self.relations}
+        deltas[self._view_operator.name] = self._view_operator.compute_delta()
+        for relation in self.relations.values():
+            relation.end_step()
+        return StepResult({name: delta for name, delta in deltas.items() if delta}, self._next_row_id)
+
+    def commit(self) -> None:
+        for relation in self.relations.values():
+            relation.commit()
+
+    def roll_back(self) -> None:
+        for relation in self.relations.values():
+            relation.roll_back()
+
+    def _allocate_row_ids(self, count: int) -> Indexes:
+        """Ranges interleave their ids, so they need no coordination within a step."""
+        start, self._next_row_id = self._next_row_id, self._next_row_id + count * self._range_count
+        return np.arange(start, self._next_row_id, self._range_count) + self._range_index
+
+    def _collapse(self, mirror_name: str, changes: Changes) -> Changes:
+        table = self._resolvers[mirror_name].table
+        if changes.rows.schema != table.arrow_schema:
+            raise DataError(f"the columns of {table.label} have changed since the view was planned")
+        return collapse_changes(changes, table.primary_key)
+
+    def _complete_moves(
+        self, changes: Sequence[tuple[Channel, Changes]], is_exact: bool
+    ) -> Generator[list[Message], list[Message], list[tuple[Channel, Changes]]]:
+        moves, others = [], []
+        for channel, part in changes:
+            is_move = part.operations == Operation.MOVE
+            if is_move.any():
+                moves.append((channel, part.take(np.flatnonzero(is_move))))
+            rest = part.take(np.flatnonzero(~is_move))
+            others.append((channel, Changes(rest.rows, rest.operations, rest.unchanged, None, rest.truncate)))
+        received = yield self._route_changes(moves, by_old_key=True)
+        for (name, shard), part in self._merge_changes(received).items():
+            others.append(((name, shard), self._resolvers[name].complete_moves(shard, part, is_exact)))
+        return others
+
+    def _split_by_owner(self, partitions: np.ndarray) -> list[Indexes]:
+        """Return the row numbers that each range owns."""
+        owners = self._owners[partitions]
+        ends = np.cumsum(np.bincount(owners, minlength=self._range_count))
+        return np.split(np.argsort(owners, kind="stable"), ends[:-1])
+
+    def _route_changes(
+        self, changes: Iterable[tuple[Channel, Changes]], *, by_old_key: bool
+    ) -> list[Message]:
+        messages: list[Message] = [[] for _ in range(self._range_count)]
+        for channel, part in changes:
+            assert by_old_key or part.old_keys is None, "has_partial_moves is false for a partial move"
+            partitions = self._resolvers[channel[0]].compute_partitions(
+                part.old_keys if by_old_key else part.rows
+            )
+            encoded = encode_changes(part)
+            for message, rows in zip(messages, self._split_by_owner(partitions), strict=True):
+                if len(rows) or (part.truncate and not by_old_key):
+                    message.append((channel, encoded.take(rows)))
+        return messages
+
+    @staticmethod
+    def _merge_changes(received: Iterable[Message]) -> dict[Channel, Changes]:
+        parts = defaultdict(list)
+        for message in received:
+            for channel, table in message:
+                parts[channel].append(decode_changes(table))
+        # Collapsed changes have no order, but all of them follow their channel's truncation.
+        return {
+            channel: concatenate_changes(sorted(channel_parts, key=lambda part: not part.truncate))
+            for channel, channel_parts in parts.items()
+        }
+
+    def _route_deltas(self, operators: Iterable[StageOperator]) -> list[Message]:
+        messages: list[Message] = [[] for _ in range(self._range_count)]
+        for operator in operators:
+            if not (delta := operator.compute_delta()):
+                continue
+            for kind, table in ((_DELETED, delta.deleted), (_INSERTED, delta.inserted)):
+                if self.layouts[operator.name].is_replicated:
+                    shares = [table] * self._range_count
+                else:
+                    partitions = table.column(PARTITION_COLUMN).to_numpy()
+                    shares = [table.take(rows) for rows in self._split_by_owner(partitions)]
+                for message, share in zip(messages, shares, strict=True):
+                    if share.num_rows:
+                        message.append(((operator.name, kind), share))
+        return messages
+
+    def _apply_deltas(self, received: Iterable[Message]) -> None:
+        tables: dict[str, tuple[list[pa.Table], list[pa.Table]]] = defaultdict(lambda: ([], []))
+        for message in received:
+            for (name, kind), table in message:
+                tables[name][kind].append(table)
+        for name, (deleted, inserted) in tables.items():
+            self.relations[name].apply_delta(Delta.from_tables(deleted, inserted))
+
+    def _read_owned_delta(self, name: str) -> Delta | None:
+        relation = self.relations[name]
+        if len(relation.added) == 0 and len(relation.deleted) == 0:
+            return None
+        delta = relation.read_delta()
+        if self.layouts[name].is_replicated:
+            return Delta(self._range.filter_rows(delta.deleted), self._range.filter_rows(delta.inserted))
+        return delta

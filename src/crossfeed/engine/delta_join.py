@@ -1,0 +1,178 @@
+"""The delta rule for a chain of inner and left joins, with no stored intermediate results.
+
+Rows are immutable, so a joined row is a tuple of slots, with -1 for padding, and no tuple occurs twice.
+Let L be the join of the first k inputs, R the next input, and U the tuples that are in L both before and
+after the step. Then
+
+    added(L ⋈ R)   = added(L) ⋈ R_after    +  U ⋈ added(R)
+    deleted(L ⋈ R) = deleted(L) ⋈ R_before +  U ⋈ deleted(R)
+
+For a left join the first terms pad, and each u in U whose only matches are in deleted(R) adds its padded
+tuple, while each u whose only matches are in added(R) deletes it.
+
+This is the bilinear rule dL ⋈ R_after + L_before ⋈ dR with the cancelling terms removed. The usual form
+pairs a deleted left row with an added right row once with each sign. Here nothing needs consolidation,
+and a condition never sees a pair of rows that did not exist together.
+
+U is not stored. Its tuples are found from the index on the left key's input, extended backward to input 0
+and forward to input k - 1, so the cost of a step follows the rows that it changes.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, Mask, assign_group_ids
+from crossfeed.engine.expressions import ColumnReader, ExpressionEvaluator
+from crossfeed.engine.layout import RelationLayout
+from crossfeed.engine.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED, Relation
+from crossfeed.model.plan import Expression, Stage
+
+Tuples = list[Indexes]
+"""One array of slots per input joined so far, all of the same length."""
+
+
+def take_tuples(tuples: Tuples, selection: Indexes | Mask) -> Tuples:
+    return [slots[selection] for slots in tuples]
+
+
+def _concatenate_tuples(parts: Sequence[Tuples]) -> Tuples:
+    return parts[0] if len(parts) == 1 else [np.concatenate(slots) for slots in zip(*parts, strict=True)]
+
+
+def _pad_tuples(tuples: Tuples) -> Tuples:
+    return [*tuples, np.full(len(tuples[0]), -1)]
+
+
+class DeltaJoin:
+    """Computes how one step changes the joined and filtered tuples of a stage."""
+
+    def __init__(
+        self,
+        stage: Stage,
+        relations: Sequence[Relation],
+        layouts: Sequence[RelationLayout],
+        evaluator: ExpressionEvaluator,
+    ) -> None:
+        self._stage = stage
+        self._relations = relations
+        self._layouts = layouts
+        self._evaluator = evaluator
+        # All three are keyed by the index of the join's right input.
+        self._joins = dict(enumerate(stage.joins, start=1))
+        self._left_names = {
+            k: layouts[j.left_input].get_stored_names(j.left_columns) for k, j in self._joins.items()
+        }
+        self._right_names = {k: layouts[k].get_stored_names(j.right_columns) for k, j in self._joins.items()}
+        for right, join in self._joins.items():
+            relations[join.left_input].create_index(self._left_names[right])
+            relations[right].create_index(self._right_names[right])
+
+    def compute_delta(self) -> tuple[Tuples, Tuples]:
+        """Return the deleted tuples and the added tuples."""
+        deleted, added = [self._relations[0].deleted], [self._relations[0].added]
+        for right, join in self._joins.items():
+            deleted_parts = [self._join_next_input(deleted, BEFORE_STEP)[1]]
+            added_parts = [self._join_next_input(added, AFTER_STEP)[1]]
+            for slots, parts, opposite_parts, opposite_states in (
+                (self._relations[right].deleted, deleted_parts, added_parts, AFTER_STEP),
+                (self._relations[right].added, added_parts, deleted_parts, BEFORE_STEP),
+            ):
+                if len(slots):
+                    _, matches = self._match_unchanged_left(right, slots)
+                    parts.append(matches)
+                    if join.kind == "left":
+                        opposite_parts.append(self._pad_unmatched(matches[:-1], opposite_states))
+            deleted, added = _concatenate_tuples(deleted_parts), _concatenate_tuples(added_parts)
+        return self._filter_tuples(deleted), self._filter_tuples(added)
+
+    def create_reader(self, tuples: Tuples) -> ColumnReader:
+        """Return a function that reads an input's column for each of `tuples`."""
+        return lambda column: self._relations[column.input_index].read_column(
+            self._layouts[column.input_index].stored_names[column.name], tuples[column.input_index]
+        )
+
+    def _filter_tuples(self, tuples: Tuples) -> Tuples:
+        return take_tuples(tuples, self._test(self._stage.filter, tuples)) if self._stage.filter else tuples
+
+    def _test(self, condition: Expression | None, tuples: Tuples) -> Mask:
+        if condition is None or len(tuples[0]) == 0:
+            return np.ones(len(tuples[0]), np.bool_)
+        return self._evaluator.evaluate_condition(condition, self.create_reader(tuples), len(tuples[0]))
+
+    def _read_left_keys(self, tuples: Tuples) -> list[pa.Array]:
+        right = len(tuples)
+        left = self._joins[right].left_input
+        return self._relations[left].read_columns(self._left_names[right], tuples[left])
+
+    def _apply_condition(self, origins: Indexes, matches: Tuples) -> tuple[Indexes, Tuples]:
+        """Keep the `matches` that satisfy the condition of their last join, and their `origins`."""
+        condition = self._joins[len(matches) - 1].condition
+        if condition is None:
+            return origins, matches
+        is_kept = self._test(condition, matches)
+        return origins[is_kept], take_tuples(matches, is_kept)
+
+    def _join_next_input(self, tuples: Tuples, states: Mask) -> tuple[Indexes, Tuples]:
+        """Join `tuples` to the next input's rows in `states`. Also return each result's index in `tuples`."""
+        right = len(tuples)
+        if len(tuples[0]) == 0:
+            return tuples[0], _pad_tuples(tuples)
+        keys = self._read_left_keys(tuples)
+        origins, slots = self._relations[right].probe(self._right_names[right], keys, states)
+        origins, matches = self._apply_condition(origins, [*take_tuples(tuples, origins), slots])
+        if self._joins[right].kind == "inner":
+            return origins, matches
+        is_unmatched = np.ones(len(tuples[0]), np.bool_)
+        is_unmatched[origins] = False
+        unmatched = np.flatnonzero(is_unmatched)
+        padded = _pad_tuples(take_tuples(tuples, unmatched))
+        return np.concatenate([origins, unmatched]), _concatenate_tuples([matches, padded])
+
+    def _match_unchanged_left(self, right: int, right_slots: Indexes) -> tuple[Indexes, Tuples]:
+        """Return U ⋈ `right_slots` for the input `right`, and each result's index in `right_slots`."""
+        left = self._joins[right].left_input
+        keys = self._relations[right].read_columns(self._right_names[right], right_slots)
+        origins, left_slots = self._relations[left].probe(self._left_names[right], keys, UNCHANGED)
+        tuples = [left_slots]
+        if left > 0:
+            indexes, tuples = self._match_unchanged_left(left, left_slots)
+            origins = origins[indexes]
+        while len(tuples) < right:
+            # A padded tuple is unchanged only if it has no match in either state.
+            indexes, tuples = self._join_next_input(tuples, BEFORE_OR_AFTER_STEP)
+            states = self._relations[len(tuples) - 1].states
+            is_unchanged = (tuples[-1] < 0) | UNCHANGED[states[tuples[-1]]]
+            origins, tuples = origins[indexes[is_unchanged]], take_tuples(tuples, is_unchanged)
+        return self._apply_condition(origins, [*tuples, right_slots[origins]])
+
+    def _pad_unmatched(self, tuples: Tuples, states: Mask) -> Tuples:
+        """Pad the distinct `tuples` that match none of the next input's rows in `states`.
+
+        The search stops at a tuple's first match, so that a key with millions of rows costs one probe.
+        """
+        right = len(tuples)
+        if right in self._stage.key_inputs:
+            tuples = self._remove_duplicates(tuples)
+        relation, names = self._relations[right], self._right_names[right]
+        unmatched_parts, limit = [], 1
+        while True:
+            keys = self._read_left_keys(tuples)
+            origins, slots = relation.find_candidates(names, keys, states, limit)
+            is_exhausted = np.bincount(origins, minlength=len(tuples[0])) < limit
+            is_key_equal = relation.verify_candidates(names, keys, origins, slots)
+            origins, slots = origins[is_key_equal], slots[is_key_equal]
+            origins, _ = self._apply_condition(origins, [*take_tuples(tuples, origins), slots])
+            is_unmatched = np.bincount(origins, minlength=len(tuples[0])) == 0
+            unmatched_parts.append(take_tuples(tuples, is_unmatched & is_exhausted))
+            tuples, limit = take_tuples(tuples, is_unmatched & ~is_exhausted), limit * 8
+            if len(tuples[0]) == 0:
+                return _pad_tuples(_concatenate_tuples(unmatched_parts))
+
+    def _remove_duplicates(self, tuples: Tuples) -> Tuples:
+        key_columns = [pa.array(tuples[index]) for index in self._stage.key_inputs if index < len(tuples)]
+        group_ids, group_count = assign_group_ids(key_columns)
+        representatives = np.empty(group_count, np.int64)
+        representatives[group_ids] = np.arange(len(group_ids))
+        return take_tuples(tuples, representatives)

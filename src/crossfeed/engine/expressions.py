@@ -1,0 +1,73 @@
+"""Evaluation of a plan's scalar expressions in DuckDB."""
+
+from collections.abc import Callable, Sequence
+from functools import cached_property
+
+import duckdb
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Mask, get_arrays
+from crossfeed.model.errors import DataError
+from crossfeed.model.plan import Expression, InputColumn
+
+ColumnReader = Callable[[InputColumn], pa.Array]
+
+_DUCKDB_SETTINGS: dict[str, str | bool | int | float | list[str]] = {
+    "threads": 1,
+    "enable_external_access": False,
+    "autoinstall_known_extensions": False,
+    "arrow_large_buffer_size": True,
+}
+
+
+class ExpressionEvaluator:
+    """Evaluates expressions over columns, preserving row order. For use by one thread at a time."""
+
+    def __init__(self) -> None:
+        self._macro_names: dict[Expression, str] = {}
+
+    @cached_property
+    def _connection(self) -> duckdb.DuckDBPyConnection:
+        return duckdb.connect(config=_DUCKDB_SETTINGS).execute("SET TimeZone = 'UTC'")
+
+    def evaluate(
+        self, expressions: Sequence[Expression], read_column: ColumnReader, row_count: int
+    ) -> list[pa.Array]:
+        """Return the value of each expression, in one DuckDB query at most."""
+        arguments = dict.fromkeys(argument for item in expressions for argument in item.arguments)
+        columns = {argument: read_column(argument) for argument in arguments}
+        computed = [expression for expression in expressions if expression.sql != "a0"]
+        results = iter(self._run_query(computed, columns, row_count) if computed else [])
+        return [columns[item.arguments[0]] if item.sql == "a0" else next(results) for item in expressions]
+
+    def evaluate_condition(self, condition: Expression, read_column: ColumnReader, row_count: int) -> Mask:
+        """Return where `condition` is true. As in a WHERE clause, AND and OR skip decided rows."""
+        expression = Expression(f"CASE WHEN ({condition.sql}) THEN true ELSE false END", condition.arguments)
+        return self.evaluate([expression], read_column, row_count)[0].to_numpy(zero_copy_only=False)
+
+    def _run_query(
+        self, expressions: Sequence[Expression], columns: dict[InputColumn, pa.Array], row_count: int
+    ) -> list[pa.Array]:
+        names = {argument: f"argument{index}" for index, argument in enumerate(columns)}
+        arrays = {names[argument]: array for argument, array in columns.items()}
+        try:
+            calls = ", ".join(
+                f"{self._define_macro(item)}({', '.join(names[a] for a in item.arguments)}) AS result{index}"
+                for index, item in enumerate(expressions)
+            )
+            relation = self._connection.from_arrow(pa.table(arrays or {"unused": pa.nulls(row_count)}))
+            result = relation.project(calls).to_arrow_table()
+        except duckdb.OutOfMemoryException:
+            raise
+        except duckdb.Error as error:
+            raise DataError(f"an expression failed: {str(error).splitlines()[0]}") from None
+        return get_arrays(result, result.column_names)
+
+    def _define_macro(self, expression: Expression) -> str:
+        """Return the name of a macro for `expression`, which gives its arguments a scope of their own."""
+        if expression not in self._macro_names:
+            name = f"expression{len(self._macro_names)}"
+            parameters = ", ".join(f"a{index}" for index in range(len(expression.arguments)))
+            self._connection.execute(f"CREATE MACRO {name}({parameters}) AS ({expression.sql})")
+            self._macro_names[expression] = name
+        return self._macro_names[expression]

@@ -1,0 +1,90 @@
+"""A worker's rows of one mirror or stage output, in up to three states at once."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, get_arrays
+from crossfeed.columnar.indexed_table import NO_SLOTS, IndexedTable
+from crossfeed.model.deltas import Delta, get_key_names
+from crossfeed.model.errors import DataError
+from crossfeed.model.partitions import PARTITION_COLUMN
+
+# A slot's state says whether its row exists before the step, after it, and in the committed version.
+_OLD, _NEW, _COMMITTED = 1, 2, 4
+_STATES = np.arange(8)
+
+BEFORE_STEP = (_STATES & _OLD) != 0
+AFTER_STEP = (_STATES & _NEW) != 0
+UNCHANGED = BEFORE_STEP & AFTER_STEP
+BEFORE_OR_AFTER_STEP = BEFORE_STEP | AFTER_STEP
+
+
+class Relation(IndexedTable):
+    """A version is built in one or more steps, and then committed or rolled back.
+
+    Rows are immutable: an update deletes one row and adds another. A deleted row keeps its slot until no
+    state has it, so joins can read the relation both before and after the current step.
+
+    Attributes:
+        added: The slots that the current step has added.
+        deleted: The slots that the current step has deleted.
+    """
+
+    def __init__(self, schema: pa.Schema) -> None:
+        super().__init__(schema)
+        self.key_names = tuple(get_key_names(schema))
+        self.added = self.deleted = NO_SLOTS
+        self._uncommitted: list[Indexes] = []
+
+    def load_rows(self, rows: pa.Table) -> None:
+        """Add rows of the committed version."""
+        self.insert(rows, _OLD | _NEW | _COMMITTED)
+
+    def add_rows(self, rows: pa.Table) -> None:
+        self.added = np.concatenate([self.added, self.insert(rows, _NEW)])
+
+    def delete_slots(self, slots: Indexes) -> None:
+        """Delete distinct rows that the current step has not changed yet."""
+        self.states[slots] &= np.uint8(_OLD | _COMMITTED)
+        self.deleted = np.concatenate([self.deleted, slots])
+
+    def apply_delta(self, delta: Delta) -> None:
+        if delta.deleted.num_rows:
+            _, slots = self.probe(self.key_names, get_arrays(delta.deleted, self.key_names), UNCHANGED)
+            if len(slots) != delta.deleted.num_rows:
+                raise DataError(f"{delta.deleted.num_rows} deleted keys match {len(slots)} stored rows")
+            self.delete_slots(slots)
+        self.add_rows(delta.inserted)
+
+    def read_delta(self) -> Delta:
+        """Return the current step's changes."""
+        deleted = self.read_rows([PARTITION_COLUMN, *self.key_names], self.deleted)
+        return Delta(deleted, self.read_rows(self.schema.names, self.added))
+
+    def end_step(self) -> None:
+        self.states[self.added] = _OLD | _NEW
+        self.states[self.deleted] &= np.uint8(_COMMITTED)
+        is_committed = self.states[self.deleted] != 0
+        self.remove(self.deleted[~is_committed])
+        self._uncommitted += [self.added, self.deleted[is_committed]]
+        self.added = self.deleted = NO_SLOTS
+
+    def commit(self) -> None:
+        """Make the result of the ended steps the committed version."""
+        self._retain_rows(self._uncommitted, _NEW)
+
+    def roll_back(self) -> None:
+        """Return to the committed version, also from the middle of a step."""
+        self._retain_rows([*self._uncommitted, self.added, self.deleted], _COMMITTED)
+        self.added = self.deleted = NO_SLOTS
+
+    def _retain_rows(self, slot_lists: Sequence[Indexes], required_state: int) -> None:
+        self._uncommitted = []
+        for slots in slot_lists:
+            # A slot can be in several lists, and may have been freed through an earlier one.
+            states = self.states[slots]
+            is_retained = (states & required_state) != 0
+            self.states[slots[is_retained]] = _OLD | _NEW | _COMMITTED
+            self.remove(slots[~is_retained & (states != 0)])

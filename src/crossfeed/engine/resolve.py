@@ -1,0 +1,113 @@
+"""The resolve step: turning changes by primary key into deleted and added rows of a mirror."""
+
+from collections.abc import Callable
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, get_array, get_arrays
+from crossfeed.columnar.hashing import compute_partitions
+from crossfeed.engine.layout import SHARD_COLUMN, RelationLayout
+from crossfeed.engine.relation import UNCHANGED, Relation
+from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.errors import DataError
+from crossfeed.model.partitions import PARTITION_COLUMN
+from crossfeed.model.plan import Mirror
+
+
+class MirrorResolver:
+    """Applies collapsed changes to the rows of one mirror whose primary keys hash to this worker.
+
+    Methods take `is_exact`, which is false while the log is replayed over a backfill. A partial update
+    may then find no row, and is dropped (see `crossfeed.sources.base`). Afterwards that is an error.
+    """
+
+    def __init__(self, mirror: Mirror, layout: RelationLayout, relation: Relation) -> None:
+        self.table = mirror.table
+        self._has_shards = mirror.shard_count > 1
+        self._stored_names = layout.stored_names
+        self._key_names = layout.get_stored_names(mirror.table.primary_key)
+        self._relation = relation
+        relation.create_index(self._key_names)
+
+    def compute_partitions(self, keys: pa.Table) -> np.ndarray:
+        return compute_partitions(get_arrays(keys, self.table.primary_key))
+
+    def complete_moves(self, shard: int, moves: Changes, is_exact: bool) -> Changes:
+        """Return `moves` as upserts of complete rows, with unchanged columns read at the old keys."""
+        assert moves.old_keys is not None
+        slots = self._find_slots(shard, moves.old_keys)
+        rows, is_dropped = self._fill_unchanged(moves, slots, is_exact)
+        return Changes(rows, np.where(is_dropped, Operation.DELETE, Operation.UPSERT).astype(np.uint8))
+
+    def apply_changes(
+        self, shard: int, changes: Changes, is_exact: bool, allocate_row_ids: Callable[[int], Indexes]
+    ) -> None:
+        """Apply upserts and deletes of distinct keys. A change that leaves its row as it is has no effect."""
+        slots = self._find_slots(shard, changes.rows)
+        readable_slots = np.full(len(slots), -1) if changes.truncate else slots
+        rows, is_dropped = self._fill_unchanged(changes, readable_slots, is_exact)
+        is_upsert = (changes.operations == Operation.UPSERT) & ~is_dropped
+        is_identical = self._find_identical_rows(rows, slots, is_upsert)
+
+        if changes.truncate:
+            deleted = np.setdiff1d(self._find_shard_slots(shard), slots[is_identical], assume_unique=True)
+        else:
+            deleted = slots[(slots >= 0) & ~is_identical]
+        self._relation.delete_slots(deleted)
+
+        is_added = is_upsert & ~is_identical
+        rows = rows if is_added.all() else rows.filter(is_added)
+        columns = {stored: rows.column(name) for name, stored in self._stored_names.items()}
+        columns[PARTITION_COLUMN] = self.compute_partitions(rows)
+        columns[self._relation.key_names[0]] = allocate_row_ids(rows.num_rows)
+        if self._has_shards:
+            columns[SHARD_COLUMN] = np.full(rows.num_rows, shard, np.uint16)
+        self._relation.add_rows(pa.table(columns))
+
+    def _find_slots(self, shard: int, keys: pa.Table) -> Indexes:
+        """Return the slot of each key in `shard`, or -1."""
+        key_arrays = get_arrays(keys, self.table.primary_key)
+        if any(array.null_count for array in key_arrays):
+            raise DataError(f"table {self.table.label} has a NULL in its primary key")
+        rows, slots = self._relation.probe(self._key_names, key_arrays, UNCHANGED)
+        found = np.full(keys.num_rows, -1)
+        in_shard = self._is_in_shard(shard, slots)
+        found[rows[in_shard]] = slots[in_shard]
+        return found
+
+    def _find_shard_slots(self, shard: int) -> Indexes:
+        slots = np.flatnonzero(UNCHANGED[self._relation.states])
+        return slots[self._is_in_shard(shard, slots)]
+
+    def _is_in_shard(self, shard: int, slots: Indexes) -> Mask:
+        if not self._has_shards:
+            return np.ones(len(slots), np.bool_)
+        return self._relation.read_column(SHARD_COLUMN, slots).to_numpy() == shard
+
+    def _fill_unchanged(self, changes: Changes, slots: Indexes, is_exact: bool) -> tuple[pa.Table, Mask]:
+        """Return the rows with unchanged columns read from `slots`, and which of them found no row."""
+        rows = changes.rows
+        is_partial = np.zeros(len(changes), np.bool_)
+        for name, is_unchanged in changes.unchanged.items():
+            is_partial |= is_unchanged
+            stored = self._relation.read_column(self._stored_names[name], np.where(is_unchanged, slots, -1))
+            merged = pc.if_else(pa.array(is_unchanged), stored, get_array(rows, name))
+            rows = rows.set_column(rows.column_names.index(name), name, merged)
+        is_dropped = is_partial & (slots < 0) & (changes.operations != Operation.DELETE)
+        if is_exact and is_dropped.any():
+            key = rows.select(self.table.primary_key).filter(is_dropped).slice(0, 1).to_pylist()[0]
+            raise DataError(f"the log of {self.table.label} updates the row {key}, which does not exist")
+        return rows, is_dropped
+
+    def _find_identical_rows(self, rows: pa.Table, slots: Indexes, is_upsert: Mask) -> Mask:
+        candidates = np.flatnonzero(is_upsert & (slots >= 0))
+        # Key columns come last, because they differ only where equal keys have other bits, as -0.0 has.
+        for name in sorted(self._stored_names, key=lambda name: name in self.table.primary_key):
+            if len(candidates):
+                stored = self._relation.read_column(self._stored_names[name], slots[candidates])
+                candidates = candidates[compare_arrays(get_array(rows, name).take(candidates), stored)]
+        is_identical = np.zeros(len(slots), np.bool_)
+        is_identical[candidates] = True
+        return is_identical

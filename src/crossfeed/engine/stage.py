@@ -1,0 +1,79 @@
+"""Materialization of a stage's changed tuples as output rows."""
+
+from collections.abc import Mapping, Sequence
+
+import pyarrow as pa
+
+from crossfeed.columnar.hashing import compute_partitions
+from crossfeed.engine.delta_join import DeltaJoin, Tuples
+from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.layout import RelationLayout
+from crossfeed.engine.relation import Relation
+from crossfeed.model.deltas import Delta
+from crossfeed.model.partitions import PARTITION_COLUMN
+from crossfeed.model.plan import Output, Stage
+from crossfeed.model.types import get_arrow_type
+
+
+class StageOperator:
+    """Computes the delta of a stage's output from the current step of its inputs.
+
+    An output row's partition is the hash of `partition_by`. If there is none, the row keeps the partition
+    of its row in input 0, and so belongs to the worker that computed it.
+    """
+
+    def __init__(
+        self,
+        stage: Stage,
+        partition_by: Sequence[str],
+        relations: Mapping[str, Relation],
+        layouts: Mapping[str, RelationLayout],
+        evaluator: ExpressionEvaluator,
+    ) -> None:
+        self.name = stage.name
+        self._stage = stage
+        self._layout = layouts[stage.name]
+        self._inputs = [relations[name] for name in stage.inputs]
+        self._join = DeltaJoin(stage, self._inputs, [layouts[name] for name in stage.inputs], evaluator)
+        self._evaluator = evaluator
+        self._partition_by = partition_by
+
+    def compute_delta(self) -> Delta | None:
+        """Return the output's delta, or None if no input has changed."""
+        if not any(len(relation.added) or len(relation.deleted) for relation in self._inputs):
+            return None
+        deleted, added = self._join.compute_delta()
+        # A deleted row needs only the outputs that say where it is stored.
+        partition_outputs = [item for item in self._stage.outputs if item.column.name in self._partition_by]
+        deleted_columns = self._read_keys(deleted, self._compute_outputs(partition_outputs, deleted))
+        outputs = self._compute_outputs(self._stage.outputs, added)
+        added_columns = [*self._read_keys(added, outputs), *outputs.values()]
+        names = self._layout.schema.names
+        return Delta(
+            pa.table(deleted_columns, names=names[: len(deleted_columns)]),
+            pa.table(added_columns, names=names),
+        )
+
+    def _compute_outputs(self, outputs: Sequence[Output], tuples: Tuples) -> dict[str, pa.Array]:
+        types = {output.column.name: get_arrow_type(output.column.type) for output in outputs}
+        if len(tuples[0]) == 0:
+            return {name: pa.array([], arrow_type) for name, arrow_type in types.items()}
+        expressions = [output.expression for output in outputs]
+        arrays = self._evaluator.evaluate(expressions, self._join.create_reader(tuples), len(tuples[0]))
+        return {
+            name: array if array.type == arrow_type else array.cast(arrow_type)
+            for (name, arrow_type), array in zip(types.items(), arrays, strict=True)
+        }
+
+    def _read_keys(self, tuples: Tuples, outputs: Mapping[str, pa.Array]) -> list[pa.Array]:
+        """Return the partition column and the key columns."""
+        if self._partition_by:
+            partitions = pa.array(compute_partitions([outputs[name] for name in self._partition_by]))
+        else:
+            partitions = self._inputs[0].read_column(PARTITION_COLUMN, tuples[0])
+        row_ids = (
+            array.fill_null(0) if array.null_count else array
+            for index in self._stage.key_inputs
+            for array in self._inputs[index].read_columns(self._inputs[index].key_names, tuples[index])
+        )
+        return [partitions, *row_ids]

@@ -1,0 +1,32 @@
+"""Hash partitions, and the hidden columns that place and identify a stored row."""
+
+import msgspec
+import pyarrow as pa
+
+PARTITION_BITS = 14
+PARTITION_COUNT = 1 << PARTITION_BITS
+PARTITION_COLUMN = "partition"
+
+
+class PartitionRange(msgspec.Struct, frozen=True, array_like=True):
+    """The partitions from `start` up to, but excluding, `end`."""
+
+    start: int = 0
+    end: int = PARTITION_COUNT
+
+    def overlaps(self, other: "PartitionRange") -> bool:
+        return self.start < other.end and other.start < self.end
+
+    def contains(self, other: "PartitionRange") -> bool:
+        return self.start <= other.start and other.end <= self.end
+
+    def filter_rows(self, rows: pa.Table) -> pa.Table:
+        """Return the rows whose `PARTITION_COLUMN` is in this range."""
+        partitions = rows.column(PARTITION_COLUMN).to_numpy()
+        return rows.filter((partitions >= self.start) & (partitions < self.end))
+
+
+def split_partitions(range_count: int) -> list[PartitionRange]:
+    """Return `range_count` ranges of nearly equal size that cover all partitions, in order."""
+    bounds = [index * PARTITION_COUNT // range_count for index in range(range_count + 1)]
+    return [PartitionRange(bounds[index], bounds[index + 1]) for index in range(range_count)]

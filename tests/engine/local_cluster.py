@@ -1,0 +1,70 @@
+"""Runs the dataflows of all partition ranges in one process, with lists in place of sockets."""
+
+import pyarrow as pa
+
+from crossfeed.engine.dataflow import Dataflow, Step
+from crossfeed.model.partitions import PARTITION_COLUMN, split_partitions
+
+
+class LocalCluster:
+    def __init__(self, plan, worker_count):
+        self.plan = plan
+        ranges = split_partitions(worker_count)
+        self.dataflows = [Dataflow(plan, ranges, index) for index in range(worker_count)]
+        self._layout = self.dataflows[0].layouts[plan.stages[-1].name]
+        self._key_names = self._layout.schema.names[: 1 + self._layout.key_count]
+        self._next_row_id = 1
+        self._view = self._committed_view = self._layout.schema.empty_table()
+
+    def apply(self, changes, is_exact=True):
+        """Run and commit one step. `changes` maps `(mirror_name, shard)` to `Changes`."""
+        results = self.run_step(changes, is_exact)
+        self.commit()
+        return results
+
+    def run_step(self, changes, is_exact=True):
+        step = Step(self._next_row_id, any(part.has_partial_moves for part in changes.values()), is_exact)
+        items = list(changes.items())
+        count = len(self.dataflows)
+        runs = [dataflow.run_step(step, dict(items[i::count])) for i, dataflow in enumerate(self.dataflows)]
+        inboxes, results = [None] * count, []
+        while not results:
+            outboxes = []
+            for run, inbox in zip(runs, inboxes, strict=True):
+                try:
+                    outboxes.append(run.send(inbox))
+                except StopIteration as stop:
+                    results.append(stop.value)
+            inboxes = [list(messages) for messages in zip(*outboxes, strict=True)]
+        self._next_row_id = max(result.next_row_id for result in results)
+        name = self.plan.stages[-1].name
+        self._apply_view_deltas([result.deltas[name] for result in results if name in result.deltas])
+        return results
+
+    def commit(self):
+        for dataflow in self.dataflows:
+            dataflow.commit()
+        self._committed_view = self._view
+
+    def roll_back(self):
+        for dataflow in self.dataflows:
+            dataflow.roll_back()
+        self._view = self._committed_view
+
+    def read_view(self):
+        """Return the view's columns, in their carried types."""
+        names = [column.name for column in self.plan.columns]
+        return self._view.drop_columns(self._key_names).rename_columns(names)
+
+    def _get_keys(self, table, names):
+        return list(zip(*(table.column(name).to_pylist() for name in names), strict=True))
+
+    def _apply_view_deltas(self, deltas):
+        deleted = [key for delta in deltas for key in self._get_keys(delta.deleted, self._key_names)]
+        deleted_set = set(deleted)
+        is_kept = [key not in deleted_set for key in self._get_keys(self._view, self._key_names)]
+        assert is_kept.count(False) == len(deleted), "a deleted key is repeated or is not in the view"
+        kept = self._view.filter(pa.array(is_kept, pa.bool_()))
+        self._view = pa.concat_tables([kept, *(delta.inserted for delta in deltas)])
+        keys = self._get_keys(self._view, [name for name in self._key_names if name != PARTITION_COLUMN])
+        assert len(set(keys)) == len(keys), "two view rows have the same key"
