@@ -6,6 +6,7 @@ connector checks it.
 
 from abc import abstractmethod
 from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
+from functools import cache
 from typing import Any
 
 import duckdb
@@ -57,8 +58,23 @@ def resolve_primary_key(
 def connect_duckdb() -> duckdb.DuckDBPyConnection:
     """Open a private in-memory database whose text forms do not depend on the machine's time zone."""
     connection = duckdb.connect(config={"threads": 2})
-    connection.execute("SET TimeZone = 'UTC'")
+    connection.execute("SET GLOBAL TimeZone = 'UTC'")
     return connection
+
+
+_get_shared_database = cache(connect_duckdb)
+
+
+def open_cursor() -> duckdb.DuckDBPyConnection:
+    """Open a connection for small queries. It shares one database, whose creation takes about 25 ms."""
+    return _get_shared_database().cursor()
+
+
+def format_as_text(values: pa.Array | pa.ChunkedArray, sql_type: str) -> pa.ChunkedArray:
+    """Return nested `values` as the DuckDB text that carries `sql_type`."""
+    with open_cursor() as cursor:
+        relation = cursor.from_arrow(pa.table({"value": values})).project(f"value::{sql_type}::VARCHAR")
+        return relation.to_arrow_table()[0].cast(pa.large_string())
 
 
 def join_identifiers(names: Iterable[str]) -> str:

@@ -1,6 +1,8 @@
 """A directory of Delta tables for tests."""
 
+import json
 from contextlib import contextmanager
+from pathlib import Path
 
 import pyarrow as pa
 from deltalake import DeltaTable, write_deltalake
@@ -44,6 +46,18 @@ class Lake:
 
     def open_table(self, name="rates"):
         return DeltaTable(f"{self.url}/{name}", storage_options=self.storage_options)
+
+    def get_commit_path(self, version, name="rates"):
+        return Path(self.url, name, "_delta_log", f"{version:020}.json")
+
+    def read_actions(self, version, kind):
+        actions = map(json.loads, self.get_commit_path(version).read_text().splitlines())
+        return [action[kind] for action in actions if kind in action]
+
+    def commit_actions(self, actions):
+        """Write the next commit directly, for what other writers do and the deltalake library cannot."""
+        path = self.get_commit_path(self.open_table().version() + 1)
+        path.write_text("\n".join(map(json.dumps, actions)))
 
     def create_source(self):
         config = DeltaConfig(

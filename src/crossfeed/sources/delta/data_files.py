@@ -18,7 +18,7 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.actions import DataFile, DeletionVector
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.schema import DeltaColumn
-from crossfeed.sources.warehouse import connect_duckdb, match_name
+from crossfeed.sources.warehouse import format_as_text, match_name, open_cursor
 
 _DECODED_BATCH_BYTE_COUNT = 4 << 20
 _CHANGE_TYPE_COLUMN = "_change_type"
@@ -49,7 +49,7 @@ def get_row_group_bounds(parquet_file: pq.ParquetFile) -> list[tuple[int, int]]:
 
 
 class DataFileReader:
-    """Reads the columns of `table` from data files. One thread uses an instance."""
+    """Reads the columns of `table` from data files."""
 
     def __init__(
         self, directory: TableDirectory, table: TableSchema, columns: Mapping[str, DeltaColumn]
@@ -57,7 +57,6 @@ class DataFileReader:
         self._directory = directory
         self._schema = table.arrow_schema
         self._columns = [columns[name] for name in self._schema.names]
-        self._connection = connect_duckdb()
 
     def read_rows(self, file: DataFile, start: int = 0, stop: int | None = None) -> Iterator[pa.Table]:
         """Yield the rows with an index in `[start, stop)` that the file's deletion vector keeps."""
@@ -82,7 +81,7 @@ class DataFileReader:
         stop = parquet_file.metadata.num_rows if stop is None else stop
         deleted_indexes = self._read_deleted_indexes(file.deletion_vector)
         partition_values = file.partition_values or {}
-        constants = [self._parse_partition_value(c, partition_values) for c in self._columns]
+        constants = [_parse_partition_value(c, partition_values) for c in self._columns]
         stored_names = [
             None if column.physical_name in partition_values else _find_stored_name(column, parquet_file)
             for column in self._columns
@@ -103,28 +102,12 @@ class DataFileReader:
                 arrays = [
                     pa.repeat(constant, int(is_kept.sum()))
                     if name is None
-                    else self._convert(kept[name], column)
+                    else _convert_values(kept[name], column)
                     for column, name, constant in zip(self._columns, stored_names, constants, strict=True)
                 ]
                 yield pa.table(arrays, schema=self._schema), kept
                 if offset >= stop:
                     break
-
-    def _convert(self, values: pa.Array, column: DeltaColumn) -> pa.Array:
-        values = values.cast(column.physical_type)
-        if not pa.types.is_nested(column.logical_type):
-            return values
-        relation = self._connection.from_arrow(pa.table({"value": values.view(column.logical_type)}))
-        return relation.project("value::VARCHAR").to_arrow_table()[0].cast(pa.large_string())
-
-    def _parse_partition_value(self, column: DeltaColumn, values: Mapping[str, str | None]) -> pa.Scalar:
-        """Return the column's value in all rows of a file that does not store it. Empty text is NULL."""
-        arrow_type = pa.large_string() if pa.types.is_nested(column.logical_type) else column.logical_type
-        text = values.get(column.physical_name)
-        if not text:
-            return pa.scalar(None, arrow_type)
-        result = self._connection.sql(f"SELECT CAST(? AS {column.sql_type})", params=[text]).to_arrow_table()
-        return result[0].cast(arrow_type)[0]
 
     def _read_deleted_indexes(self, vector: DeletionVector | None) -> NDArray[np.int64]:
         if vector is None:
@@ -143,6 +126,24 @@ class DataFileReader:
         if not is_intact or not data.startswith(_BITMAP_MAGIC):
             raise DataError(f"{self._directory.label} has a corrupt deletion vector: {location}")
         return np.frombuffer(BitMap64.deserialize(data[4:]).to_array(), np.int64)
+
+
+def _convert_values(values: pa.Array, column: DeltaColumn) -> pa.Array:
+    values = values.cast(column.physical_type)
+    if not pa.types.is_nested(column.logical_type):
+        return values
+    return format_as_text(values.view(column.logical_type), column.sql_type)
+
+
+def _parse_partition_value(column: DeltaColumn, values: Mapping[str, str | None]) -> pa.Scalar:
+    """Return the column's value in all rows of a file that does not store it. Empty text is NULL."""
+    arrow_type = pa.large_string() if pa.types.is_nested(column.logical_type) else column.logical_type
+    text = values.get(column.physical_name)
+    if not text:
+        return pa.scalar(None, arrow_type)
+    with open_cursor() as cursor:
+        result = cursor.sql(f"SELECT CAST(? AS {column.sql_type})", params=[text]).to_arrow_table()
+    return result[0].cast(arrow_type)[0]
 
 
 def _decode_z85(text: str) -> bytes:

@@ -21,7 +21,7 @@ from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import ShardContext
 
-_DEFAULT_CLIENT_OPTIONS = {"connect_timeout": "5s", "timeout": "30s", "max_retries": "1"}
+_DEFAULT_CLIENT_OPTIONS = {"connect_timeout": "5s", "read_timeout": "5s", "timeout": "5m", "max_retries": "1"}
 _FINGERPRINT_BYTE_COUNT = 512
 _ACCESS_DENIED_PATTERN = re.compile(r"403 Forbidden|401 Unauthorized|Permission denied|necessary privileges")
 _ANSI_ESCAPE_PATTERN = re.compile(r"\x1b\[[\d;]*m")

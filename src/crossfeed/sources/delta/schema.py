@@ -7,7 +7,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from crossfeed.sources.warehouse import connect_duckdb
+from crossfeed.sources.warehouse import open_cursor
 
 _PRIMITIVE_TYPES = {
     "boolean": pa.bool_(),
@@ -95,5 +95,5 @@ def _build_arrow_type(delta_type: Any, mapping_mode: str) -> pa.DataType:
 
 @cache
 def _get_sql_type(arrow_type: pa.DataType) -> str:
-    with connect_duckdb() as connection:
+    with open_cursor() as connection:
         return str(connection.from_arrow(pa.schema([("value", arrow_type)]).empty_table()).types[0])

@@ -48,7 +48,7 @@ class DeltaSource(Source[DeltaConfig]):
         with directory.translate_errors():
             try:
                 names = directory.list_siblings()
-            except FileNotFoundError:
+            except (FileNotFoundError, TableNotFoundError):
                 message = f"{self.context.label}: the directory {directory.parent_url} does not exist"
                 raise ConfigError(message, url_hint) from None
         if actual_name := match_name(name, names):

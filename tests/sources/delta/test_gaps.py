@@ -1,0 +1,124 @@
+import json
+import shutil
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from deltalake import Field
+
+from crossfeed.model.errors import DataError, LogGapError
+from tests.sources.delta.lake import FEED_PROPERTY, build_rates
+
+
+@pytest.fixture
+def replica(lake):
+    lake.create(build_rates(range(10)))
+    lake.write(build_rates([10]))
+    with lake.follow() as replica:
+        yield replica
+
+
+def assert_stopped(replica, error_type, message):
+    """Check that both the running session and a new one raise, and that no position is published."""
+    checkpoint = replica.checkpoint
+    for _ in range(2):
+        with pytest.raises(error_type, match=message):
+            replica.read_batch()
+        replica.reopen()
+    assert replica.checkpoint == checkpoint
+
+
+def remove_commits(lake, versions):
+    lake.open_table().create_checkpoint()
+    for version in versions:
+        lake.get_commit_path(version).unlink()
+
+
+def test_vacuumed_feed_file_is_a_gap(lake, replica):
+    lake.open_table().update({"rate": "2"})
+    lake.open_table().vacuum(0, dry_run=False, enforce_retention_duration=False, full=True)
+    assert_stopped(replica, LogGapError, "'rates' lacks a file .*VACUUM")
+
+
+def test_cleaned_log_is_a_gap(lake, replica):
+    for key in (11, 12, 13):
+        lake.write(build_rates([key]))
+    remove_commits(lake, range(4))
+    assert_stopped(replica, LogGapError, "log cleanup")
+
+
+def test_log_cleaned_up_to_the_cursor_is_no_gap(lake, replica):
+    lake.write(build_rates([11]))
+    remove_commits(lake, range(2))
+    lake.assert_replicated(replica)
+
+
+def test_disabled_feed_stops_capture_and_enabling_it_loses_nothing(lake, replica):
+    lake.open_table().alter.set_table_properties({FEED_PROPERTY: "false"})
+    lake.open_table().update({"rate": "2"}, predicate="id < 3")
+    assert_stopped(replica, LogGapError, "change data feed")
+    lake.open_table().alter.set_table_properties({FEED_PROPERTY: "true"})
+    lake.assert_replicated(replica)
+
+
+@pytest.mark.parametrize("head_version", [0, 1, 3])
+def test_recreated_table_is_a_gap(lake, replica, head_version):
+    shutil.rmtree(Path(lake.url, "rates"))
+    lake.create(build_rates([50]))
+    for version in range(head_version):
+        lake.write(build_rates([version]))
+    assert_stopped(replica, LogGapError, "deleted and recreated")
+
+
+def test_rewritten_history_of_the_same_table_is_a_gap(lake, replica):
+    lake.get_commit_path(1).unlink()
+    lake.write(build_rates([11]))
+    assert_stopped(replica, LogGapError, "version 1 is now a different commit")
+
+
+def test_deleted_table_is_a_gap_and_is_not_created_again(lake, replica):
+    shutil.rmtree(Path(lake.url, "rates"))
+    assert_stopped(replica, LogGapError, "'rates' lacks a file")
+    assert not Path(lake.url, "rates").exists()
+
+
+@pytest.mark.parametrize(
+    ("columns", "message"),
+    [({"rate": ["1"]}, "'rate' has the type VARCHAR .* DOUBLE"), ({}, "'rate' is missing")],
+)
+def test_changed_column_stops_capture(lake, replica, columns, message):
+    lake.write(pa.table({"id": [1], "zone": ["a"], **columns}), mode="overwrite", schema_mode="overwrite")
+    assert_stopped(replica, DataError, message)
+
+
+def test_unrelated_schema_change_has_no_effect(lake, replica):
+    lake.open_table().alter.add_columns([Field("note", "string")])
+    lake.write(build_rates([11]).append_column("note", [["a"]]))
+    lake.write(build_rates([1, 2]).append_column("note", [[1, 2]]), mode="overwrite", schema_mode="overwrite")
+    lake.assert_replicated(replica)
+
+
+def test_added_column_is_null_in_older_files(lake, replica):
+    lake.write(build_rates([11]).append_column("note", [["a"]]), schema_mode="merge")
+    replica.tables["rates"] = replica.source.describe_table(["rates"]).schema
+    replica.reopen()
+    replica.backfill()
+    lake.assert_replicated(replica)
+    assert replica.rows["rates"][(11,)]["note"] == "a"
+
+
+def test_mapped_column_replaced_under_the_same_name_stops_capture(lake):
+    lake.create(build_rates(range(3)), properties={"delta.columnMapping.mode": "name"})
+    with lake.follow() as replica:
+        (metadata,) = lake.read_actions(0, "metaData")
+        schema = json.loads(metadata["schemaString"])
+        schema["fields"][1]["metadata"]["delta.columnMapping.physicalName"] = "col-new"
+        lake.commit_actions([{"metaData": metadata | {"schemaString": json.dumps(schema)}}])
+        assert_stopped(replica, DataError, "'rate' was replaced")
+
+
+def test_truncated_data_file_is_a_data_error(lake, replica):
+    lake.write(build_rates([11]))
+    path = Path(lake.url, "rates", lake.read_actions(2, "add")[0]["path"])
+    path.write_bytes(path.read_bytes()[:100])
+    assert_stopped(replica, DataError, "cannot be decoded")

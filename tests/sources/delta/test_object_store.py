@@ -1,0 +1,49 @@
+import pytest
+
+from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.testbed.proxy import Proxy
+from crossfeed.testbed.servers import MinioServer
+from tests.sources.delta.lake import Lake, build_rates
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    with MinioServer(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture
+def lake(server, tmp_path):
+    options = {key: value for key, value in server.options.items() if key != "client_options"}
+    lake = Lake(f"{server.url}/{tmp_path.name}", options | {"allow_http": "true"})
+    lake.create(build_rates(range(20)), partition_by=["zone"])
+    return lake
+
+
+@pytest.mark.parametrize("mode", ["reset", "blackhole"])
+def test_network_failure_is_transient_and_capture_resumes(server, lake, mode):
+    with Proxy(server.port) as proxy:
+        lake.storage_options |= {"endpoint": proxy.rewrite_url(server.endpoint), "read_timeout": "2s"}
+        with lake.follow() as replica:
+            lake.open_table().update({"rate": "2"}, predicate="id < 5")
+            proxy.cut(mode)
+            with pytest.raises(TransientError):
+                replica.read_batch()
+            proxy.restore()
+            replica.reopen()
+            lake.assert_replicated(replica)
+
+
+def test_wrong_secret_is_reported_without_its_value(lake):
+    lake.storage_options |= {"secret_access_key": "wrong-secret"}
+    with pytest.raises(ConfigError, match="denied") as raised:
+        lake.create_replica()
+    assert "wrong-secret" not in str(raised.value)
+
+
+def test_missing_bucket_and_table(lake):
+    with pytest.raises(ConfigError, match="'fuel' does not exist"):
+        lake.create_replica(["fuel"])
+    lake.url = "s3://missing-bucket/lake"
+    with pytest.raises(ConfigError, match="does not exist"):
+        lake.create_replica()
