@@ -1,7 +1,45 @@
 """The `[gateway]` section."""
 
+from pathlib import Path
+from typing import Self
+
+from pydantic import Field, SecretStr, model_validator
+
 from crossfeed.config.base import Section
 
 
+class UserConfig(Section):
+    """An analyst's account. `views` lists the views that the user may read; None means all."""
+
+    password: SecretStr = Field(min_length=1)
+    views: list[str] | None = None
+
+
 class GatewayConfig(Section):
-    """Settings of the PostgreSQL endpoint."""
+    """Settings of the PostgreSQL endpoint.
+
+    Attributes:
+        threads: DuckDB's thread count. Defaults to the number of cores.
+        memory_limit: DuckDB's memory limit, as a size or as a share of the machine's memory.
+        max_concurrent_queries: Further queries of views wait in a queue. Defaults to half of `threads`,
+            and at least 2.
+        statement_timeout_seconds: The default of a session's `statement_timeout`. 0 means no timeout.
+        transaction_timeout_seconds: How long a transaction may hold its snapshot, which keeps replaced
+            rows from being reclaimed.
+    """
+
+    users: dict[str, UserConfig] = {}
+    tls_certificate_file: Path | None = None
+    tls_key_file: Path | None = None
+    threads: int | None = Field(default=None, ge=1)
+    memory_limit: str = Field(default="40%", pattern=r"^\d+(\.\d+)? ?(%|[MGT]i?B)$")
+    max_connections: int = Field(default=500, ge=1)
+    max_concurrent_queries: int | None = Field(default=None, ge=1)
+    statement_timeout_seconds: float = Field(default=600.0, ge=0)
+    transaction_timeout_seconds: float = Field(default=1800.0, gt=0)
+
+    @model_validator(mode="after")
+    def check_tls_files(self) -> Self:
+        if (self.tls_certificate_file is None) != (self.tls_key_file is None):
+            raise ValueError("tls_certificate_file and tls_key_file must be set together")
+        return self

@@ -1,0 +1,147 @@
+"""Checks what a query refers to, on the tree from DuckDB's own parser.
+
+Everything is denied unless listed. That matters most for table names: DuckDB resolves an unknown name to
+its own system views, and then to a file, and it can always read its own database file. So a name must be
+a view, a catalog table, or a common table expression that is in scope at that point.
+"""
+
+import json
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import Any
+
+import duckdb
+
+from crossfeed.serving.commands import build_read_only_error
+from crossfeed.serving.errors import SqlError, SqlState, build_sql_error
+from crossfeed.serving.instance import CATALOG_SCHEMA, STATUS_SCHEMA, SystemCatalog
+from crossfeed.serving.lexer import fold_case
+from crossfeed.serving.tables import VIEW_SCHEMA
+
+Node = dict[str, Any]
+
+_TABLE_FUNCTIONS = {
+    *("generate_series", "json_each", "json_tree", "range", "unnest"),
+    *("pg_get_keywords", "pg_partition_ancestors", "pg_timezone_names"),
+}
+# These bind SQL text, read DuckDB's catalog, or have side effects.
+_DENIED_FUNCTIONS = {"json_serialize_plan", "get_block_size", "write_log", "nextval", "currval", "setval"}
+_READ_NODE_TYPES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
+
+
+@dataclass
+class QueryReferences:
+    """What a query reads.
+
+    Attributes:
+        column_names: PostgreSQL's name for each result column, or None where DuckDB's is kept. Empty if
+            the select list has a star.
+    """
+
+    view_names: set[str] = field(default_factory=set)
+    reads_status: bool = False
+    calls_wait_for: bool = False
+    column_names: list[str | None] = field(default_factory=list)
+
+    @property
+    def needs_snapshot(self) -> bool:
+        return self.reads_status or bool(self.view_names)
+
+
+def check_query(
+    parser: duckdb.DuckDBPyConnection, sql: str, view_names: Collection[str], catalog: SystemCatalog
+) -> QueryReferences:
+    """Return what `sql` reads. Raises SqlError unless it is one query that uses only permitted objects."""
+    [(tree_text,)] = parser.execute("SELECT json_serialize_sql($1, skip_null := true)", [sql]).fetchall()
+    try:
+        tree = json.loads(tree_text)
+        if tree["error"] and tree["error_type"] != "not implemented":
+            raise build_sql_error(tree["error_type"], tree["error_message"])
+        if tree["error"] or len(tree["statements"]) != 1:
+            raise SqlError(
+                SqlState.READ_ONLY_SQL_TRANSACTION,
+                "the statement is not a single read-only query",
+                "Crossfeed's views are read-only; a PIVOT needs an IN list",
+            )
+        root = tree["statements"][0]["node"]
+        checker = _Checker(view_names, catalog)
+        checker.visit(root, frozenset())
+    except RecursionError:
+        raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "the query is nested too deeply") from None
+    select_list = root.get("select_list", [])
+    if all(expression["class"] != "STAR" for expression in select_list):
+        checker.references.column_names = [_get_column_name(expression) for expression in select_list]
+    return checker.references
+
+
+def _get_column_name(expression: Node) -> str | None:
+    if expression.get("alias") or expression["class"] == "COLUMN_REF":
+        return None
+    if expression["class"] in ("FUNCTION", "WINDOW") and not expression.get("is_operator"):
+        return str(expression["function_name"]).removesuffix("_star")
+    if expression["class"] == "CAST":
+        child = expression["child"]
+        return child["column_names"][-1] if child["class"] == "COLUMN_REF" else _get_column_name(child)
+    return {"CASE_EXPR": "case", "OPERATOR_COALESCE": "coalesce"}.get(expression["type"], "?column?")
+
+
+class _Checker:
+    def __init__(self, view_names: Collection[str], catalog: SystemCatalog) -> None:
+        self._view_names = {fold_case(name): name for name in view_names}
+        self._catalog = catalog
+        self.references = QueryReferences()
+
+    def visit(self, node: Node, cte_names: frozenset[str]) -> None:
+        node_type = node.get("type")
+        if "cte_map" in node:
+            if node_type not in _READ_NODE_TYPES:
+                raise build_read_only_error(str(node_type).partition("_")[0])
+            for entry in node["cte_map"].get("map", []):
+                self.visit(entry["value"], cte_names)
+                cte_names |= {fold_case(entry["key"])}
+        elif node_type == "BASE_TABLE":
+            self._check_table(node["qualified_name"]["path"], cte_names)
+        elif node_type == "TABLE_FUNCTION":
+            if fold_case(name := node["function"].get("function_name", "")) not in _TABLE_FUNCTIONS:
+                raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for function {name}")
+        elif node_type == "SHOW_REF" and not node.get("query"):
+            raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for DuckDB's catalog")
+        elif "function_name" in node:
+            self._check_function(fold_case(node["function_name"]), node["qualified_name"]["path"])
+
+        for key, value in node.items():
+            # A recursive CTE is in scope in its own second branch only.
+            is_recursive_branch = node_type == "RECURSIVE_CTE_NODE" and key == "right"
+            scope = cte_names | {fold_case(node["cte_name"])} if is_recursive_branch else cte_names
+            children = [] if key == "cte_map" else [value]
+            while children:
+                child = children.pop()
+                if isinstance(child, dict):
+                    self.visit(child, scope)
+                elif isinstance(child, list):
+                    children += child
+
+    def _check_table(self, path: list[str], cte_names: frozenset[str]) -> None:
+        *qualifiers, name = map(fold_case, path)
+        if not qualifiers and name in cte_names:
+            return
+        schema = qualifiers[0] if len(qualifiers) == 1 else None
+        if (not qualifiers or schema == VIEW_SCHEMA) and name in self._view_names:
+            self.references.view_names.add(self._view_names[name])
+        elif (schema if qualifiers else CATALOG_SCHEMA, name) in self._catalog.tables:
+            self.references.reads_status |= schema == STATUS_SCHEMA
+        else:
+            raise build_undefined_table_error(".".join(path).replace("postgres_catalog.", "pg_catalog."))
+
+    def _check_function(self, name: str, path: list[str]) -> None:
+        # A qualifier would reach DuckDB's own function behind the catalog's macro of that name.
+        is_shadowed = len(path) > 1 and name in self._catalog.macro_names
+        if name in _DENIED_FUNCTIONS or is_shadowed:
+            raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for function {name}")
+        self.references.calls_wait_for |= name == "wait_for"
+
+
+def build_undefined_table_error(name: str) -> SqlError:
+    return SqlError(
+        SqlState.UNDEFINED_TABLE, f'relation "{name}" does not exist', "crossfeed.views lists the views"
+    )

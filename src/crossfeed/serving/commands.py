@@ -1,0 +1,299 @@
+"""Classifies statements. Only the query inside a command ever reaches DuckDB."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from crossfeed.serving.encoding import CopyFormat
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.lexer import Token, TokenKind, TokenStream, join_tokens, tokenize_sql
+
+_QUERY_KEYWORDS = {
+    "select",
+    "with",
+    "values",
+    "table",
+    "from",
+    "(",
+    "pivot",
+    "unpivot",
+    "describe",
+    "summarize",
+}
+_WRITE_KEYWORDS = {
+    *("alter", "analyze", "attach", "call", "checkpoint", "cluster", "comment", "create", "delete", "detach"),
+    *("do", "drop", "export", "force", "grant", "import", "insert", "install", "load", "lock", "merge"),
+    *("pragma", "refresh", "reindex", "revoke", "truncate", "update", "use", "vacuum"),
+}
+_UNSUPPORTED_KEYWORDS = {"execute", "listen", "notify", "prepare"}
+_TRANSACTION_MODES = (
+    *("isolation level serializable", "isolation level repeatable read", "isolation level read committed"),
+    *("isolation level read uncommitted", "read only", "read write", "deferrable", "not deferrable", ","),
+)
+_SETTING_PHRASES = {
+    "time zone": "timezone",
+    "names": "client_encoding",
+    "schema": "search_path",
+    "transaction isolation level": "transaction_isolation",
+}
+
+
+@dataclass(frozen=True)
+class Query:
+    """`prefix` is `EXPLAIN`, `EXPLAIN ANALYZE` or empty."""
+
+    tokens: list[Token]
+    prefix: str = ""
+
+
+@dataclass(frozen=True)
+class CopyOut:
+    query: Query
+    format: CopyFormat
+
+
+@dataclass(frozen=True)
+class DeclareCursor:
+    name: str
+    query: Query
+    is_binary: bool
+    is_holdable: bool
+
+
+@dataclass(frozen=True)
+class Fetch:
+    """FETCH or MOVE. A `row_count` of None means all rows."""
+
+    tag: str
+    name: str
+    row_count: int | None
+
+
+@dataclass(frozen=True)
+class Show:
+    name: str
+
+
+@dataclass(frozen=True)
+class Set:
+    """SET or RESET. A `value` of None means the default."""
+
+    tag: str
+    name: str
+    value: str | None
+    is_local: bool = False
+
+
+@dataclass(frozen=True)
+class EndTransaction:
+    is_commit: bool
+    is_chained: bool
+
+
+@dataclass(frozen=True)
+class Control:
+    """Any other command, such as BEGIN, or SAVEPOINT with a `name`. An absent `name` means ALL."""
+
+    action: str
+    name: str | None = None
+
+
+Command = Query | CopyOut | DeclareCursor | Fetch | Show | Set | EndTransaction | Control
+
+
+def parse_command(tokens: list[Token]) -> Command:
+    """Parse one statement. Raises SqlError for anything that could write."""
+    stream = TokenStream(tokens)
+    if parse := _PARSERS.get(stream.peek_keyword()):
+        command = parse(stream, stream.take_token().keyword)
+        stream.expect_end()
+        return command
+    return _parse_query(tokens)
+
+
+def build_query(sql: str) -> Query:
+    return Query(list(tokenize_sql(sql)))
+
+
+def build_read_only_error(operation: str) -> SqlError:
+    return SqlError(
+        SqlState.READ_ONLY_SQL_TRANSACTION, f"cannot execute {operation}: Crossfeed's views are read-only"
+    )
+
+
+def _parse_query(tokens: list[Token], prefix: str = "") -> Query:
+    stream = TokenStream(tokens)
+    keyword = stream.peek_keyword()
+    if keyword in _WRITE_KEYWORDS:
+        raise build_read_only_error(keyword.upper())
+    if keyword in _UNSUPPORTED_KEYWORDS:
+        raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, f"{keyword.upper()} is not supported")
+    if keyword not in _QUERY_KEYWORDS:
+        raise stream.build_syntax_error()
+    return Query(tokens, prefix)
+
+
+def _parse_explain(stream: TokenStream, _: str) -> Command:
+    prefix = "EXPLAIN ANALYZE" if stream.accept("analyze", "( analyze )") else "EXPLAIN"
+    return _parse_query(stream.take_remainder(), prefix)
+
+
+def _skip_transaction_modes(stream: TokenStream) -> None:
+    """Every transaction reads one snapshot and writes nothing, which satisfies every isolation level."""
+    while stream.accept(*_TRANSACTION_MODES):
+        pass
+
+
+def _parse_begin(stream: TokenStream, _: str) -> Command:
+    stream.accept("work", "transaction")
+    _skip_transaction_modes(stream)
+    return Control("BEGIN")
+
+
+def _parse_end(stream: TokenStream, keyword: str) -> Command:
+    stream.accept("work", "transaction")
+    if keyword == "rollback" and stream.accept("to savepoint", "to"):
+        return Control("ROLLBACK TO", stream.take_token().value)
+    is_chained = stream.accept("and chain", "and no chain") == "and chain"
+    return EndTransaction(keyword in ("commit", "end"), is_chained)
+
+
+def _parse_savepoint(stream: TokenStream, keyword: str) -> Command:
+    if keyword == "release":
+        stream.accept("savepoint")
+    return Control(keyword.upper(), stream.take_token().value)
+
+
+def _parse_name_or_all(stream: TokenStream, keyword: str) -> Command:
+    stream.accept("prepare")
+    action = "CLOSE CURSOR" if keyword == "close" else keyword.upper()
+    return Control(action, None if stream.accept("all", "*") else stream.take_token().value)
+
+
+def _parse_discard(stream: TokenStream, _: str) -> Command:
+    return Control("DISCARD " + stream.expect("all", "plans", "sequences", "temp").upper())
+
+
+def _parse_setting_name(stream: TokenStream) -> str:
+    if phrase := stream.accept(*_SETTING_PHRASES):
+        return _SETTING_PHRASES[phrase]
+    name = stream.take_token().value
+    while stream.accept("."):
+        name += "." + stream.take_token().value
+    return name.lower()
+
+
+def _parse_set(stream: TokenStream, _: str) -> Command:
+    is_local = stream.accept("session", "local") == "local"
+    if stream.accept("transaction", "characteristics as transaction"):
+        _skip_transaction_modes(stream)
+        return Control("SET")
+    name = _parse_setting_name(stream)
+    stream.accept("=", "to")
+    if stream.accept("default", "local"):
+        return Set("SET", name, None, is_local)
+    tokens = [stream.take_token(), *stream.take_remainder()]
+    return Set("SET", name, "".join(", " if token.text == "," else token.value for token in tokens), is_local)
+
+
+def _parse_reset(stream: TokenStream, _: str) -> Command:
+    return Control("RESET") if stream.accept("all") else Set("RESET", _parse_setting_name(stream), None)
+
+
+def _parse_show(stream: TokenStream, _: str) -> Command:
+    if stream.accept("all"):
+        return build_query("SELECT name, setting, short_desc AS description FROM pg_settings ORDER BY name")
+    return Show(_parse_setting_name(stream))
+
+
+def _parse_declare(stream: TokenStream, _: str) -> Command:
+    name = stream.take_token().value
+    options = list(iter(lambda: stream.accept("binary", "insensitive", "no scroll", "scroll"), None))
+    if "scroll" in options:
+        raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "cursors can only scan forward", "omit SCROLL")
+    stream.expect("cursor")
+    is_holdable = stream.accept("with hold", "without hold") == "with hold"
+    stream.expect("for")
+    return DeclareCursor(name, _parse_query(stream.take_remainder()), "binary" in options, is_holdable)
+
+
+def _parse_fetch(stream: TokenStream, keyword: str) -> Command:
+    stream.accept("forward", "next")
+    if stream.accept("prior", "first", "last", "absolute", "relative", "backward", "-"):
+        raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "cursors can only scan forward")
+    row_count: int | None = 1
+    if stream.accept("all"):
+        row_count = None
+    elif stream.peek_keyword().isdecimal():
+        row_count = int(stream.take_token().text)
+    stream.accept("from", "in")
+    return Fetch(keyword.upper(), stream.take_token().value, row_count)
+
+
+def _parse_copy(stream: TokenStream, _: str) -> Command:
+    source = stream.take_until("to", "from")
+    if stream.expect("to", "from") == "from":
+        raise build_read_only_error("COPY FROM")
+    if not stream.accept("stdout"):
+        raise SqlError(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "COPY can write only to STDOUT",
+            "psql's \\copy writes the result to a file on your own machine",
+        )
+    table = TokenStream([*source, Token(TokenKind.SYMBOL, "(")]).take_until("(")
+    parenthesized = source[len(table) + 1 : -1]
+    if table:
+        query = build_query(f"SELECT {join_tokens(parenthesized) or '*'} FROM {join_tokens(table)}")
+    else:
+        query = _parse_query(parenthesized)
+    return CopyOut(query, _parse_copy_format(stream))
+
+
+def _parse_copy_format(stream: TokenStream) -> CopyFormat:
+    """Parse both the parenthesized option list and the older syntax, such as `CSV HEADER`."""
+    name, delimiter, null, has_header = "text", None, None, False
+    while not stream.is_at_end:
+        match stream.take_token().value:
+            case "with" | "(" | ")" | "," | "format":
+                pass
+            case "text" | "csv" | "binary" as format_name:
+                name = format_name
+            case "header":
+                has_header = not stream.accept("false", "off", "0", "'false'", "'off'")
+                stream.accept("true", "on", "1", "'true'", "'on'")
+            case "delimiter":
+                stream.accept("as")
+                delimiter = stream.take_token().value
+            case "null":
+                stream.accept("as")
+                null = stream.take_token().value
+            case "encoding":
+                stream.expect("'utf8'", "'utf-8'")
+            case option:
+                raise SqlError(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    f"COPY option {option.upper()} is not supported",
+                    "the options are FORMAT, HEADER, DELIMITER and NULL",
+                )
+    if delimiter is None:
+        delimiter = "," if name == "csv" else "\t"
+    if len(delimiter.encode()) != 1 or delimiter.isalnum() or delimiter in '\r\n\\."':
+        raise SqlError(SqlState.INVALID_PARAMETER_VALUE, f"{delimiter!r} cannot be the COPY delimiter")
+    if null is None:
+        null = "" if name == "csv" else "\\N"
+    return CopyFormat(name, delimiter, null, has_header and name != "binary")
+
+
+_PARSERS: dict[str, Callable[[TokenStream, str], Command]] = {
+    **dict.fromkeys(["begin", "start"], _parse_begin),
+    **dict.fromkeys(["commit", "end", "rollback", "abort"], _parse_end),
+    **dict.fromkeys(["savepoint", "release"], _parse_savepoint),
+    **dict.fromkeys(["close", "deallocate", "unlisten"], _parse_name_or_all),
+    **dict.fromkeys(["fetch", "move"], _parse_fetch),
+    "copy": _parse_copy,
+    "declare": _parse_declare,
+    "discard": _parse_discard,
+    "explain": _parse_explain,
+    "reset": _parse_reset,
+    "set": _parse_set,
+    "show": _parse_show,
+}

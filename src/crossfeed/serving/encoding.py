@@ -1,0 +1,291 @@
+"""Encodes result rows as wire messages, a column at a time.
+
+There are two stages. `build_value_expression` gives the DuckDB expression that does the formatting that
+needs DuckDB's types or the session's time zone. `encode_values` turns its Arrow output into wire values.
+Only Arrow and NumPy kernels touch the rows.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.serving import pg_types
+from crossfeed.serving.pg_types import PgType
+
+# PostgreSQL counts from 2000-01-01.
+EPOCH_DAYS = 10_957
+EPOCH_MICROSECONDS = EPOCH_DAYS * 86_400 * 10**6
+_BYTES = pa.large_binary()
+
+_FLOAT_TEXT = (
+    "CASE WHEN isnan({0}) THEN 'NaN' WHEN isinf({0}) THEN if({0} > 0, 'Infinity', '-Infinity') "
+    "WHEN suffix({0}::VARCHAR, '.0') THEN ({0}::VARCHAR)[:-3] ELSE {0}::VARCHAR END"
+)
+_TEXT_EXPRESSIONS = {
+    pg_types.BOOL: "CASE WHEN {0} THEN 't' WHEN NOT {0} THEN 'f' END",
+    pg_types.BYTEA: "'\\x' || lower(hex({0}))",
+    pg_types.FLOAT4: _FLOAT_TEXT,
+    pg_types.FLOAT8: _FLOAT_TEXT,
+    pg_types.INTERVAL: "{0}",
+    pg_types.JSON: "to_json({0})::VARCHAR",
+}
+_BINARY_EXPRESSIONS = {
+    pg_types.BOOL: "{0}::TINYINT",
+    pg_types.NUMERIC: "{0}::VARCHAR",
+    pg_types.UUID: "unhex(replace({0}::VARCHAR, '-', ''))",
+    pg_types.JSON: "to_json({0})::VARCHAR",
+}
+_FIXED_WIDTH_TYPES = {
+    pg_types.BOOL: "i1",
+    pg_types.INT2: "i2",
+    pg_types.INT4: "i4",
+    pg_types.INT8: "i8",
+    pg_types.FLOAT4: "f4",
+    pg_types.FLOAT8: "f8",
+    pg_types.TIME: "i8",
+    pg_types.DATE: "i4",
+    pg_types.TIMESTAMP: "i8",
+    pg_types.TIMESTAMPTZ: "i8",
+}
+_EPOCH_OFFSETS = {
+    pg_types.DATE: EPOCH_DAYS,
+    pg_types.TIMESTAMP: EPOCH_MICROSECONDS,
+    pg_types.TIMESTAMPTZ: EPOCH_MICROSECONDS,
+}
+_ARROW_INTERVAL = np.dtype([("months", "i4"), ("days", "i4"), ("nanoseconds", "i8")])
+
+
+class CopyFormat(NamedTuple):
+    """The options of `COPY ... TO STDOUT`. `name` is `text`, `csv` or `binary`."""
+
+    name: str
+    delimiter: str
+    null: str
+    has_header: bool
+
+
+def build_value_expression(operand: str, pg_type: PgType, is_binary: bool) -> str:
+    """Return the DuckDB expression whose result `encode_values` expects for the column `operand`."""
+    if pg_type.element:
+        return (
+            f"list_transform({operand}, lambda x: {build_value_expression('x', pg_type.element, is_binary)})"
+        )
+    if is_binary:
+        return _BINARY_EXPRESSIONS.get(pg_type, f"{{0}}::{pg_type.duckdb_type}").format(operand)
+    return _TEXT_EXPRESSIONS.get(pg_type, "{0}::VARCHAR").format(operand)
+
+
+def encode_values(values: pa.Array, pg_type: PgType, is_binary: bool) -> pa.Array:
+    """Return each value's wire form, without its length. NULL stays NULL."""
+    if pg_type.element:
+        elements = encode_values(values.values, pg_type.element, is_binary)
+        encoded = (_encode_binary_arrays if is_binary else _encode_text_arrays)(values, elements, pg_type)
+    else:
+        encoded = (_encode_binary if is_binary else _encode_text)(values, pg_type).cast(_BYTES)
+    if encoded.null_count != values.null_count:
+        return pc.if_else(values.is_valid(), encoded, None)
+    return encoded
+
+
+def encode_data_rows(columns: Sequence[pa.Array], message_type: bytes = b"D") -> pa.Array:
+    """Return a DataRow message per row. A binary COPY row has the same body, in message type `d`."""
+    parts = [part for column in columns for part in (_pack_lengths(column), column)]
+    return _frame_messages(message_type, _concatenate(len(columns).to_bytes(2), *parts))
+
+
+def encode_copy_rows(columns: Sequence[pa.Array], copy_format: CopyFormat) -> pa.Array:
+    """Return a CopyData message per row."""
+    if copy_format.name == "binary":
+        return encode_data_rows(columns, b"d")
+    escape = _escape_csv if copy_format.name == "csv" else _escape_copy_text
+    fields = [escape(column, copy_format).fill_null(copy_format.null.encode()) for column in columns]
+    lines = pc.binary_join_element_wise(*fields, pa.scalar(copy_format.delimiter.encode(), _BYTES))
+    return _frame_messages(b"d", _concatenate(lines, b"\n"))
+
+
+def get_contiguous_bytes(values: pa.Array) -> memoryview:
+    """Return the concatenation of the large binary `values`, without a copy."""
+    _, offset_buffer, data_buffer = values.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int64)
+    return memoryview(data_buffer)[offsets[values.offset] : offsets[values.offset + len(values)]]
+
+
+def _encode_text(values: pa.Array, pg_type: PgType) -> pa.Array:
+    if pg_type is pg_types.INTERVAL:
+        return _format_intervals(values)
+    if pg_type is pg_types.NUMERIC:
+        # DuckDB omits the leading zero when the precision equals the scale.
+        return _replace_where_present(values, r"^(-?)\.", r"\10.")
+    if pg_type in _EPOCH_OFFSETS:
+        return _replace_where_present(values, r" \(BC\)(.*)", r"\1 BC")
+    return values
+
+
+def _replace_where_present(values: pa.Array, pattern: str, replacement: str) -> pa.Array:
+    """Replace `pattern`. Matching is several times cheaper than replacing, and matches are rare."""
+    if not pc.any(pc.match_substring_regex(values, pattern)).as_py():
+        return values
+    return pc.replace_substring_regex(values, pattern, replacement)
+
+
+def _format_intervals(values: pa.Array) -> pa.Array:
+    """Format in PostgreSQL's default style, such as `-1 years -2 mons +3 days -00:00:01.5`."""
+    fields = _view_values(values, _ARROW_INTERVAL)
+    months = np.fmod(fields["months"], 12)
+    microseconds = fields["nanoseconds"] // 1000
+    follows_negative = np.zeros(len(values), bool)
+    parts = []
+    for count, unit in (
+        ((fields["months"] - months) // 12, " year"),
+        (months, " mon"),
+        (fields["days"], " day"),
+    ):
+        sign = pc.if_else(follows_negative & (count > 0), "+", "")
+        part = _concatenate(sign, _format_integers(count), unit.encode(), pc.if_else(count == 1, " ", "s "))
+        parts.append(pc.if_else(count != 0, part, None))
+        follows_negative = np.where(count != 0, count < 0, follows_negative)
+    seconds, fraction = np.divmod(np.abs(microseconds), 10**6)
+    time = _concatenate(
+        pc.if_else(microseconds < 0, "-", pc.if_else(follows_negative, "+", "")),
+        _format_integers(seconds // 3600, 2),
+        b":",
+        _format_integers(seconds // 60 % 60, 2),
+        b":",
+        _format_integers(seconds % 60, 2),
+        pc.if_else(fraction != 0, ".", ""),
+        pc.ascii_rtrim(_format_integers(fraction, 6), "0"),
+    )
+    has_time = (microseconds != 0) | ((fields["months"] == 0) & (fields["days"] == 0))
+    text = _concatenate(*parts, pc.if_else(has_time, time, None))
+    return pc.ascii_rtrim(text.cast(pa.large_string()), " ")
+
+
+def _format_integers(values: np.ndarray, width: int = 1) -> pa.Array:
+    return pc.ascii_lpad(pa.array(values).cast(pa.string()), width, "0")
+
+
+def _encode_binary(values: pa.Array, pg_type: PgType) -> pa.Array:
+    if pg_type is pg_types.NUMERIC:
+        return _encode_binary_numerics(values)
+    if pg_type is pg_types.INTERVAL:
+        fields = _view_values(values, _ARROW_INTERVAL)
+        microseconds = _pack(fields["nanoseconds"] // 1000, "i8")
+        return _concatenate(microseconds, _pack(fields["days"], "i4"), _pack(fields["months"], "i4"))
+    if pg_type not in _FIXED_WIDTH_TYPES:
+        return values
+    dtype = _FIXED_WIDTH_TYPES[pg_type]
+    numbers = _view_values(values, np.dtype(dtype))
+    if pg_type in _EPOCH_OFFSETS:
+        # DuckDB's infinities are +-maximum, and PostgreSQL's are the maximum and the minimum.
+        limits = np.iinfo(numbers.dtype)
+        finite = numbers - _EPOCH_OFFSETS[pg_type]
+        numbers = np.where(
+            numbers == limits.max, numbers, np.where(numbers == -limits.max, limits.min, finite)
+        )
+    return _pack(numbers, dtype)
+
+
+def _encode_binary_numerics(texts: pa.Array) -> pa.Array:
+    """Convert decimal text with one scale to base-10000 digits that have no leading or trailing zero."""
+    texts = texts.fill_null("0")
+    if not len(texts):
+        return texts
+    magnitudes = pc.ascii_ltrim(texts, "-")
+    lengths = pc.binary_length(magnitudes).to_numpy()
+    point_indexes = pc.find_substring(magnitudes, ".").to_numpy()
+    scale = int(np.where(point_indexes < 0, 0, lengths - point_indexes - 1).max())
+    fraction_digit_count = -(-scale // 4)
+    unscaled = _concatenate(pc.replace_substring(magnitudes, ".", ""), b"0" * (-scale % 4))
+    digit_count = max(-(-(int(lengths.max()) + 3) // 4), fraction_digit_count)
+    padded = pc.ascii_lpad(unscaled.cast(pa.large_string()), digit_count * 4, "0")
+    characters = np.frombuffer(get_contiguous_bytes(padded), np.uint8).reshape(-1, digit_count, 4)
+    digits = (characters - ord("0")) @ np.array([1000, 100, 10, 1], np.int16)
+
+    is_nonzero = digits != 0
+    first_index = is_nonzero.argmax(axis=1)
+    is_significant = np.logical_or.accumulate(is_nonzero, axis=1)
+    is_significant &= np.logical_or.accumulate(is_nonzero[:, ::-1], axis=1)[:, ::-1]
+    counts = is_significant.sum(axis=1)
+    weights = np.where(counts > 0, digit_count - fraction_digit_count - 1 - first_index, 0)
+    signs = pc.starts_with(texts, "-").to_numpy(zero_copy_only=False) * 0x4000
+    words = np.column_stack([counts, weights, signs, np.full(len(texts), scale), digits]).astype(">i2")
+    is_kept = np.column_stack([np.ones((len(texts), 4), bool), is_significant])
+    return _build_binary(np.concatenate([[0], np.cumsum(counts + 4) * 2]), words[is_kept])
+
+
+def _encode_text_arrays(lists: pa.Array, elements: pa.Array, pg_type: PgType) -> pa.Array:
+    needs_quotes = pc.match_substring_regex(elements, r'(?i)^$|^null$|[{},"\\\s\v]')
+    quoted = _concatenate(b'"', pc.replace_substring_regex(elements, r'["\\]', r"\\\0"), b'"')
+    items = pc.if_else(needs_quotes, quoted, elements).fill_null(b"NULL")
+    return _concatenate(b"{", _join_lists(lists, items, b","), b"}")
+
+
+def _encode_binary_arrays(lists: pa.Array, elements: pa.Array, pg_type: PgType) -> pa.Array:
+    assert pg_type.element
+    lengths = np.diff(lists.offsets.to_numpy())
+    null_counts = np.concatenate([[0], np.cumsum(elements.is_null().to_numpy(zero_copy_only=False))])
+    has_null = np.diff(null_counts[lists.offsets.to_numpy()]) > 0
+    dimension = pc.if_else(lengths > 0, _concatenate(_pack(lengths, "i4"), (1).to_bytes(4)), None)
+    items = _join_lists(lists, _concatenate(_pack_lengths(elements), elements), b"")
+    element_oid = pg_type.element.oid.to_bytes(4)
+    return _concatenate(_pack(lengths > 0, "i4"), _pack(has_null, "i4"), element_oid, dimension, items)
+
+
+def _join_lists(lists: pa.Array, items: pa.Array, separator: bytes) -> pa.Array:
+    """Join `items`, which replace the elements of `lists`. A NULL list is treated as empty."""
+    offsets = pa.array(lists.offsets.to_numpy().astype(np.int64))
+    return pc.binary_join(pa.LargeListArray.from_arrays(offsets, items), pa.scalar(separator, _BYTES))
+
+
+def _escape_csv(values: pa.Array, copy_format: CopyFormat) -> pa.Array:
+    needs_quotes = pc.or_(
+        pc.match_substring_regex(values, rf'["\r\n\x{ord(copy_format.delimiter):02x}]|^\\\.$'),
+        pc.equal(values, pa.scalar(copy_format.null.encode(), _BYTES)),
+    )
+    if not pc.any(needs_quotes).as_py():
+        return values
+    return pc.if_else(needs_quotes, _concatenate(b'"', pc.replace_substring(values, '"', '""'), b'"'), values)
+
+
+def _escape_copy_text(values: pa.Array, copy_format: CopyFormat) -> pa.Array:
+    escapes = {"\\": "\\", copy_format.delimiter: copy_format.delimiter}
+    escapes |= {"\b": "b", "\f": "f", "\n": "n", "\r": "r", "\t": "t", "\v": "v"}
+    characters = np.frombuffer(get_contiguous_bytes(values), np.uint8)
+    counts = np.bincount(characters, minlength=128)
+    for character, escape in escapes.items():
+        if counts[ord(character)]:
+            values = pc.replace_substring(values, character, "\\" + escape)
+    return values
+
+
+def _frame_messages(message_type: bytes, bodies: pa.Array) -> pa.Array:
+    return _concatenate(message_type, _pack(pc.binary_length(bodies).to_numpy() + 4, "i4"), bodies)
+
+
+def _pack_lengths(values: pa.Array) -> pa.Array:
+    return _pack(pc.binary_length(values).fill_null(-1).to_numpy(), "i4")
+
+
+def _pack(numbers: np.ndarray, dtype: str) -> pa.Array:
+    """Return each number as big-endian bytes."""
+    packed = numbers.astype(">" + dtype)
+    return _build_binary(np.arange(len(packed) + 1) * packed.itemsize, packed)
+
+
+def _build_binary(offsets: np.ndarray, data: np.ndarray) -> pa.Array:
+    buffers = [None, pa.py_buffer(offsets.astype(np.int64, copy=False)), pa.py_buffer(data)]
+    return pa.Array.from_buffers(_BYTES, len(offsets) - 1, buffers)
+
+
+def _view_values(values: pa.Array, dtype: np.dtype) -> np.ndarray:
+    """Return the data of the fixed-width `values`. Its entries for NULLs are arbitrary."""
+    return np.frombuffer(values.buffers()[1] or b"", dtype, len(values), values.offset * dtype.itemsize)
+
+
+def _concatenate(*parts: pa.Array | bytes) -> pa.Array:
+    """Concatenate element-wise. A NULL part counts as empty."""
+    arguments = [pa.scalar(part, _BYTES) if isinstance(part, bytes) else part.cast(_BYTES) for part in parts]
+    return pc.binary_join_element_wise(*arguments, pa.scalar(b"", _BYTES), null_handling="replace")

@@ -1,0 +1,113 @@
+"""Errors as PostgreSQL clients receive them."""
+
+import json
+from enum import StrEnum
+from typing import Any
+
+from crossfeed.model.errors import CrossfeedError
+
+
+class SqlState(StrEnum):
+    """The SQLSTATE codes in use, under PostgreSQL's condition names."""
+
+    WARNING = "01000"
+    PROTOCOL_VIOLATION = "08P01"
+    FEATURE_NOT_SUPPORTED = "0A000"
+    CARDINALITY_VIOLATION = "21000"
+    DATA_EXCEPTION = "22000"
+    NUMERIC_VALUE_OUT_OF_RANGE = "22003"
+    DIVISION_BY_ZERO = "22012"
+    CHARACTER_NOT_IN_REPERTOIRE = "22021"
+    INVALID_PARAMETER_VALUE = "22023"
+    INVALID_TEXT_REPRESENTATION = "22P02"
+    INVALID_BINARY_REPRESENTATION = "22P03"
+    READ_ONLY_SQL_TRANSACTION = "25006"
+    NO_ACTIVE_SQL_TRANSACTION = "25P01"
+    IN_FAILED_SQL_TRANSACTION = "25P02"
+    TRANSACTION_TIMEOUT = "25P04"
+    INVALID_SQL_STATEMENT_NAME = "26000"
+    INVALID_AUTHORIZATION_SPECIFICATION = "28000"
+    INVALID_PASSWORD = "28P01"
+    INVALID_CURSOR_NAME = "34000"
+    INVALID_SAVEPOINT_SPECIFICATION = "3B001"
+    INVALID_CATALOG_NAME = "3D000"
+    SERIALIZATION_FAILURE = "40001"
+    SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION = "42000"
+    INSUFFICIENT_PRIVILEGE = "42501"
+    SYNTAX_ERROR = "42601"
+    AMBIGUOUS_COLUMN = "42702"
+    UNDEFINED_COLUMN = "42703"
+    UNDEFINED_OBJECT = "42704"
+    GROUPING_ERROR = "42803"
+    UNDEFINED_FUNCTION = "42883"
+    UNDEFINED_TABLE = "42P01"
+    UNDEFINED_PARAMETER = "42P02"
+    DUPLICATE_CURSOR = "42P03"
+    DUPLICATE_PREPARED_STATEMENT = "42P05"
+    OUT_OF_MEMORY = "53200"
+    TOO_MANY_CONNECTIONS = "53300"
+    PROGRAM_LIMIT_EXCEEDED = "54000"
+    STATEMENT_TOO_COMPLEX = "54001"
+    OBJECT_NOT_IN_PREREQUISITE_STATE = "55000"
+    QUERY_CANCELED = "57014"
+    ADMIN_SHUTDOWN = "57P01"
+    CANNOT_CONNECT_NOW = "57P03"
+    INTERNAL_ERROR = "XX000"
+
+
+class SqlError(CrossfeedError):
+    """Fails the current statement."""
+
+    def __init__(self, state: SqlState, message: str, hint: str | None = None) -> None:
+        super().__init__(message, hint)
+        self.state = state
+
+
+class FatalSqlError(SqlError):
+    """Ends the session."""
+
+
+_STATES_BY_MESSAGE = {
+    "Division by zero": SqlState.DIVISION_BY_ZERO,
+    "must appear in the GROUP BY": SqlState.GROUPING_ERROR,
+    "Ambiguous reference to column": SqlState.AMBIGUOUS_COLUMN,
+    "does not have a column named": SqlState.UNDEFINED_COLUMN,
+    "Referenced column": SqlState.UNDEFINED_COLUMN,
+    "Referenced table": SqlState.UNDEFINED_TABLE,
+    "Table with name": SqlState.UNDEFINED_TABLE,
+    "Function with name": SqlState.UNDEFINED_FUNCTION,
+    "No function matches": SqlState.UNDEFINED_FUNCTION,
+    "More than one row returned": SqlState.CARDINALITY_VIOLATION,
+    "Max expression depth": SqlState.STATEMENT_TOO_COMPLEX,
+    "the value is out of range": SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+}
+_STATES_BY_EXCEPTION_TYPE = {
+    "parser": SqlState.SYNTAX_ERROR,
+    "binder": SqlState.SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION,
+    "catalog": SqlState.UNDEFINED_OBJECT,
+    "conversion": SqlState.INVALID_TEXT_REPRESENTATION,
+    "out of range": SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+    "invalid input": SqlState.INVALID_PARAMETER_VALUE,
+    "out of memory": SqlState.OUT_OF_MEMORY,
+    "not implemented": SqlState.FEATURE_NOT_SUPPORTED,
+    "permission": SqlState.INSUFFICIENT_PRIVILEGE,
+    "internal": SqlState.INTERNAL_ERROR,
+}
+
+
+def build_sql_error(exception_type: str, message: str) -> SqlError:
+    """Return the PostgreSQL error for one of DuckDB's."""
+    default = _STATES_BY_EXCEPTION_TYPE.get(exception_type.lower(), SqlState.DATA_EXCEPTION)
+    state = next((state for text, state in _STATES_BY_MESSAGE.items() if text in message), default)
+    first_line, _, other_lines = message.partition("\n")
+    return SqlError(state, first_line, other_lines.strip() or None)
+
+
+def translate_duckdb_error(error: Exception) -> SqlError:
+    """Convert the error of a connection with `errors_as_json`. An Arrow stream raises it as `OSError`."""
+    text = str(error)
+    try:
+        fields: dict[str, Any] = json.JSONDecoder().raw_decode(text, text.index('{"exception_type"'))[0]
+    except ValueError:
+        return build_sql_error(text.partition(" Error: ")[0], text)
+    return build_sql_error(fields["exception_type"], fields["exception_message"])

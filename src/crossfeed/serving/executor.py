@@ -1,0 +1,317 @@
+"""Executes one session's commands: transactions, portals, cursors and COPY."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import Enum
+from functools import partial
+
+import pyarrow as pa
+
+from crossfeed.serving import pg_types
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.commands import (
+    Command,
+    Control,
+    CopyOut,
+    DeclareCursor,
+    EndTransaction,
+    Fetch,
+    Query,
+    Set,
+    Show,
+)
+from crossfeed.serving.encoding import encode_copy_rows, encode_data_rows, get_contiguous_bytes
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.lexer import Token
+from crossfeed.serving.pg_types import PgType, ResultColumn
+from crossfeed.serving.protocol import ClientSocket, encode_string
+from crossfeed.serving.reader import RowFormat, SnapshotReader, expand_format_flags
+from crossfeed.serving.results import RowStream
+from crossfeed.serving.settings import REPORTED_NAMES, SessionSettings, SettingsState
+
+MAX_PORTAL_COUNT = 64
+MAX_SAVEPOINT_COUNT = 10_000
+_BINARY_COPY_HEADER = b"PGCOPY\n\xff\r\n\0" + bytes(8)
+_BINARY_COPY_TRAILER = b"\xff\xff"
+
+
+class TransactionStatus(Enum):
+    """As in ReadyForQuery. An implicit transaction, which ends at Sync, counts as IDLE."""
+
+    IDLE = b"I"
+    ACTIVE = b"T"
+    FAILED = b"E"
+
+
+@dataclass
+class PreparedStatement:
+    """A parsed statement. `columns` is the result description that the client has been given."""
+
+    tokens: list[Token]
+    declared_types: list[PgType | None]
+    inferred_types: dict[int, PgType] | None = None
+    columns: list[ResultColumn] | None = None
+
+
+@dataclass
+class Portal:
+    """A command with its parameters bound, or a cursor. `command` is None for an empty query.
+
+    `binary_flags` is None for a cursor until its first FETCH, and in the simple query protocol.
+    """
+
+    command: Command | None
+    binary_flags: Sequence[bool] | None = None
+    columns: list[ResultColumn] | None = None
+    stream: RowStream | None = None
+    cursor: DeclareCursor | None = None
+    is_held: bool = False
+
+
+@dataclass
+class Executor:
+    client: ClientSocket
+    reader: SnapshotReader
+    settings: SessionSettings
+    cancellation: Cancellation
+    status: TransactionStatus = TransactionStatus.IDLE
+    statements: dict[str, PreparedStatement] = field(default_factory=dict)
+    portals: dict[str, Portal] = field(default_factory=dict)
+    _savepoints: list[tuple[str | None, SettingsState]] = field(default_factory=list)
+
+    def check_command_allowed(self, command: Command | None) -> None:
+        ends_failure = isinstance(command, EndTransaction) or (
+            isinstance(command, Control) and command.action == "ROLLBACK TO"
+        )
+        if self.status is TransactionStatus.FAILED and command and not ends_failure:
+            raise SqlError(
+                SqlState.IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block",
+            )
+
+    def get_statement(self, name: str) -> PreparedStatement:
+        if name not in self.statements:
+            raise SqlError(SqlState.INVALID_SQL_STATEMENT_NAME, f'prepared statement "{name}" does not exist')
+        return self.statements[name]
+
+    def get_portal(self, name: str) -> Portal:
+        if name not in self.portals:
+            raise SqlError(SqlState.INVALID_CURSOR_NAME, f'cursor "{name}" does not exist')
+        return self.portals[name]
+
+    def add_portal(self, name: str, portal: Portal) -> None:
+        if name and name in self.portals:
+            raise SqlError(SqlState.DUPLICATE_CURSOR, f'cursor "{name}" already exists')
+        self.close_portal(name)
+        if len(self.portals) >= MAX_PORTAL_COUNT:
+            raise SqlError(
+                SqlState.PROGRAM_LIMIT_EXCEEDED, f"the session has {MAX_PORTAL_COUNT} open cursors"
+            )
+        self.portals[name] = portal
+
+    def close_portal(self, name: str) -> None:
+        if (portal := self.portals.pop(name, None)) and portal.stream:
+            portal.stream.close()
+
+    def describe_command(self, command: Command | None) -> list[ResultColumn] | None:
+        """Return the result columns of `command` without running it, or None if it returns no rows."""
+        match command:
+            case Query():
+                return self.reader.describe_query(command)
+            case Show(name):
+                title = next((title for title in REPORTED_NAMES if title.lower() == name), name)
+                return [ResultColumn(title, pg_types.TEXT)]
+            case Fetch("FETCH", name):
+                return self.get_portal(name).columns
+        return None
+
+    def describe_portal(self, portal: Portal) -> tuple[list[ResultColumn] | None, list[bool]]:
+        """Return the result columns of `portal`, and whether each is binary."""
+        self.check_command_allowed(portal.command)
+        if isinstance(portal.command, Fetch) and portal.command.tag == "FETCH":
+            portal = self._open_cursor(portal.command.name, portal.binary_flags)
+        elif isinstance(portal.command, Query | Show) and not portal.cursor:
+            self._start_portal(portal)
+        return portal.columns, expand_format_flags(portal.binary_flags or (), len(portal.columns or ()))
+
+    def execute_portal(self, portal: Portal, max_row_count: int | None) -> None:
+        """Run `portal` and write its rows, then CommandComplete or PortalSuspended."""
+        self.check_command_allowed(portal.command)
+        match command := portal.command:
+            case None:
+                self.client.write_message(b"I")
+                return
+            case Query() | Show():
+                row_count = self._write_rows(self._start_portal(portal), max_row_count)
+                if row_count == max_row_count:
+                    self.client.write_message(b"s")
+                    return
+                tag = "SHOW" if isinstance(command, Show) else f"SELECT {row_count}"
+            case Fetch():
+                stream = self._start_portal(self._open_cursor(command.name, portal.binary_flags))
+                tag = f"{command.tag} {self._write_rows(stream, command.row_count, command.tag == 'MOVE')}"
+            case CopyOut():
+                tag = f"COPY {self._copy_rows(command)}"
+            case DeclareCursor():
+                tag = self._declare_cursor(command)
+            case Set():
+                self.settings.set_value(command.name, command.value, command.is_local)
+                tag = command.tag
+            case EndTransaction():
+                is_committed = command.is_commit and self.status is not TransactionStatus.FAILED
+                self.end_transaction(is_committed)
+                self.status = TransactionStatus.ACTIVE if command.is_chained else TransactionStatus.IDLE
+                tag = "COMMIT" if is_committed else "ROLLBACK"
+            case Control():
+                tag = self._execute_control(command)
+        self.client.write_message(b"C", encode_string(tag))
+
+    def fail_transaction(self) -> None:
+        """Record that a command has failed."""
+        if self.status is TransactionStatus.IDLE:
+            self.end_transaction(is_committed=False)
+            return
+        self.status = TransactionStatus.FAILED
+        if not self._savepoints:
+            self.reader.end_transaction()
+
+    def end_transaction(self, is_committed: bool) -> None:
+        self.status = TransactionStatus.IDLE
+        held_portals = []
+        for name, portal in list(self.portals.items()):
+            if is_committed and portal.cursor and portal.cursor.is_holdable:
+                held_portals.append(portal)
+            elif not portal.is_held:
+                self.close_portal(name)
+        for portal in held_portals:
+            self._start_portal(portal)
+            self.reader.spool_running_stream()
+            portal.is_held = True
+        self._savepoints.clear()
+        self.reader.end_transaction()
+        self.settings.end_transaction(is_committed)
+
+    def _start_portal(self, portal: Portal) -> RowStream:
+        if portal.stream:
+            return portal.stream
+        if portal.binary_flags is None:
+            portal.binary_flags = [bool(portal.cursor and portal.cursor.is_binary)]
+        if isinstance(portal.command, Query):
+            row_format = RowFormat(portal.binary_flags, encode_data_rows, portal.columns)
+            portal.columns, portal.stream = self.reader.start_query(portal.command, row_format)
+        else:
+            assert isinstance(portal.command, Show)
+            value = pa.array([self.settings.get_value(portal.command.name)], pa.large_binary())
+            portal.columns = self.describe_command(portal.command)
+            portal.stream = RowStream(encode_data_rows([value]))
+        return portal.stream
+
+    def _write_rows(self, stream: RowStream, max_row_count: int | None, is_discarded: bool = False) -> int:
+        row_count = 0
+        while row_count != max_row_count:
+            self.cancellation.raise_if_canceled()
+            rows = stream.take_rows(None if max_row_count is None else max_row_count - row_count)
+            if not len(rows):
+                break
+            row_count += len(rows)
+            if not is_discarded:
+                self.client.deadline = self.reader.snapshot_deadline
+                self.client.write_bytes(get_contiguous_bytes(rows))
+        return row_count
+
+    def _declare_cursor(self, command: DeclareCursor) -> str:
+        if not command.is_holdable:
+            self._require_transaction("DECLARE CURSOR")
+        columns = self.reader.describe_query(command.query)
+        self.add_portal(command.name, Portal(command.query, columns=columns, cursor=command))
+        return "DECLARE CURSOR"
+
+    def _open_cursor(self, name: str, binary_flags: Sequence[bool] | None) -> Portal:
+        """Return the cursor `name`. Its rows are encoded once, so the first FETCH fixes the format."""
+        portal = self.get_portal(name)
+        if not isinstance(portal.command, Query):
+            raise SqlError(SqlState.INVALID_CURSOR_NAME, f'portal "{name}" is not a cursor')
+        if portal.binary_flags is None:
+            portal.binary_flags = binary_flags
+        self._start_portal(portal)
+        expand_flags = partial(expand_format_flags, count=len(portal.columns or ()))
+        if binary_flags is not None and expand_flags(binary_flags) != expand_flags(portal.binary_flags or ()):
+            raise SqlError(
+                SqlState.FEATURE_NOT_SUPPORTED, f'cursor "{name}" cannot change between text and binary rows'
+            )
+        return portal
+
+    def _copy_rows(self, command: CopyOut) -> int:
+        is_binary = command.format.name == "binary"
+        encode_rows = partial(encode_copy_rows, copy_format=command.format)
+        columns, stream = self.reader.start_query(command.query, RowFormat([is_binary], encode_rows))
+        try:
+            formats = is_binary.to_bytes(2) * len(columns)
+            self.client.write_message(b"H", is_binary.to_bytes(1) + len(columns).to_bytes(2) + formats)
+            if command.format.has_header:
+                names = [pa.array([column.name], pa.large_binary()) for column in columns]
+                self.client.write_bytes(get_contiguous_bytes(encode_rows(names)))
+            # Clients expect the binary header in the same message as the first row, or as the trailer.
+            prefix = _BINARY_COPY_HEADER if is_binary else b""
+            row_count = 0
+            if prefix and len(first_row := stream.take_rows(1)):
+                self.client.write_message(b"d", prefix + get_contiguous_bytes(first_row)[5:])
+                prefix, row_count = b"", 1
+            row_count += self._write_rows(stream, None)
+        finally:
+            stream.close()
+        if is_binary:
+            self.client.write_message(b"d", prefix + _BINARY_COPY_TRAILER)
+        self.client.write_message(b"c")
+        return row_count
+
+    def _execute_control(self, command: Control) -> str:
+        action, name = command.action, command.name
+        match action:
+            case "BEGIN":
+                self.status = TransactionStatus.ACTIVE
+            case "SAVEPOINT":
+                self._require_transaction(action)
+                if len(self._savepoints) >= MAX_SAVEPOINT_COUNT:
+                    raise SqlError(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED, f"more than {MAX_SAVEPOINT_COUNT} savepoints"
+                    )
+                self._savepoints.append((name, self.settings.save_state()))
+            case "RELEASE":
+                del self._savepoints[self._find_savepoint(command) :]
+            case "ROLLBACK TO":
+                del self._savepoints[self._find_savepoint(command) + 1 :]
+                self.settings.restore_state(self._savepoints[-1][1])
+                if self.status is TransactionStatus.FAILED:
+                    self.reader.recover_from_error()
+                self.status = TransactionStatus.ACTIVE
+                return "ROLLBACK"
+            case "CLOSE CURSOR" if name:
+                self.get_portal(name)
+                self.close_portal(name)
+            case "DEALLOCATE" if name:
+                self.get_statement(name)
+                del self.statements[name]
+            case _:
+                if action in ("CLOSE CURSOR", "DISCARD ALL"):
+                    for portal_name in list(self.portals):
+                        self.close_portal(portal_name)
+                if action in ("DEALLOCATE", "DISCARD ALL"):
+                    self.statements.clear()
+                if action in ("RESET", "DISCARD ALL"):
+                    self.settings.reset_values()
+                return f"{action} ALL" if action in ("CLOSE CURSOR", "DEALLOCATE") else action
+        return action
+
+    def _find_savepoint(self, command: Control) -> int:
+        self._require_transaction(command.action)
+        for index in reversed(range(len(self._savepoints))):
+            if self._savepoints[index][0] == command.name:
+                return index
+        raise SqlError(SqlState.INVALID_SAVEPOINT_SPECIFICATION, f'savepoint "{command.name}" does not exist')
+
+    def _require_transaction(self, action: str) -> None:
+        if self.status is TransactionStatus.IDLE:
+            raise SqlError(
+                SqlState.NO_ACTIVE_SQL_TRANSACTION, f"{action} can only be used in transaction blocks"
+            )

@@ -1,0 +1,103 @@
+"""Starts the DuckDB instance and locks its configuration.
+
+Analysts' SQL runs inside the gateway's process, behind four layers:
+
+1. This module disables file access, extensions and Python replacement scans, and locks the settings.
+2. `reader` runs every query in a read-only transaction.
+3. `commands` handles transaction control and SET itself, and lets only queries reach DuckDB.
+4. `access` checks each query's tables and functions against allow-lists.
+"""
+
+from dataclasses import dataclass
+from importlib import resources
+from pathlib import Path
+
+import duckdb
+
+from crossfeed.config.gateway import GatewayConfig
+from crossfeed.model.schema import Column
+from crossfeed.serving.lexer import quote_literal
+from crossfeed.serving.pg_types import build_type_table
+from crossfeed.serving.tables import STORAGE_SCHEMA, VIEW_SCHEMA
+
+CATALOG_SCHEMA = "postgres_catalog"
+INFORMATION_SCHEMA = "postgres_information_schema"
+STATUS_SCHEMA = "crossfeed"
+
+
+@dataclass(frozen=True)
+class SystemCatalog:
+    """The objects that catalog.sql defines.
+
+    Attributes:
+        tables: `(schema, name)` pairs.
+        macro_names: The functions that replace DuckDB's own, or add to them.
+        status_columns: The columns of each table in `STATUS_SCHEMA`.
+    """
+
+    tables: frozenset[tuple[str, str]]
+    macro_names: frozenset[str]
+    status_columns: dict[str, tuple[Column, ...]]
+
+
+def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
+    """Create a database in `cache_directory` that holds the system catalog and no view."""
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    instance = duckdb.connect(
+        config={
+            "autoinstall_known_extensions": False,
+            "autoload_known_extensions": False,
+            "allow_community_extensions": False,
+            "temp_directory": str(cache_directory / "spill"),
+            "checkpoint_threshold": "1000TB",
+            **({"threads": config.threads} if config.threads else {}),
+        }
+    )
+    instance.execute(f"""
+        SET GLOBAL python_enable_replacements = false;
+        SET GLOBAL memory_limit = {quote_literal(config.memory_limit)};
+        SET GLOBAL TimeZone = 'UTC';
+        SET GLOBAL default_transaction_invalidation_policy = 'SYNTACTIC_ERRORS_DO_NOT_INVALIDATE';
+        PRAGMA disable_checkpoint_on_shutdown;
+        ATTACH {quote_literal(str(cache_directory / "views.duckdb"))} AS cache
+            (RECOVERY_MODE no_wal_writes, STORAGE_VERSION 'latest');
+        USE cache;
+    """)
+    for schema in (STORAGE_SCHEMA, VIEW_SCHEMA, STATUS_SCHEMA, CATALOG_SCHEMA, INFORMATION_SCHEMA):
+        instance.execute(f"CREATE SCHEMA {schema}")
+    instance.execute(f"USE cache.{CATALOG_SCHEMA}")
+    instance.register("builtin_types", build_type_table())
+    instance.execute(resources.files(__package__).joinpath("catalog.sql").read_text())
+    instance.execute("""
+        SET allowed_configs = ['TimeZone', 'search_path', 'errors_as_json', 'operator_memory_limit'];
+        SET enable_external_access = false;
+        SET lock_configuration = true;
+    """)
+    return instance
+
+
+def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
+    """Describe `instance`, which has no view yet."""
+    rows = instance.execute("""
+        SELECT schema_name, table_name, list((column_name, data_type) ORDER BY column_index)
+        FROM duckdb_columns() WHERE database_name = 'cache' GROUP BY ALL
+    """).fetchall()
+    macros = instance.execute(
+        "SELECT function_name FROM duckdb_functions() WHERE schema_name = $1", [CATALOG_SCHEMA]
+    ).fetchall()
+    return SystemCatalog(
+        frozenset((schema, name) for schema, name, _ in rows),
+        frozenset(name for (name,) in macros),
+        {
+            name: tuple(Column(*column) for column in columns)
+            for schema, name, columns in rows
+            if schema == STATUS_SCHEMA
+        },
+    )
+
+
+def open_cursor(instance: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyConnection:
+    """Return a connection on which the catalog's tables and macros hide DuckDB's own of the same name."""
+    cursor = instance.cursor()
+    cursor.execute(f"SET search_path = 'cache.{VIEW_SCHEMA},cache.{CATALOG_SCHEMA}'")
+    return cursor

@@ -1,0 +1,75 @@
+"""A query's encoded rows, consumed in pieces of any size."""
+
+import tempfile
+from collections.abc import Generator
+from pathlib import Path
+from typing import IO
+
+import pyarrow as pa
+
+from crossfeed.serving.errors import SqlError, SqlState
+
+MAX_SPOOL_BYTES = 4 * 2**30
+
+MessageChunks = Generator[pa.Array, None, None]
+
+
+class RowStream:
+    """Wire messages, one per row. A stream that has failed keeps failing, so it never looks complete."""
+
+    def __init__(self, first_chunk: pa.Array, later_chunks: MessageChunks | None = None) -> None:
+        self._chunk = first_chunk
+        self._later_chunks = later_chunks
+        self._error: SqlError | None = None
+
+    def take_rows(self, max_row_count: int | None) -> pa.Array:
+        """Return some of the next `max_row_count` rows. An empty array means that none is left."""
+        if self._error:
+            raise self._error
+        try:
+            while not len(self._chunk) and self._later_chunks:
+                if (chunk := next(self._later_chunks, None)) is None:
+                    self._later_chunks = None
+                else:
+                    self._chunk = chunk
+        except SqlError as error:
+            self.close(error)
+            raise
+        rows = self._chunk[:max_row_count]
+        self._chunk = self._chunk[len(rows) :]
+        return rows
+
+    def spool_rows(self, directory: Path) -> None:
+        """Finish the query into a temporary file, which frees its DuckDB connection for another."""
+        if not self._later_chunks:
+            return
+        file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115 (the generator owns it)
+        try:
+            with pa.ipc.new_stream(file, pa.schema([("message", self._chunk.type)])) as writer:
+                for chunk in self._later_chunks:
+                    writer.write_batch(pa.record_batch([chunk], ["message"]))
+                    if file.tell() > MAX_SPOOL_BYTES:
+                        raise SqlError(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            f"an open cursor has more than {MAX_SPOOL_BYTES} bytes of unread rows",
+                            "read or close the cursor before running another query",
+                        )
+        except SqlError as error:
+            file.close()
+            self.close(error)
+            raise
+        self._later_chunks = _read_spool(file)
+
+    def close(self, error: SqlError | None = None) -> None:
+        """Release the query. Reading on raises `error`."""
+        self._error = error or SqlError(SqlState.INVALID_CURSOR_NAME, "the cursor is closed")
+        if self._later_chunks:
+            self._later_chunks.close()
+            self._later_chunks = None
+
+
+def _read_spool(file: IO[bytes]) -> MessageChunks:
+    with file:
+        file.seek(0)
+        for batch in pa.ipc.open_stream(file):
+            yield batch.column(0)

@@ -1,0 +1,246 @@
+"""The message loop of one authenticated connection: the simple and the extended query protocol."""
+
+import logging
+from collections.abc import Callable
+
+from crossfeed.serving import pg_types
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.commands import Command, DeclareCursor, Query, parse_command
+from crossfeed.serving.dialect import substitute_client_query
+from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
+from crossfeed.serving.executor import Executor, Portal, PreparedStatement, TransactionStatus
+from crossfeed.serving.lexer import Token, split_statements
+from crossfeed.serving.parameters import build_literal, count_parameters, substitute_parameters
+from crossfeed.serving.pg_types import PgType
+from crossfeed.serving.protocol import ClientSocket, MessageBody, encode_string
+from crossfeed.serving.reader import ReaderContext, SnapshotReader, expand_format_flags
+from crossfeed.serving.settings import REPORTED_NAMES, SessionSettings
+from crossfeed.serving.startup import Login
+
+MAX_PREPARED_TOKEN_COUNT = 1_000_000
+_MAX_PARAMETER_COUNT = 65_535
+_UNKNOWN_TYPE_OIDS = (0, 705)
+
+_logger = logging.getLogger(__name__)
+
+
+class Session:
+    """Serves one client, in the calling thread."""
+
+    def __init__(
+        self,
+        client: ClientSocket,
+        context: ReaderContext,
+        login: Login,
+        cancellation: Cancellation,
+        key: bytes,
+    ) -> None:
+        self._client = client
+        self._cancellation = cancellation
+        self._key = key
+        self._settings = SessionSettings(
+            login.user_name,
+            int.from_bytes(key[:4]),
+            context.config.statement_timeout_seconds,
+            login.parameters,
+        )
+        self._reader = SnapshotReader(context, login, self._settings, cancellation, client.write_warning)
+        self._executor = Executor(client, self._reader, self._settings, cancellation)
+        self._reported_values: dict[str, str] = {}
+        self._is_statement_running = False
+        self._handlers: dict[bytes, Callable[[MessageBody], None]] = {
+            b"Q": self._handle_query,
+            b"P": self._handle_parse,
+            b"B": self._handle_bind,
+            b"D": self._handle_describe,
+            b"E": self._handle_execute,
+            b"C": self._handle_close,
+            b"H": lambda _: client.flush(),
+            b"S": lambda _: self._end_implicit_transaction(),
+        }
+
+    def serve_messages(self) -> None:
+        """Run until the client terminates. Raises OSError or FatalSqlError when the connection ends."""
+        try:
+            self._client.write_message(b"K", self._key)
+            self._write_ready()
+            is_skipping = False
+            while True:
+                message_type, body = self._read_message()
+                if message_type == b"X":
+                    return
+                if message_type not in self._handlers:
+                    raise FatalSqlError(
+                        SqlState.PROTOCOL_VIOLATION, f"unsupported message type {message_type!r}"
+                    )
+                # After an error, the extended protocol ignores messages until Sync.
+                if is_skipping and message_type != b"S":
+                    continue
+                is_skipping = not self._handle_message(message_type, body)
+                if message_type in b"QS":
+                    is_skipping = False
+                    self._write_ready()
+        finally:
+            self._reader.close()
+
+    def _read_message(self) -> tuple[bytes, MessageBody]:
+        while True:
+            self._client.deadline = self._reader.snapshot_deadline
+            try:
+                return self._client.read_message()
+            except TimeoutError as error:
+                if error.errno:
+                    raise
+                self._reader.expire_snapshot()
+
+    def _handle_message(self, message_type: bytes, body: MessageBody) -> bool:
+        """Return whether the message succeeded. One timeout covers a statement's Parse through Execute."""
+        if not self._is_statement_running:
+            self._cancellation.start_statement(self._settings.statement_timeout_seconds)
+        self._is_statement_running = message_type in b"PBD"
+        try:
+            self._handlers[message_type](body)
+            return True
+        except (FatalSqlError, OSError):
+            raise
+        except SqlError as error:
+            self._client.write_error(error)
+        except Exception as error:
+            _logger.exception("internal error in a gateway session")
+            raise FatalSqlError(SqlState.INTERNAL_ERROR, f"internal error: {type(error).__name__}") from error
+        self._is_statement_running = False
+        self._client.flush()
+        self._executor.fail_transaction()
+        return False
+
+    def _write_ready(self) -> None:
+        values = self._settings.values
+        for name in REPORTED_NAMES:
+            if (value := values[name.lower()]) != self._reported_values.get(name):
+                self._reported_values[name] = value
+                self._client.write_message(b"S", encode_string(name) + encode_string(value))
+        self._client.write_message(b"Z", self._executor.status.value)
+        self._client.flush()
+
+    def _end_implicit_transaction(self) -> None:
+        if self._executor.status is TransactionStatus.IDLE:
+            self._executor.end_transaction(is_committed=True)
+
+    def _handle_query(self, body: MessageBody) -> None:
+        statements = split_statements(body.read_string())
+        commands: list[Command | None] = [
+            parse_command(substitute_parameters(tokens, [])) for tokens in statements
+        ]
+        for command in commands or [None]:
+            self._cancellation.start_statement(self._settings.statement_timeout_seconds)
+            portal = Portal(command)
+            self._executor.add_portal("", portal)
+            columns, formats = self._executor.describe_portal(portal)
+            if columns is not None:
+                self._client.write_row_description(columns, formats)
+            self._executor.execute_portal(portal, None)
+        self._end_implicit_transaction()
+
+    def _handle_parse(self, body: MessageBody) -> None:
+        name = body.read_string()
+        statements = split_statements(substitute_client_query(body.read_string()))
+        types = [_get_parameter_type(body.read_int32()) for _ in range(body.read_uint16())]
+        if len(statements) > 1:
+            raise SqlError(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement")
+        tokens = statements[0] if statements else []
+        self._parse_tokens(tokens)
+        prepared = self._executor.statements
+        if name and name in prepared:
+            raise SqlError(
+                SqlState.DUPLICATE_PREPARED_STATEMENT, f'prepared statement "{name}" already exists'
+            )
+        types += [None] * (min(count_parameters(tokens), _MAX_PARAMETER_COUNT) - len(types))
+        if (
+            name
+            and sum(len(statement.tokens) + 100 for statement in prepared.values()) > MAX_PREPARED_TOKEN_COUNT
+        ):
+            raise SqlError(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the session has too many prepared statements",
+                "DEALLOCATE some",
+            )
+        prepared[name] = PreparedStatement(tokens, types)
+        self._client.write_message(b"1")
+
+    def _handle_bind(self, body: MessageBody) -> None:
+        portal_name = body.read_string()
+        statement = self._executor.get_statement(body.read_string())
+        parameter_flags = _read_format_flags(body)
+        values = [body.read_value() for _ in range(body.read_uint16())]
+        result_flags = _read_format_flags(body)
+        if len(values) != len(statement.declared_types):
+            raise SqlError(
+                SqlState.PROTOCOL_VIOLATION,
+                f"Bind supplies {len(values)} parameters, but the statement has {len(statement.declared_types)}",
+            )
+        flags = expand_format_flags(parameter_flags, len(values))
+        literals = map(build_literal, values, self._resolve_parameter_types(statement), flags)
+        command = self._parse_tokens(substitute_parameters(statement.tokens, list(literals)))
+        self._executor.add_portal(portal_name, Portal(command, result_flags, statement.columns))
+        self._client.write_message(b"2")
+
+    def _handle_describe(self, body: MessageBody) -> None:
+        kind, name = body.read_bytes(1), body.read_string()
+        if kind == b"P":
+            self._client.write_row_description(
+                *self._executor.describe_portal(self._executor.get_portal(name))
+            )
+            return
+        statement = self._executor.get_statement(name)
+        types = [pg_type or pg_types.TEXT for pg_type in self._resolve_parameter_types(statement)]
+        nulls = [build_literal(None, pg_type, False) for pg_type in self._resolve_parameter_types(statement)]
+        command = self._parse_tokens(substitute_parameters(statement.tokens, nulls))
+        statement.columns = self._executor.describe_command(command)
+        oids = b"".join(pg_type.oid.to_bytes(4) for pg_type in types)
+        self._client.write_message(b"t", len(types).to_bytes(2) + oids)
+        self._client.write_row_description(statement.columns, [False] * len(statement.columns or ()))
+
+    def _handle_execute(self, body: MessageBody) -> None:
+        portal = self._executor.get_portal(body.read_string())
+        self._executor.execute_portal(portal, max(body.read_int32(), 0) or None)
+
+    def _handle_close(self, body: MessageBody) -> None:
+        kind, name = body.read_bytes(1), body.read_string()
+        if kind == b"P":
+            self._executor.close_portal(name)
+        else:
+            self._executor.statements.pop(name, None)
+        self._client.write_message(b"3")
+
+    def _parse_tokens(self, tokens: list[Token]) -> Command | None:
+        command = parse_command(tokens) if tokens else None
+        self._executor.check_command_allowed(command)
+        return command
+
+    def _resolve_parameter_types(self, statement: PreparedStatement) -> list[PgType | None]:
+        """Return each parameter's type. None stands for text that is left as an untyped literal."""
+        if statement.inferred_types is None and None in statement.declared_types:
+            command = self._parse_tokens(statement.tokens)
+            query = command.query if isinstance(command, DeclareCursor) else command
+            if isinstance(query, Query):
+                statement.inferred_types = self._reader.infer_parameter_types(query, statement.declared_types)
+        inferred = {
+            index: pg_type
+            for index, pg_type in (statement.inferred_types or {}).items()
+            if pg_type is not pg_types.TEXT
+        }
+        return [pg_type or inferred.get(index) for index, pg_type in enumerate(statement.declared_types)]
+
+
+def _read_format_flags(body: MessageBody) -> list[bool]:
+    return [body.read_uint16() == 1 for _ in range(body.read_uint16())]
+
+
+def _get_parameter_type(oid: int) -> PgType | None:
+    if oid not in pg_types.TYPES_BY_OID and oid not in _UNKNOWN_TYPE_OIDS:
+        raise SqlError(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            f"parameters of the type with OID {oid} are not supported",
+            "send it as text",
+        )
+    return pg_types.TYPES_BY_OID.get(oid)

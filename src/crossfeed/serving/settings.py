@@ -1,0 +1,191 @@
+"""A session's run-time parameters: SET, RESET and SHOW."""
+
+import re
+import shlex
+from collections.abc import Callable
+
+import pytz
+
+from crossfeed.serving.errors import SqlError, SqlState
+
+_MILLISECONDS_PER_UNIT = {"": 1, "ms": 1, "s": 1000, "min": 60_000, "h": 3_600_000, "d": 86_400_000}
+_TIME_ZONES = {name.lower(): name for name in pytz.all_timezones} | {"z": "UTC"}
+_MAX_SETTING_COUNT = 1000
+
+REPORTED_NAMES = (
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "integer_datetimes",
+    "IntervalStyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "session_authorization",
+    "standard_conforming_strings",
+    "TimeZone",
+)
+
+# Settings that can be set only to the value that they have.
+_FIXED_VALUES = {
+    "bytea_output": "hex",
+    "integer_datetimes": "on",
+    "intervalstyle": "postgres",
+    "is_superuser": "off",
+    "lc_collate": "C",
+    "max_identifier_length": "63",
+    "max_index_keys": "32",
+    "server_encoding": "UTF8",
+    "server_version": "16.0 (Crossfeed)",
+    "server_version_num": "160000",
+    "standard_conforming_strings": "on",
+}
+
+# Settings that clients send by habit. They cannot change a result here.
+_INERT_DEFAULTS = {
+    "application_name": "",
+    "client_min_messages": "notice",
+    "default_transaction_isolation": "repeatable read",
+    "default_transaction_read_only": "on",
+    "extra_float_digits": "1",
+    "idle_in_transaction_session_timeout": "0",
+    "jit": "off",
+    "lock_timeout": "0",
+    "row_security": "on",
+    "search_path": "public",
+    "synchronous_commit": "on",
+    "transaction_isolation": "repeatable read",
+    "transaction_read_only": "on",
+    "work_mem": "4MB",
+}
+
+
+def _build_value_error(name: str, value: str, hint: str) -> SqlError:
+    return SqlError(
+        SqlState.INVALID_PARAMETER_VALUE, f'invalid value for parameter "{name}": "{value}"', hint
+    )
+
+
+def _parse_milliseconds(value: str) -> int:
+    match = re.fullmatch(r"\s*(\d{1,12}(?:\.\d*)?)\s*(ms|s|min|h|d|)\s*", value)
+    if not match:
+        raise _build_value_error("statement_timeout", value, "use a number with the unit ms, s, min, h or d")
+    return round(float(match[1]) * _MILLISECONDS_PER_UNIT[match[2]])
+
+
+def _normalize_timeout(value: str) -> str:
+    milliseconds = _parse_milliseconds(value)
+    unit = next(unit for unit, size in reversed(_MILLISECONDS_PER_UNIT.items()) if milliseconds % size == 0)
+    return f"{milliseconds // _MILLISECONDS_PER_UNIT[unit]}{unit}" if milliseconds else "0"
+
+
+def _normalize_time_zone(value: str) -> str:
+    name = value.lower()
+    if match := re.fullmatch(r"(gmt|utc)?([+-]?\d\d?)(:00)?", name):
+        # As in PostgreSQL, a bare number counts hours east of Greenwich, and the POSIX forms count west.
+        name = f"etc/gmt{int(match[2]) * (1 if match[1] or match[3] else -1):+d}"
+    if name not in _TIME_ZONES:
+        raise _build_value_error("TimeZone", value, "use an IANA name, such as Europe/Lisbon")
+    return _TIME_ZONES[name]
+
+
+def _normalize_encoding(value: str) -> str:
+    name = re.sub(r"[^a-z0-9]", "", value.lower())
+    if name not in ("utf8", "unicode", "sqlascii"):
+        raise _build_value_error(
+            "client_encoding", value, "only UTF8 is supported; set PGCLIENTENCODING=UTF8"
+        )
+    return "SQL_ASCII" if name == "sqlascii" else "UTF8"
+
+
+def _normalize_date_style(value: str) -> str:
+    if not set(re.findall(r"\w+", value.lower())) <= {"iso", "mdy", "dmy", "ymd"}:
+        raise _build_value_error("DateStyle", value, "only ISO is supported")
+    return "ISO, YMD"
+
+
+_NORMALIZERS: dict[str, Callable[[str], str]] = {
+    "client_encoding": _normalize_encoding,
+    "datestyle": _normalize_date_style,
+    "statement_timeout": _normalize_timeout,
+    "timezone": _normalize_time_zone,
+}
+
+SettingsState = tuple[dict[str, str], dict[str, str]]
+
+
+class SessionSettings:
+    """Values by lower-case name. As in PostgreSQL, a rollback undoes SET."""
+
+    def __init__(
+        self, user_name: str, process_id: int, timeout_seconds: float, startup_parameters: dict[str, str]
+    ) -> None:
+        self._fixed_values = _FIXED_VALUES | {
+            "session_authorization": user_name,
+            "backend_pid": str(process_id),
+        }
+        self._session_values = self._fixed_values | _INERT_DEFAULTS
+        self._session_values |= {
+            "client_encoding": "UTF8",
+            "datestyle": "ISO, YMD",
+            "statement_timeout": _normalize_timeout(f"{timeout_seconds:f}s"),
+            "timezone": "UTC",
+        }
+        self._local_values: dict[str, str] = {}
+        for name, value in _expand_options(startup_parameters).items():
+            self.set_value(name.lower(), value, is_local=False)
+        self._initial_values = self._committed_values = self._session_values
+
+    @property
+    def values(self) -> dict[str, str]:
+        return self._session_values | self._local_values
+
+    @property
+    def statement_timeout_seconds(self) -> float:
+        return _parse_milliseconds(self.get_value("statement_timeout")) / 1000
+
+    def get_value(self, name: str) -> str:
+        if name not in self.values:
+            raise SqlError(SqlState.UNDEFINED_OBJECT, f'unrecognized configuration parameter "{name}"')
+        return self.values[name]
+
+    def set_value(self, name: str, value: str | None, is_local: bool) -> None:
+        """Set `name`, for the transaction only if `is_local`. None restores the initial value."""
+        if "." not in name or len(self.values) >= _MAX_SETTING_COUNT:
+            self.get_value(name)
+        if value is None:
+            value = self._initial_values.get(name, "")
+        if value != self._fixed_values.get(name, value):
+            raise _build_value_error(name, value, f"only {self._fixed_values[name]} is supported")
+        change = {name: _NORMALIZERS.get(name, str)(value)}
+        if is_local:
+            self._local_values = self._local_values | change
+        else:
+            self._session_values = self._session_values | change
+            self._local_values = {key: text for key, text in self._local_values.items() if key != name}
+
+    def reset_values(self) -> None:
+        self.restore_state((self._initial_values, {}))
+
+    def save_state(self) -> SettingsState:
+        return self._session_values, self._local_values
+
+    def restore_state(self, state: SettingsState) -> None:
+        self._session_values, self._local_values = state
+
+    def end_transaction(self, is_committed: bool) -> None:
+        if is_committed:
+            self._committed_values = self._session_values
+        self.restore_state((self._committed_values, {}))
+
+
+def _expand_options(parameters: dict[str, str]) -> dict[str, str]:
+    """Replace the `options` parameter, such as `-c statement_timeout=5s`, with the settings in it."""
+    expanded = dict(parameters)
+    lexer = shlex.shlex(expanded.pop("options", "") + " ", posix=True)
+    lexer.whitespace_split, lexer.quotes, lexer.commenters = True, "", ""
+    for argument in lexer:
+        if argument != "-c":
+            name, _, value = re.sub(r"^-[-c]", "", argument).partition("=")
+            expanded[name.replace("-", "_")] = value
+    return expanded

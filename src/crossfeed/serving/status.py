@@ -1,0 +1,145 @@
+"""What a session is told about views: the data behind catalog.sql's tables, warnings and `wait_for`."""
+
+import re
+import zlib
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import Any
+
+import duckdb
+import msgspec
+
+from crossfeed.model.schema import Column
+from crossfeed.model.status import ShardStatus, ViewStatus
+from crossfeed.serving.database import ViewState, ViewStates
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.instance import STATUS_SCHEMA, SystemCatalog
+from crossfeed.serving.pg_types import describe_column
+from crossfeed.serving.tables import VIEW_SCHEMA
+
+_FIRST_USER_OID = 16384
+
+
+def check_view_published(state: ViewState) -> None:
+    if not state.is_published:
+        detail = f": {state.status.message}" if state.status.message else ""
+        raise SqlError(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            f'view "{state.status.name}" is still backfilling{detail}',
+            "crossfeed.views shows the progress",
+        )
+
+
+def build_staleness_warnings(status: ViewStatus, now: float) -> Iterator[str]:
+    """Yield a warning per stale source, about its oldest shard."""
+    newest_first = sorted(status.shards, key=lambda shard: -shard.complete_at)
+    for shard in {shard.source: shard for shard in newest_first if shard.status == "stale"}.values():
+        yield (
+            f'view "{status.name}" is stale: source "{shard.source}" (shard {shard.shard}) is '
+            f"{max(now - shard.complete_at, 0):.0f} seconds behind: {shard.message or status.message}"
+        )
+
+
+def encode_status_variable(views: ViewStates, now: float) -> str:
+    """Return the JSON behind the tables of the `crossfeed` schema."""
+    rows = [
+        msgspec.to_builtins(state.status) | {"is_published": state.is_published, "now": now}
+        for state in views.values()
+    ]
+    return msgspec.json.encode(rows).decode()
+
+
+def encode_relations_variable(views: ViewStates, catalog: SystemCatalog) -> str:
+    """Return the JSON behind `pg_class` and `pg_attribute`."""
+    relations = [(STATUS_SCHEMA, name, columns) for name, columns in catalog.status_columns.items()]
+    relations += [(VIEW_SCHEMA, name, state.table.columns) for name, state in views.items() if state.table]
+    return _encode_relations(tuple(sorted(relations, key=lambda relation: relation[:2])))
+
+
+@lru_cache(maxsize=64)
+def _encode_relations(relations: tuple[tuple[str, str, tuple[Column, ...]], ...]) -> str:
+    rows_by_oid: dict[int, dict[str, Any]] = {}
+    with duckdb.connect() as connection:
+        for schema, name, columns in relations:
+            # Clients send an OID back in later queries, so it must not depend on the other views.
+            oid = _FIRST_USER_OID + zlib.crc32(f"{schema}.{name}".encode()) % 2**30
+            while oid in rows_by_oid:
+                oid += 1
+            described = [describe_column(column.name, connection.sqltype(column.type)) for column in columns]
+            attributes = [
+                {
+                    "name": column.name,
+                    "number": number,
+                    "type": column.type.oid,
+                    "modifier": column.type_modifier,
+                }
+                for number, column in enumerate(described, start=1)
+            ]
+            rows_by_oid[oid] = {"oid": oid, "schema": schema, "name": name, "attributes": attributes}
+    return msgspec.json.encode(list(rows_by_oid.values())).decode()
+
+
+class WaitTarget(msgspec.Struct, frozen=True):
+    """The arguments of `crossfeed.wait_for`."""
+
+    source: str | None
+    position: str | None
+    shard: int | None
+    view_name: str | None
+
+
+def has_reached_target(views: ViewStates, target: WaitTarget, called_at: float) -> bool:
+    """Return whether every published view that reads the target's shard includes the target's position.
+
+    A target without a position stands for every commit before the Unix time `called_at`.
+    """
+    if target.view_name in views:
+        check_view_published(views[target.view_name])
+    shards = [
+        shard
+        for name, state in views.items()
+        if state.is_published and target.view_name in (None, name)
+        for shard in state.status.shards
+        if shard.source == target.source and target.shard in (None, shard.shard)
+    ]
+    if not shards:
+        raise SqlError(
+            SqlState.UNDEFINED_OBJECT,
+            f"no row of crossfeed.positions has source = {target.source!r}"
+            + (f", shard = {target.shard}" if target.shard is not None else "")
+            + (f", view_name = {target.view_name!r}" if target.view_name else ""),
+        )
+    if target.position is None:
+        return all(shard.complete_at >= called_at for shard in shards)
+    if len({shard.shard for shard in shards}) > 1:
+        raise SqlError(
+            SqlState.INVALID_PARAMETER_VALUE,
+            f"source {target.source!r} has several shards, each with its own positions",
+            "pass the shard's index: shard => 0",
+        )
+    return all(_includes_position(shard, target.position.strip()) for shard in shards)
+
+
+def _includes_position(shard: ShardStatus, position: str) -> bool:
+    served_notation, served_log, served_offset = _parse_position(shard.position)
+    notation, log, offset = _parse_position(position)
+    if notation is None or notation != served_notation:
+        raise SqlError(
+            SqlState.INVALID_PARAMETER_VALUE,
+            f"position {position!r} cannot be compared with source {shard.source!r}, at {shard.position!r}",
+            "omit the position to wait for every commit made before the call",
+        )
+    return log == served_log and offset <= served_offset
+
+
+def _parse_position(text: str) -> tuple[str | None, str, tuple[int, ...]]:
+    """Return the notation of a position, the log that it belongs to, and its offset in that log."""
+    if re.fullmatch(r"[0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}", text):
+        return "postgres", "", tuple(int(part, 16) for part in text.split("/"))
+    if re.fullmatch(r"[0-9]{1,20}\.[0-9]{1,20}", text):
+        return "mongodb", "", tuple(map(int, text.split(".")))
+    if match := re.fullmatch(r"([0-9a-f]{40}):([0-9]{1,20})", text):
+        return "valkey", match[1], (int(match[2]),)
+    if re.fullmatch(r"[0-9]{1,20}", text):
+        return "delta", "", (int(text),)
+    return None, "", ()
