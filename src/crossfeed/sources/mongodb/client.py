@@ -1,0 +1,239 @@
+"""Rate-limited commands and raw cursors on a replica set's primary, with Crossfeed's errors.
+
+A cluster time is an integer here: seconds in the high 32 bits, the increment in the low 32.
+"""
+
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from typing import Any, Self
+
+import pymongo
+from bson import Int64, Timestamp
+from bson.codec_options import CodecOptions
+from bson.raw_bson import RawBSONDocument
+from pymongo.client_session import ClientSession
+from pymongo.errors import (
+    ConfigurationError,
+    OperationFailure,
+    PyMongoError,
+    ServerSelectionTimeoutError,
+)
+
+from crossfeed.config.sources import MongoConfig
+from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, LogGapError, TransientError
+from crossfeed.sources.base import ShardContext
+from crossfeed.sources.mongodb import raw_bson
+from crossfeed.sources.mongodb.raw_bson import RawValues
+
+TIMEOUT_MS = 10_000
+
+_RAW_OPTIONS = CodecOptions(document_class=RawBSONDocument)
+_CLIENT_OPTIONS: dict[str, Any] = {
+    "appname": "crossfeed",
+    "compressors": "zstd",
+    "serverSelectionTimeoutMS": 5_000,
+    # A getMore sends nothing while it scans oplog entries that the filter drops, so its own timeout must be
+    # long. The driver's monitor detects a silent server instead, and interrupts the requests in progress.
+    "socketTimeoutMS": 900_000,
+    "heartbeatFrequencyMS": 2_000,
+    "connectTimeoutMS": 8_000,
+}
+_URL_EXAMPLE = "mongodb://user:password@host:27017/database?authSource=admin"
+
+_UNAUTHORIZED = 13
+_AUTHENTICATION_FAILED = 18
+_SNAPSHOT_TOO_OLD = 239
+_SNAPSHOT_UNAVAILABLE = 246
+_CHANGE_STREAM_FATAL_ERROR = 280
+_CHANGE_STREAM_HISTORY_LOST = 286
+_BSON_OBJECT_TOO_LARGE = 10334
+
+
+class SnapshotUnavailableError(TransientError):
+    """The server cannot read at the requested cluster time."""
+
+
+@dataclass(frozen=True)
+class CursorBatch:
+    """One reply of a cursor. `token_time` is the cluster time of a change stream's post-batch token."""
+
+    documents: RawValues
+    token_time: int
+
+    @property
+    def byte_count(self) -> int:
+        return len(self.documents.data)
+
+
+def to_timestamp(cluster_time: int) -> Timestamp:
+    return Timestamp(*divmod(cluster_time, 2**32))
+
+
+def format_cluster_time(cluster_time: int) -> str:
+    seconds, increment = divmod(cluster_time, 2**32)
+    return f"{seconds}.{increment}"
+
+
+class Client:
+    """The database that a shard's URL names. Thread-safe."""
+
+    def __init__(self, context: ShardContext[MongoConfig]) -> None:
+        self.label = context.label
+        self._rate_limiter = context.rate_limiter
+        try:
+            self._client: pymongo.MongoClient[Any] = pymongo.MongoClient(context.url, **_CLIENT_OPTIONS)
+        except OSError as error:
+            raise ConfigError(f"{self.label}: cannot read a file that the URL names: {error}") from None
+        except (PyMongoError, ValueError):
+            # The driver's message may quote part of the password.
+            raise ConfigError(
+                f"{self.label}: the URL is not a valid MongoDB connection string",
+                f"Write it as {_URL_EXAMPLE}, and percent-encode any of @ : / ? # % in the password.",
+            ) from None
+        try:
+            self._database = self._client.get_default_database()
+        except ConfigurationError:
+            self.close()
+            raise ConfigError(
+                f"{self.label}: the URL names no database", f"Add it after the host, as in {_URL_EXAMPLE}"
+            ) from None
+        self.database_name = self._database.name
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        with suppress(PyMongoError), pymongo.timeout(1):
+            self._client.close()
+
+    def run_command(self, command: dict[str, Any], session: ClientSession | None = None) -> RawBSONDocument:
+        self._rate_limiter.acquire()
+        with self._translate_errors():
+            return self._database.command(command, codec_options=_RAW_OPTIONS, session=session)
+
+    def start_session(self) -> ClientSession:
+        with self._translate_errors():
+            return self._client.start_session(causal_consistency=False)
+
+    def read_batches(self, command: dict[str, Any]) -> Iterator[RawValues]:
+        """Yield the documents of each reply to the `find`, `aggregate` or `listCollections` in `command`."""
+        with Cursor(self, command) as cursor:
+            while not cursor.is_exhausted:
+                yield cursor.fetch_batch().documents
+
+    def list_collections(self, names: Collection[str]) -> dict[str, dict[str, Any]]:
+        """Return the `listCollections` entry of each of `names` that exists."""
+        batches = self.read_batches({"listCollections": 1, "filter": {"name": {"$in": list(names)}}})
+        entries = [batch.get_python(index) for batch in batches for index in range(len(batch))]
+        return {entry["name"]: entry for entry in entries}
+
+    def fetch_head(self, collection_name: str) -> int:
+        """Return a cluster time that includes every acknowledged commit and precedes an oplog entry.
+
+        To prove that it is still primary, the server ends a linearizable read by writing a no-op to the
+        oplog and waiting for a majority. That no-op is the heartbeat, and it needs only the `find` privilege.
+        """
+        command = {
+            "find": collection_name,
+            "filter": {"_id": {"$in": []}},
+            "readConcern": {"level": "linearizable"},
+            "maxTimeMS": TIMEOUT_MS,
+        }
+        no_op_time = self.run_command(command)["operationTime"]
+        return (no_op_time.time << 32 | no_op_time.inc) - 1
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OperationFailure as error:
+            raise self._translate_failure(error) from None
+        except ServerSelectionTimeoutError as error:
+            raise TransientError(
+                f"{self.label}: cannot reach a primary: {str(error).partition(', Timeout:')[0]}",
+                "Check that the server runs, and the URL's host, port and tls options. If the replica set "
+                "advertises host names that this machine cannot reach, add directConnection=true.",
+            ) from None
+        except ConfigurationError as error:
+            raise ConfigError(f"{self.label}: {error}") from None
+        except PyMongoError as error:
+            raise TransientError(f"{self.label}: {error}") from None
+
+    def _translate_failure(self, error: OperationFailure) -> CrossfeedError:
+        reason = (error.details or {}).get("errmsg", "")
+        if error.code == _AUTHENTICATION_FAILED:
+            return ConfigError(
+                f"{self.label}: authentication failed",
+                "Check the URL's user and password. If the user is defined in another database than "
+                f"{self.database_name!r}, name that one in the URL, as in ?authSource=admin",
+            )
+        if error.code == _UNAUTHORIZED:
+            return ConfigError(
+                f"{self.label}: not authorized to read and watch database {self.database_name!r}",
+                "Put a user and password in the URL, and in that user's database run: "
+                f'db.grantRolesToUser("USER", [{{role: "read", db: "{self.database_name}"}}])',
+            )
+        if error.code in (_CHANGE_STREAM_HISTORY_LOST, _CHANGE_STREAM_FATAL_ERROR):
+            return LogGapError(
+                f"{self.label}: the oplog no longer continues from the stored position: {reason}",
+                "Load the source again. To survive longer outages, raise minRetentionHours with "
+                "replSetResizeOplog.",
+            )
+        if error.code in (_SNAPSHOT_TOO_OLD, _SNAPSHOT_UNAVAILABLE):
+            return SnapshotUnavailableError(f"{self.label}: {reason}")
+        if error.code == _BSON_OBJECT_TOO_LARGE:
+            return DataError(
+                f"{self.label}: the declared fields of one change event exceed 16 MB: {reason}",
+                "Remove the largest field from the table's columns.",
+            )
+        return TransientError(f"{self.label}: server error {error.code}: {reason}")
+
+
+class Cursor:
+    """A server cursor whose replies stay raw. The first `fetch_batch` sends `command`.
+
+    The driver's own raw cursors hide the post-batch resume token and cannot be rate-limited.
+    """
+
+    def __init__(self, client: Client, command: dict[str, Any], **get_more_options: int) -> None:
+        self._client = client
+        self._command = command
+        self._get_more_options = get_more_options
+        self._session = client.start_session()
+        self.is_exhausted = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Release the session. The server discards an open cursor when the client closes."""
+        self._session.end_session()
+
+    def fetch_batch(self) -> CursorBatch:
+        reply = self._client.run_command(self._command, self._session)
+        cursor_id, namespace, first_batch, next_batch, token = RawValues.from_document(
+            reply["cursor"].raw
+        ).find_fields(["id", "ns", "firstBatch", "nextBatch", "postBatchResumeToken"])
+        self._command = {
+            "getMore": Int64(cursor_id.get_python(0)),
+            "collection": namespace.get_python(0).partition(".")[2],
+            **self._get_more_options,
+        }
+        self.is_exhausted = self._command["getMore"] == 0
+        batch = first_batch if first_batch.types[0] == raw_bson.ARRAY else next_batch
+        has_token = token.types[0] == raw_bson.DOCUMENT
+        token_time = self._parse_token_time(token.get_python(0)["_data"]) if has_token else 0
+        return CursorBatch(batch.list_documents(), token_time)
+
+    def _parse_token_time(self, token: str) -> int:
+        """A token is a hex KeyString whose first value is a timestamp: the tag 0x82, then 8 bytes."""
+        if not token.startswith("82"):
+            raise ConfigError(f"{self._client.label}: this server's resume token format is not supported")
+        return int(token[2:18], 16)

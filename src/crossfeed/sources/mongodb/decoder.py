@@ -1,0 +1,152 @@
+"""The decoding of documents and change events to rows. Backfill, lookups and the log share `_build_rows`."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from bson.errors import InvalidBSON
+from numpy.typing import NDArray
+
+from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.errors import DataError
+from crossfeed.model.schema import Column
+from crossfeed.sources.mongodb import raw_bson
+from crossfeed.sources.mongodb.columns import convert_column, convert_keys
+from crossfeed.sources.mongodb.layout import KEY_COLUMNS, CollectionLayout, PathNode
+from crossfeed.sources.mongodb.raw_bson import RawValues
+from crossfeed.sources.mongodb.scalars import format_json
+
+_MAX_VALUE_LENGTH_IN_MESSAGE = 200
+
+
+@dataclass(frozen=True)
+class RowEvents:
+    """Consecutive events of one table.
+
+    Attributes:
+        times: The cluster time of each change.
+        undetermined_keys: The encoded `_id` of each change whose event does not give the new values.
+        invalid_keys: The encoded `_id` of each change with a value that does not fit, and is NULL instead.
+    """
+
+    changes: Changes
+    times: NDArray[np.uint64]
+    undetermined_keys: set[bytes]
+    invalid_keys: set[bytes]
+
+
+@dataclass(frozen=True)
+class DdlEvent:
+    """An event that is not a row change. `description` is the `e` of `pipeline`."""
+
+    time: int
+    description: dict[str, Any]
+
+
+def decode_documents(layout: CollectionLayout, documents: RawValues) -> pa.Table:
+    """Return a row for each of `documents`. Raises `DataError` for a value that does not fit its column."""
+    (keys,) = documents.find_fields(["_id"])
+    fields = dict(_find_columns(documents, layout.root))
+    rows, invalid_indexes = _build_rows(layout, keys, fields)
+    for node in layout.nodes:
+        for column in node.columns:
+            if indexes := invalid_indexes[column]:
+                raise _build_value_error(layout, node.path, column, keys, fields[column], indexes[0])
+    return rows
+
+
+def decode_events(
+    layouts: Sequence[CollectionLayout], events: RawValues
+) -> tuple[dict[str, RowEvents], list[DdlEvent]]:
+    """Decode the output of `pipeline.build_pipeline(layouts)`. Row events are by table name."""
+    raw_times, tables, descriptions, *payload = events.find_fields(["t", "c", "e", "k", "d", "u", "x"])
+    times = raw_times.read_fixed("<u8")
+    row_indexes = tables.find_type(raw_bson.INT32)
+    table_indexes = tables.take(row_indexes).read_fixed("<i4")
+    row_events = {}
+    for table_index, layout in enumerate(layouts):
+        if len(indexes := row_indexes[table_indexes == table_index]):
+            fields = (values.take(indexes) for values in payload)
+            row_events[layout.table.name] = _decode_row_events(layout, times[indexes], *fields)
+    ddl_indexes = descriptions.find_type(raw_bson.DOCUMENT).tolist()
+    return row_events, [DdlEvent(int(times[index]), descriptions.get_python(index)) for index in ddl_indexes]
+
+
+def _decode_row_events(
+    layout: CollectionLayout,
+    times: NDArray[np.uint64],
+    keys: RawValues,
+    documents: RawValues,
+    updates: RawValues,
+    undetermined: RawValues,
+) -> RowEvents:
+    fields = dict(_find_columns(documents, layout.root))
+    is_partial = (updates.types != raw_bson.MISSING) | (undetermined.types != raw_bson.MISSING)
+    unchanged = {column.name: is_partial.copy() for column in fields}
+    assignments = updates.find_fields([str(index) for index in range(len(layout.nodes))])
+    for node, assigned in zip(layout.nodes, assignments, strict=True):
+        is_assigned = assigned.types != raw_bson.MISSING
+        if is_assigned.any():
+            for column, values in _find_columns(assigned, node):
+                fields[column] = fields[column].overlay(values, is_assigned)
+                unchanged[column.name] &= ~is_assigned
+    rows, invalid_indexes = _build_rows(layout, keys, fields)
+    is_upsert = is_partial | (documents.types != raw_bson.MISSING)
+    operations = np.where(is_upsert, Operation.UPSERT, Operation.DELETE).astype(np.uint8)
+    return RowEvents(
+        Changes(rows, operations, {name: mask for name, mask in unchanged.items() if mask.any()}),
+        times,
+        {keys.get_encoded(index) for index in undetermined.find_type(raw_bson.BOOLEAN).tolist()},
+        {keys.get_encoded(index) for indexes in invalid_indexes.values() for index in indexes},
+    )
+
+
+def _find_columns(values: RawValues, node: PathNode) -> Iterator[tuple[Column, RawValues]]:
+    """Given the `values` of `node`, yield the values of each column at or below it."""
+    for column in node.columns:
+        yield column, values
+    if node.children:
+        fields = values.find_fields(list(node.children))
+        for child, child_values in zip(node.children.values(), fields, strict=True):
+            yield from _find_columns(child_values, child)
+
+
+def _build_rows(
+    layout: CollectionLayout, keys: RawValues, fields: dict[Column, RawValues]
+) -> tuple[pa.Table, dict[Column, list[int]]]:
+    try:
+        arrays = dict(zip(KEY_COLUMNS, convert_keys(keys), strict=True))
+    except InvalidBSON as error:
+        raise DataError(f"{layout.label}: an _id cannot be converted to text: {error}") from None
+    invalid_indexes = {}
+    for column, values in fields.items():
+        arrays[column], invalid_indexes[column] = convert_column(values, column.type)
+    rows = pa.table([arrays[column] for column in layout.table.columns], schema=layout.table.arrow_schema)
+    return rows, invalid_indexes
+
+
+def _build_value_error(
+    layout: CollectionLayout, path: str, column: Column, keys: RawValues, values: RawValues, index: int
+) -> DataError:
+    location = f"{layout.label}, _id {_describe_value(keys, index)}: field {path!r}"
+    if values.types[index] == raw_bson.INSIDE_ARRAY:
+        return DataError(
+            f"{location} is inside an array, so column {column.name!r} has no single value",
+            'Correct the document, put an index in the path (as in "items.0.sku"), '
+            "or declare the array as a JSON column.",
+        )
+    return DataError(
+        f"{location} has the value {_describe_value(values, index)}, "
+        f"which column {column.name!r} of type {column.type} cannot hold without loss",
+        "Correct the document, or declare the column with a type that holds the value. JSON holds any type.",
+    )
+
+
+def _describe_value(values: RawValues, index: int) -> str:
+    try:
+        text = format_json(values.get_python(index))
+    except InvalidBSON as error:
+        return f"<{error}>"
+    return text if len(text) <= _MAX_VALUE_LENGTH_IN_MESSAGE else f"{text[:_MAX_VALUE_LENGTH_IN_MESSAGE]}..."

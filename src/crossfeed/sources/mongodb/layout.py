@@ -1,0 +1,94 @@
+"""The mapping between a collection's fields and a table's columns."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from crossfeed.config.sources import MongoConfig
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.schema import Column, TableSchema
+from crossfeed.sources.base import ShardContext
+from crossfeed.sources.mongodb.raw_bson import is_array_index
+from crossfeed.sources.mongodb.scalars import is_supported_type
+
+KEY_COLUMNS = (Column("_id", "VARCHAR"), Column("__crossfeed_id_type", "UTINYINT"))
+
+
+@dataclass
+class PathNode:
+    """A field that is a column's value, or an ancestor of one. `path` is dotted, and empty for the root."""
+
+    path: str
+    columns: list[Column] = field(default_factory=list)
+    children: dict[str, "PathNode"] = field(default_factory=dict)
+
+    def list_descendants(self) -> Iterator["PathNode"]:
+        for child in self.children.values():
+            yield child
+            yield from child.list_descendants()
+
+
+class CollectionLayout:
+    """The fields that `table` reads.
+
+    Attributes:
+        nodes: Every node below `root`. Change events refer to a node by its index here.
+        json_paths: The paths of JSON columns, which can change without being assigned.
+        projection: A `find` projection that keeps what the columns need.
+    """
+
+    def __init__(self, context: ShardContext[MongoConfig], table: TableSchema) -> None:
+        self.table = table
+        self.label = f"{context.label}, collection {table.name!r}"
+        self.root = PathNode("")
+        declared = context.config.tables[table.name].columns
+        for column in table.columns:
+            if column not in KEY_COLUMNS:
+                node = self.root
+                for name in (declared[column.name].path or column.name).split("."):
+                    path = f"{node.path}.{name}" if node.path else name
+                    node = node.children.setdefault(name, PathNode(path))
+                node.columns.append(column)
+        self.nodes = list(self.root.list_descendants())
+        self.json_paths = [node.path for node in self.nodes if any(c.type == "JSON" for c in node.columns)]
+        self.projection = {"_id": 1}
+        for name, child in self.root.children.items():
+            if name != "_id":
+                self.projection |= dict.fromkeys(_list_projected_paths(child), 1)
+
+
+def _list_projected_paths(node: PathNode) -> Iterator[str]:
+    # A projection cannot select an array element by index, so it keeps the whole array.
+    if node.columns or any(map(is_array_index, node.children)):
+        yield node.path
+    else:
+        for child in node.children.values():
+            yield from _list_projected_paths(child)
+
+
+def build_schema(context: ShardContext[MongoConfig], name: str) -> TableSchema:
+    """Return the schema of the declared table `name`. Raises `ConfigError` for an invalid column."""
+    section = f"[sources.{context.source_name}.tables.{name}]"
+    columns = {column.name: column for column in KEY_COLUMNS}
+    for column_name, declared in context.config.tables[name].columns.items():
+        path = declared.path or column_name
+        if (column_name, path, declared.type) == ("_id", "_id", "VARCHAR"):
+            continue
+        if other := columns.get(column_name.lower()):
+            raise ConfigError(
+                f"{section}: column {column_name!r} conflicts with the {other.type} column {other.name!r}",
+                f'Rename it, for example: other_name = {{ path = "{path}", type = "{declared.type}" }}',
+            )
+        if not is_supported_type(declared.type):
+            raise ConfigError(
+                f"{section}: column {column_name!r} has the unsupported type {declared.type}",
+                "Use an integer type of up to 64 bits, DOUBLE, DECIMAL, BOOLEAN, VARCHAR, TIMESTAMP, "
+                "TIMESTAMPTZ, DATE, BLOB or UUID, or JSON for arrays and embedded documents.",
+            )
+        if any(not part or part.startswith("$") or "\0" in part for part in path.split(".")):
+            raise ConfigError(
+                f"{section}: column {column_name!r} has the invalid path {path!r}",
+                'Write field names separated by dots and with no leading $, such as "dest.city".',
+            )
+        columns[column_name.lower()] = Column(column_name, declared.type)
+    primary_key = tuple(column.name for column in KEY_COLUMNS)
+    return TableSchema(context.source_name, name, tuple(columns.values()), primary_key)

@@ -1,0 +1,164 @@
+"""One change stream for all tables, cut into batches at exact positions.
+
+Events arrive in order of cluster time, and all events of a transaction share one time. The time of the
+post-batch resume token is the same before, within and after the events at that time, so a time T is
+complete only when the token's time is strictly greater. The position is therefore the token's time minus
+one, events at the token's time are held back, and a session resumes at the position plus one. The position
+follows the token, not the last event, so it does not age while the captured collections are quiet.
+"""
+
+import time
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from crossfeed.model.changes import Changes, concatenate_changes
+from crossfeed.model.positions import Checkpoint, Position
+from crossfeed.sources.base import LogBatch
+from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time, to_timestamp
+from crossfeed.sources.mongodb.decoder import DdlEvent, decode_events
+from crossfeed.sources.mongodb.history import History
+from crossfeed.sources.mongodb.layout import CollectionLayout
+from crossfeed.sources.mongodb.lookups import PendingLookups
+from crossfeed.sources.mongodb.pipeline import build_pipeline
+
+MAX_BATCH_BYTES = 64 * 2**20
+_REPLY_EVENT_COUNT = 10_000
+_LARGE_REPLY_BYTES = 2**20
+_POLL_INTERVAL_SECONDS = 0.1
+_SERVER_WAIT_MS = 5
+
+
+class LogReader:
+    """Reads the changes after the cluster time `start_time`. Used by one thread."""
+
+    def __init__(
+        self,
+        client: Client,
+        layouts: Mapping[str, CollectionLayout],
+        history: History,
+        generation: int,
+        start_time: int,
+        use_post_images: bool,
+    ) -> None:
+        self._client = client
+        self._layouts = layouts
+        self._history = history
+        self._generation = generation
+        self._use_post_images = use_post_images
+        self._lookups = PendingLookups(client, layouts)
+        self._rows: dict[str, list[tuple[Changes, NDArray[np.uint64]]]] = defaultdict(list)
+        self._ddl_events: list[DdlEvent] = []
+        self._buffered_bytes = 0
+        self._complete_time = start_time
+        self._returned_time = start_time
+        self._last_event_time = start_time
+        self._open_stream()
+
+    def close(self) -> None:
+        self._cursor.close()
+
+    def read_batch(self, duration: float) -> LogBatch:
+        deadline = time.monotonic() + duration
+        while True:
+            has_backlog = self._fetch_events()
+            remaining = deadline - time.monotonic()
+            if remaining <= 0 or self._buffered_bytes >= MAX_BATCH_BYTES:
+                return self._build_batch()
+            if not has_backlog:
+                # A waiting getMore returns at the first event, which would cost a round trip for each.
+                time.sleep(min(remaining, _POLL_INTERVAL_SECONDS))
+
+    def _open_stream(self) -> None:
+        options: dict[str, Any] = {
+            "startAtOperationTime": to_timestamp(self._complete_time + 1),
+            "showExpandedEvents": True,
+        }
+        if self._use_post_images:
+            options["fullDocument"] = "whenAvailable"
+        stages = build_pipeline(list(self._layouts.values()), self._client.database_name)
+        command = {
+            "aggregate": 1,
+            "pipeline": [{"$changeStream": options}, *stages],
+            "cursor": {"batchSize": 0},
+        }
+        self._cursor = Cursor(self._client, command, batchSize=_REPLY_EVENT_COUNT, maxTimeMS=_SERVER_WAIT_MS)
+        self._cursor.fetch_batch()
+
+    def _fetch_events(self) -> bool:
+        """Buffer one reply. Return whether the next one should be requested at once."""
+        batch = self._cursor.fetch_batch()
+        self._complete_time = max(self._complete_time, batch.token_time - 1)
+        if len(batch.documents):
+            row_events, ddl_events = decode_events(list(self._layouts.values()), batch.documents)
+            for name, events in row_events.items():
+                self._lookups.add_events(name, events)
+                self._rows[name].append((events.changes, events.times))
+                self._last_event_time = max(self._last_event_time, int(events.times[-1]))
+            self._ddl_events.extend(ddl_events)
+            self._buffered_bytes += batch.byte_count
+        if self._cursor.is_exhausted:
+            # dropDatabase ends the stream. It is alone at its time, and follows a drop of each collection.
+            self._complete_time = batch.token_time
+            self._cursor.close()
+            self._open_stream()
+            return True
+        if not len(batch.documents) and self._last_event_time > self._complete_time:
+            self._client.fetch_head(next(iter(self._layouts)))  # Its no-op completes the held-back events.
+            return True
+        return batch.byte_count >= _LARGE_REPLY_BYTES
+
+    def _build_batch(self) -> LogBatch:
+        end_time = self._complete_time
+        if end_time <= self._returned_time and self._buffered_bytes >= MAX_BATCH_BYTES:
+            # One transaction fills the buffer, so it is returned in parts.
+            self._returned_time = max(self._returned_time, self._last_event_time)
+            return LogBatch(self._take_changes(self._returned_time), None)
+        if end_time < self._returned_time:
+            return LogBatch({}, None)
+        self._returned_time = end_time
+        changes = self._take_changes(end_time)
+        if not self._history.is_verified(end_time):
+            return LogBatch(changes, None)
+        upserts = self._lookups.try_resolve(end_time)
+        if upserts is None:
+            return LogBatch(changes, None)
+        for name, upsert in upserts.items():
+            changes[name] = concatenate_changes([changes[name], upsert]) if name in changes else upsert
+        position = Position(self._generation, end_time, format_cluster_time(end_time))
+        return LogBatch(changes, Checkpoint(position, self._history.encode_resume_token()))
+
+    def _take_changes(self, end_time: int) -> dict[str, Changes]:
+        """Remove the buffered events up to `end_time`, and return their changes by table."""
+        truncation_times = {}
+        while self._ddl_events and self._ddl_events[0].time <= end_time:
+            event = self._ddl_events.pop(0)
+            if truncated_name := self._history.apply_ddl(event):
+                truncation_times[truncated_name] = event.time
+        result = {}
+        self._buffered_bytes = 0
+        for name, layout in self._layouts.items():
+            parts = []
+            if name in truncation_times:
+                empty_rows = layout.table.arrow_schema.empty_table()
+                parts.append(Changes(empty_rows, np.empty(0, np.uint8), truncate=True))
+            start_time = truncation_times.get(name, self._history.collections[name].start_time)
+            for changes, times in self._rows.pop(name, []):
+                start, end = np.searchsorted(times, np.array([start_time, end_time], np.uint64), "right")
+                if start < end:
+                    parts.append(
+                        changes if end - start == len(times) else changes.take(np.arange(start, end))
+                    )
+                    self._history.last_event_time = max(
+                        self._history.last_event_time or 0, int(times[end - 1])
+                    )
+                if end < len(times):
+                    held_back = changes.take(np.arange(end, len(times)))
+                    self._rows[name].append((held_back, times[end:]))
+                    self._buffered_bytes += held_back.rows.nbytes
+            if parts:
+                result[name] = concatenate_changes(parts)
+        return result

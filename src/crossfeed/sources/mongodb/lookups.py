@@ -1,0 +1,76 @@
+"""Reads of the documents whose change events do not give a usable row.
+
+Such a document is read at the cluster time of the next checkpoint, and upserted as the batch's last
+change. That makes its row exact at the checkpoint, whatever came before. `updateLookup` would not: it reads
+at an unknown later time. If the read is impossible, the keys stay pending and the log yields no checkpoint
+until it succeeds at a later time. So a log that is behind the server's snapshot history still recovers.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any
+
+import pyarrow as pa
+
+from crossfeed.model.changes import Changes
+from crossfeed.model.errors import DataError
+from crossfeed.sources.mongodb.backfill import find_rows
+from crossfeed.sources.mongodb.client import Client, SnapshotUnavailableError, to_timestamp
+from crossfeed.sources.mongodb.decoder import RowEvents
+from crossfeed.sources.mongodb.layout import CollectionLayout
+from crossfeed.sources.mongodb.raw_bson import decode_value
+
+_MAX_FILTER_BYTES = 500_000
+
+
+class PendingLookups:
+    """The documents that must be read before the next checkpoint."""
+
+    def __init__(self, client: Client, layouts: Mapping[str, CollectionLayout]) -> None:
+        self._client = client
+        self._layouts = layouts
+        self._last_event_times: dict[str, dict[bytes, int]] = defaultdict(dict)
+
+    def add_events(self, table_name: str, events: RowEvents) -> None:
+        """Raises `DataError` if an invalid value in `events` has not been corrected in the source since."""
+        if events.invalid_keys:
+            self._read_rows(table_name, events.invalid_keys, {"level": "majority"})
+        keys = events.undetermined_keys | events.invalid_keys
+        self._last_event_times[table_name].update(dict.fromkeys(keys, int(events.times[-1])))
+
+    def try_resolve(self, cluster_time: int) -> dict[str, Changes] | None:
+        """Return upserts of the pending documents as of `cluster_time`, or None if that is impossible."""
+        read_concern = {"level": "snapshot", "atClusterTime": to_timestamp(cluster_time)}
+        upserts = {}
+        for name, keys in self._last_event_times.items():
+            try:
+                if keys and (rows := self._read_rows(name, keys, read_concern)).num_rows:
+                    upserts[name] = Changes.from_rows(rows)
+            except SnapshotUnavailableError:
+                return None
+            except DataError:
+                self._read_rows(name, keys, {"level": "majority"})  # Raises unless corrected since.
+                return None
+        # A key whose event may be later than `cluster_time` is read again at the next checkpoint.
+        for name, keys in self._last_event_times.items():
+            self._last_event_times[name] = {key: time for key, time in keys.items() if time > cluster_time}
+        return upserts
+
+    def _read_rows(self, table_name: str, keys: Collection[bytes], read_concern: dict[str, Any]) -> pa.Table:
+        layout = self._layouts[table_name]
+        return pa.concat_tables(
+            find_rows(self._client, layout, {"filter": {"_id": {"$in": group}}, "readConcern": read_concern})
+            for group in _group_keys(keys)
+        )
+
+
+def _group_keys(keys: Collection[bytes]) -> Iterator[list[Any]]:
+    group: list[Any] = []
+    byte_count = 0
+    for key in keys:
+        if byte_count > _MAX_FILTER_BYTES:
+            yield group
+            group, byte_count = [], 0
+        group.append(decode_value(key))
+        byte_count += len(key)
+    yield group

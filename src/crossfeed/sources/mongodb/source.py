@@ -1,0 +1,141 @@
+"""The MongoDB connector's entry points and prerequisites."""
+
+from collections.abc import Collection, Sequence
+from contextlib import ExitStack
+from typing import Any
+
+from crossfeed.config.sources import MongoConfig
+from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.model.positions import Checkpoint, LogOffset
+from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, Source, SourceSession
+from crossfeed.sources.mongodb.backfill import estimate_document_count, plan_chunks, read_chunk_rows
+from crossfeed.sources.mongodb.client import Client, Cursor
+from crossfeed.sources.mongodb.history import History
+from crossfeed.sources.mongodb.layout import CollectionLayout, build_schema
+from crossfeed.sources.mongodb.log import LogReader
+
+_MIN_WIRE_VERSION = 21  # MongoDB 7.0, the first major release with `disambiguatedPaths`.
+
+
+class MongoSource(Source[MongoConfig]):
+    """One database of one replica set. Capture creates nothing in it."""
+
+    def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
+        schema = build_schema(self.context, self._find_declared_name(".".join(name_parts)))
+        with Client(self.context) as client:
+            _check_server(client)
+            _check_collections(client, [schema.name])
+            return TableDescription(schema, estimate_document_count(client, schema.name))
+
+    def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
+        with Client(self.context) as client:
+            _check_server(client)
+            _check_collections(client, [table.name for table in tables])
+            command = {"aggregate": 1, "pipeline": [{"$changeStream": {}}], "cursor": {"batchSize": 0}}
+            with Cursor(client, command) as cursor:
+                cursor.fetch_batch()
+
+    def open_session(self, request: SessionRequest) -> SourceSession:
+        with ExitStack() as on_error:
+            client = on_error.enter_context(Client(self.context))
+            _check_server(client)
+            session = MongoSession(self.context, client, request)
+            on_error.pop_all()
+            return session
+
+    def _find_declared_name(self, name: str) -> str:
+        declared = self.context.config.tables
+        matches = [name] if name in declared else [key for key in declared if key.lower() == name.lower()]
+        if len(matches) != 1:
+            raise ConfigError(
+                f"{self.context.label}: table {name!r} is not declared in the configuration "
+                f"(declared: {', '.join(declared) or 'none'})",
+                f"Correct the name, or add [sources.{self.context.source_name}.tables.{name}] "
+                'with its fields, as in columns = { order_id = "BIGINT" }',
+            )
+        return matches[0]
+
+
+class MongoSession(SourceSession):
+    def __init__(self, context: ShardContext[MongoConfig], client: Client, request: SessionRequest) -> None:
+        self._context = context
+        self._client = client
+        self._chunk_row_count = request.chunk_row_count
+        self._heartbeat_collection = request.tables[0].name
+        layouts = {table.name: CollectionLayout(context, table) for table in request.tables}
+        checkpoint = request.checkpoint
+        self._opened_at = client.fetch_head(self._heartbeat_collection)
+        self._generation, start_time = checkpoint.position.log_offset if checkpoint else (1, self._opened_at)
+        collections = client.list_collections(layouts)
+        uuids = {name: _get_uuid(collections.get(name)) for name in layouts}
+        history = History(client, uuids, self._opened_at, checkpoint.resume_token if checkpoint else None)
+        use_post_images = any(
+            layouts[name].json_paths
+            and entry["options"].get("changeStreamPreAndPostImages", {}).get("enabled")
+            for name, entry in collections.items()
+        )
+        self._log = LogReader(client, layouts, history, self._generation, start_time, use_post_images)
+
+    def read_log(self, duration: float) -> LogBatch:
+        return self._log.read_batch(duration)
+
+    def fetch_head(self) -> LogOffset:
+        return (self._generation, self._client.fetch_head(self._heartbeat_collection))
+
+    def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
+        # The log omits a new table's events from before this session, so its chunks must include them.
+        start_time = max(start.position.offset, self._opened_at)
+        return plan_chunks(self._client, table.name, start_time, self._chunk_row_count)
+
+    def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
+        rows = read_chunk_rows(self._client, CollectionLayout(self._context, table), descriptor)
+        return Chunk(rows, self.fetch_head())
+
+    def close(self) -> None:
+        self._log.close()
+        self._client.close()
+
+
+def _get_uuid(collection: dict[str, Any] | None) -> bytes | None:
+    uuid = collection and collection["info"].get("uuid")
+    return bytes(uuid) if uuid else None
+
+
+def _check_server(client: Client) -> None:
+    hello = client.run_command({"hello": 1})
+    if hello.get("msg") == "isdbgrid":
+        raise ConfigError(
+            f"{client.label}: the server is a mongos. Sharded clusters are not supported, because their "
+            "change streams split a cross-shard transaction over several positions",
+            "Use a replica set. If the application partitions its data over several replica sets, "
+            "list each of them in urls.",
+        )
+    if "setName" not in hello:
+        raise ConfigError(
+            f"{client.label}: the server is standalone, and change streams need a replica set",
+            "Restart mongod with --replSet rs0, then run rs.initiate() once. One member is enough.",
+        )
+    if hello["maxWireVersion"] < _MIN_WIRE_VERSION:
+        raise ConfigError(f"{client.label}: the server is older than MongoDB 7.0", "Upgrade the server.")
+    if not hello["isWritablePrimary"]:
+        raise TransientError(
+            f"{client.label}: the server is not its replica set's primary",
+            "Remove directConnection=true from the URL, so that Crossfeed follows the primary.",
+        )
+
+
+def _check_collections(client: Client, names: Collection[str]) -> None:
+    collections = client.list_collections(names)
+    for name in names:
+        if name not in collections:
+            raise ConfigError(
+                f"{client.label}: database {client.database_name!r} has no collection {name!r}",
+                "Check the database in the URL and the table's name in the configuration, which are "
+                f'case-sensitive, or run db.createCollection("{name}").',
+            )
+        if (collection_type := collections[name]["type"]) != "collection":
+            raise ConfigError(
+                f"{client.label}: {name!r} has the type {collection_type!r}, which has no change events",
+                "Declare an ordinary collection instead.",
+            )

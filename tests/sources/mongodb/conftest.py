@@ -1,0 +1,24 @@
+import itertools
+
+import pymongo
+import pytest
+
+from crossfeed.testbed.servers import MongoServer
+from tests.sources.mongodb.helpers import FAST_JOURNAL
+
+_database_numbers = itertools.count()
+
+
+@pytest.fixture(scope="package")
+def mongo_server(tmp_path_factory):
+    with MongoServer(tmp_path_factory.mktemp("mongodb"), FAST_JOURNAL) as server:
+        yield server
+
+
+@pytest.fixture
+def database(mongo_server):
+    """A new database with the empty collection `shipments`."""
+    with pymongo.MongoClient(mongo_server.url) as client:
+        database = client[f"db{next(_database_numbers)}"]
+        database.create_collection("shipments")
+        yield database

@@ -1,0 +1,165 @@
+"""Random updates, compared at every checkpoint with the server's own snapshot at that position."""
+
+import json
+import random
+import threading
+
+import pytest
+from pymongo.errors import WriteError
+
+from tests.sources.mongodb.helpers import build_replica, get_rows, get_url, read_snapshot
+
+SCALAR_PATHS = ["n", "dest.city", "dest.geo.zone", "legs.0.hub", "legs.2.hub", "point.1", "by_id.7"]
+JSON_PATHS = ["meta", "dest.geo", "legs.1", "tags"]
+DOCUMENT_COUNT = 12
+
+
+def get_path(value, path):
+    for name in path.split("."):
+        if isinstance(value, list):
+            value = value[int(name)] if int(name) < len(value) else None
+        else:
+            value = value.get(name) if isinstance(value, dict) else None
+    return value
+
+
+def build_expected_row(document, json_paths):
+    values = [get_path(document, path) for path in json_paths]
+    texts = [None if value is None else json.dumps(value, separators=(",", ":")) for value in values]
+    return (*(get_path(document, path) for path in SCALAR_PATHS), *texts)
+
+
+class Writer:
+    def __init__(self, collection, seed):
+        self.collection = collection
+        self.random = random.Random(seed)
+
+    def build_value(self, path):
+        """Return a value for `path` that fits every column at or below it."""
+        name = path.rpartition(".")[2]
+        fields = {
+            "": ["n", "dest", "legs", "point", "by_id", "meta", "tags", "other"],
+            "dest": ["city", "geo", "street"],
+            "geo": ["zone", "other"],
+            "by_id": ["7", "8"],
+            "meta": ["a", "b"],
+        }.get(name, ["hub", "other"] if path.startswith("legs.") and name.isdigit() else None)
+        if path and self.random.random() < 0.2:
+            return self.random.choice([None, 5])
+        if name in ("legs", "point", "tags"):
+            return [self.build_value(f"{path}.{index}") for index in range(self.random.randrange(5))]
+        if fields is None:
+            return self.random.randrange(4)
+        value = {f: self.build_value(f"{path}.{f}".lstrip(".")) for f in fields if self.random.random() < 0.8}
+        # The server logs a pipeline update as a replacement unless the difference is the smaller.
+        return value | {"padding": "x" * 200}
+
+    def build_update(self):
+        choose = self.random.choice
+        paths = [*SCALAR_PATHS, *JSON_PATHS, "dest", "legs", "point", "by_id", "other", "dest.street"]
+        paths += ["legs.0", "legs.2", "legs.1.other", "legs.4.hub", "point.3", "meta.a", "dest.geo.other"]
+        path, other_path, array = choose(paths), choose(paths), choose(["legs", "point", "tags"])
+        top_level = choose(["n", "dest", "legs", "point", "by_id", "meta"])
+        dotted = {"field": choose(["dest.city", "dest.geo", "meta.a", "point.1"]), "input": "$$ROOT"}
+        sliced = {"$cond": [{"$isArray": f"${array}"}, {"$slice": [f"${array}", choose([1, 2, 3])]}, []]}
+        set_dotted = {"$replaceWith": {"$setField": dotted | {"value": choose(["text", 1, 2])}}}
+        nested_dotted = {"field": "geo.zone", "input": "$dest", "value": choose(["text", 3])}
+        is_document = {"$eq": [{"$type": "$dest"}, "object"]}
+        set_literal = {"$set": {top_level: {"$literal": self.build_value(top_level)}}}
+        return choose(
+            [
+                {"$set": {path: self.build_value(path)}},
+                {"$set": {path: self.build_value(path), other_path: self.build_value(other_path)}},
+                {"$set": {path: self.build_value(path)}, "$unset": {other_path: ""}},
+                {"$unset": {path: ""}},
+                {"$inc": {choose(SCALAR_PATHS): 1}},
+                {"$rename": choose([{"n": "dest.city"}, {"dest.geo.zone": "other"}, {"dest": "meta"}])},
+                {"$push": {array: self.build_value(f"{array}.0")}},
+                {"$push": {array: {"$each": [self.build_value(f"{array}.0")], "$position": 0, "$slice": 3}}},
+                {"$pop": {array: choose([1, -1])}},
+                {"$pull": {array: 5}},
+                {"$set": {"legs.$[].hub": self.random.randrange(4)}},
+                [{"$set": {array: sliced}}],
+                [set_literal],
+                [{"$unset": choose(["dest.city", "dest.geo", "legs.hub", "n"])}],
+                [set_dotted],
+                [set_dotted, set_literal],
+                [set_dotted, {"$set": {"dest.city": self.random.randrange(4)}}],
+                [{"$replaceWith": {"$unsetField": dotted}}],
+                [{"$set": {"dest": {"$cond": [is_document, {"$setField": nested_dotted}, "$dest"]}}}],
+            ]
+        )
+
+    def write_once(self, session=None):
+        key = {"_id": self.random.randrange(DOCUMENT_COUNT)}
+        draw = self.random.random()
+        if draw < 0.03:
+            self.collection.delete_one(key, session=session)
+        elif draw < 0.2:
+            self.collection.replace_one(key, self.build_value(""), upsert=True, session=session)
+        else:
+            self.collection.update_one(key, self.build_update(), session=session)
+
+    def write_group(self):
+        """Make one write, or a transaction of several. The server rejects some random updates."""
+        try:
+            if self.random.random() < 0.8:
+                return self.write_once()
+            with self.collection.database.client.start_session() as session, session.start_transaction():
+                for _ in range(4):
+                    self.write_once(session)
+        except WriteError:
+            pass
+
+
+def build_columns(json_paths):
+    declared = [(path, "BIGINT") for path in SCALAR_PATHS] + [(path, "JSON") for path in json_paths]
+    return {f"c{index}": {"path": path, "type": type_} for index, (path, type_) in enumerate(declared)}
+
+
+def assert_exact(replica, collection, json_paths):
+    documents = read_snapshot(collection, replica.checkpoint)
+    assert get_rows(replica) == {str(d["_id"]): build_expected_row(d, json_paths) for d in documents}
+
+
+@pytest.mark.parametrize(
+    ("seed", "json_paths", "has_post_images"),
+    [(1, [], False), (2, JSON_PATHS, False), (3, JSON_PATHS, True)],
+    ids=["scalars", "json", "json_with_post_images"],
+)
+def test_every_update_shape_is_applied(database, seed, json_paths, has_post_images):
+    database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": has_post_images})
+    writer = Writer(database.shipments, seed)
+    with build_replica(get_url(database), build_columns(json_paths)) as replica:
+        replica.backfill()
+        for _ in range(300):
+            for _ in range(6):
+                writer.write_group()
+            head = replica.session.fetch_head()
+            while replica.checkpoint.position.log_offset < head:
+                assert replica.read_batch(0)
+                assert_exact(replica, database.shipments, json_paths)
+
+
+def test_positions_are_exact_with_concurrent_writes_backfill_and_restarts(database):
+    writer = Writer(database.shipments, 4)
+    database.shipments.insert_many({"_id": key} | writer.build_value("") for key in range(DOCUMENT_COUNT))
+    is_stopped = threading.Event()
+
+    def write_until_stopped():
+        while not is_stopped.is_set():
+            writer.write_group()
+
+    thread = threading.Thread(target=write_until_stopped)
+    thread.start()
+    try:
+        with build_replica(get_url(database), build_columns(JSON_PATHS), chunk_row_count=2) as replica:
+            replica.backfill(after_chunk=replica.reopen)
+            for batch_number in range(150):
+                assert replica.read_batch(0)
+                assert_exact(replica, database.shipments, JSON_PATHS)
+                if batch_number % 10 == 0:
+                    replica.reopen()
+    finally:
+        is_stopped.set()
+        thread.join()
