@@ -117,12 +117,19 @@ class Connection:
     def execute_pipeline(self, requests: Sequence[Request]) -> list[Any]:
         """Return the replies to `requests`, error replies included, in one round trip."""
         self._rate_limiter.acquire()
-        self.send(requests)
         replies: list[Any] = []
-        while len(replies) < len(requests):
-            if not (data := self.poll(_TIMEOUT_SECONDS)):
-                raise TransientError(f"{self.label} has not replied for {_TIMEOUT_SECONDS:g} seconds.")
-            replies += self.parse(data)
+        try:
+            self.send(requests)
+            while len(replies) < len(requests):
+                if not (data := self.poll(_TIMEOUT_SECONDS)):
+                    raise TransientError(f"{self.label} has not replied for {_TIMEOUT_SECONDS:g} seconds.")
+                replies += self.parse(data)
+        except CrossfeedError:
+            # A late reply must not be taken for the reply to another thread's request.
+            self.close()
+            if replies and isinstance(replies[0], hiredis.ReplyError):  # Why the server disconnected.
+                raise self.translate_error_reply(requests[0][0], str(replies[0])) from None
+            raise
         return replies
 
     def send(self, requests: Sequence[Request]) -> None:
@@ -163,7 +170,8 @@ class Connection:
             return ConfigError(f"{self.label} requires a password.", _URL_HINT)
         if code == "NOPERM":
             user = self.endpoint.username or "default"
-            return ConfigError(message, f"Run: ACL SETUSER {user} {_ACL_COMMANDS} %R~*")
+            rules = _ACL_COMMANDS if "to run" in reply else "%R~*"
+            return ConfigError(message, f"Run: ACL SETUSER {user} {rules}")
         if reply.startswith("ERR unknown command"):
             return ConfigError(
                 message,

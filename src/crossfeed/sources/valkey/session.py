@@ -19,7 +19,7 @@ import numpy as np
 
 from crossfeed.config.sources import ValkeyConfig
 from crossfeed.model.changes import Changes, Operation
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, SourceSession
@@ -37,6 +37,8 @@ _ROW_OVERHEAD_BYTES = 256
 
 class ValkeySession(SourceSession):
     def __init__(self, context: ShardContext[ValkeyConfig], request: SessionRequest) -> None:
+        if request.checkpoint and not request.state:
+            raise LogGapError(f"{context.label}: the stored checkpoint has no stored copy of the keys.")
         self._chunk_row_count = request.chunk_row_count
         self._tables = {t.name: TableCopy(TableLayout(context, t.name, t.columns)) for t in request.tables}
         self._batches: deque[LogBatch] = deque()
@@ -50,12 +52,11 @@ class ValkeySession(SourceSession):
         token = decode_record(request.checkpoint.resume_token, ResumeToken) if request.checkpoint else None
         with contextlib.ExitStack() as connections:
             client = connections.enter_context(contextlib.closing(Client(context)))
-            connection = connections.enter_context(contextlib.closing(Connection(context)))
-            self._stream = ReplicationStream(
-                connection, client, token.replication_id if token else None, position.offset
-            )
-            self._state_log = StateLog(tables, connection.endpoint.database)
+            self._state_log = StateLog(tables, client.connection.endpoint.database)
             self._new_tables, self._redefined_tables = self._state_log.restore(request.state)
+            connection = connections.enter_context(contextlib.closing(Connection(context)))
+            replication_id = token.replication_id if token else None
+            self._stream = ReplicationStream(connection, client, replication_id, position.offset)
             if token and self._stream.is_continued:
                 self._generation, selected_database = position.generation, token.selected_database
             else:

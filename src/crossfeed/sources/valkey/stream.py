@@ -19,8 +19,8 @@ Command = list[bytes]
 HANDSHAKE_REQUEST = ("REPLCONF", "capa", "eof", "capa", "psync2", "rdb-filter-only", "")
 
 _KEEPALIVE_SECONDS = 0.1
-_PROBE_SECONDS = 1.0
-_MAX_FAILED_PROBE_COUNT = 8
+_PROBE_SECONDS = 2.0
+_MAX_FAILED_PROBE_COUNT = 4
 # A line of INFO replication for a replica that announces no port and has just acknowledged offset 0.
 _LIVE_CONSUMER_PATTERN = re.compile(r",port=0,state=\w+,offset=0,lag=[0-2]\b")
 # The RDB's auxiliary field, followed by an integer of 1, 2 or 4 bytes.
