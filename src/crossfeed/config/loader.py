@@ -1,0 +1,124 @@
+"""Reading of the configuration file, with messages that name the key at fault."""
+
+import difflib
+import os
+import re
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+import pydantic
+from pydantic_core import ErrorDetails
+
+from crossfeed.config.base import Section
+from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import ConfigError
+
+_MAX_FILE_SIZE = 1 << 20
+_VARIABLE_PATTERN = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
+_URL_UP_TO_PASSWORD_PATTERN = re.compile(r"[a-z+]+://[^:@/]*:")
+
+
+def load_config(path: Path) -> Config:
+    """Parse and validate the file at `path`. Relative paths in it are relative to its directory."""
+    try:
+        if path.stat().st_size > _MAX_FILE_SIZE:
+            raise ConfigError(f"{path} is larger than the limit of {_MAX_FILE_SIZE} bytes")
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        document = {key: _expand_variables(value, key) for key, value in document.items()}
+        return _resolve_paths(Config.model_validate(document), path.absolute())
+    except OSError as error:
+        raise ConfigError(f"cannot read {path}: {error.strerror}") from None
+    except UnicodeDecodeError as error:
+        raise ConfigError(f"{path} is not UTF-8 text: {error}", "Save the file as UTF-8.") from None
+    except tomllib.TOMLDecodeError as error:
+        raise ConfigError(f"{path} is not valid TOML: {error}") from None
+    except RecursionError:
+        raise ConfigError(f"{path} nests arrays or tables too deeply") from None
+    except pydantic.ValidationError as error:
+        # A misspelled key is also reported as a missing one, so unknown keys come first.
+        details = min(error.errors(), key=lambda item: item["type"] != "extra_forbidden")
+        raise _describe_validation_error(path, document, details) from None
+
+
+def _expand_variables(value: Any, key_path: str) -> Any:
+    """Replace `${NAME}` in every string except view SQL. A URL's password is percent-encoded."""
+    if key_path == "views":
+        return value
+    if isinstance(value, dict):
+        return {key: _expand_variables(item, f"{key_path}.{key}") for key, item in value.items()}
+    if isinstance(value, list):
+        return [_expand_variables(item, key_path) for item in value]
+    if not isinstance(value, str):
+        return value
+
+    def get_replacement(match: re.Match[str]) -> str:
+        if match[1] not in os.environ:
+            raise ConfigError(
+                f"{key_path} uses the environment variable {match[1]}, which is not set",
+                f"Run `export {match[1]}=...` first.",
+            )
+        before, after = value[: match.start()], value[match.end() :]
+        is_password = _URL_UP_TO_PASSWORD_PATTERN.fullmatch(before) and after.startswith("@")
+        return quote(os.environ[match[1]], safe="") if is_password else os.environ[match[1]]
+
+    return _VARIABLE_PATTERN.sub(get_replacement, value)
+
+
+def _resolve_paths(config: Config, config_path: Path) -> Config:
+    def resolve(path: str | Path) -> Path:
+        return (config_path.parent / Path(path).expanduser()).resolve()
+
+    def resolve_url(url: str) -> str:
+        return url if "://" in url else str(resolve(url))
+
+    def resolve_fields(section: Section, **updates: Any) -> Section:
+        paths = {name: resolve(value) for name, value in section if isinstance(value, Path)}
+        return section.model_copy(update=updates | paths)
+
+    storage = config.storage
+    local_directory = resolve(storage.url if storage.is_local else f"{config_path.stem}.state")
+    sources = {
+        name: source.model_copy(update={"urls": [resolve_url(url) for url in source.urls]})
+        for name, source in config.sources.items()
+        if source.type == "delta"
+    }
+    return config.model_copy(
+        update={
+            "storage": resolve_fields(storage, url=resolve_url(storage.url), local_directory=local_directory),
+            "cluster": resolve_fields(config.cluster),
+            "gateway": resolve_fields(config.gateway),
+            "sources": config.sources | sources,
+        }
+    )
+
+
+def _list_key_names(section: type[Section] = Section) -> Iterator[str]:
+    for subclass in section.__subclasses__():
+        yield from subclass.model_fields
+        yield from _list_key_names(subclass)
+
+
+def _describe_validation_error(path: Path, document: dict[str, Any], details: ErrorDetails) -> ConfigError:
+    location = [str(part) for part in details["loc"] if part != "[key]"]
+    if location[:1] == ["sources"] and len(location) > 2:
+        del location[2]  # The source's type, which pydantic adds to the location.
+    key = ".".join(location)
+    match details["type"]:
+        case "extra_forbidden":
+            names = difflib.get_close_matches(location[-1], set(_list_key_names()) - {location[-1]}, n=1)
+            hint = f"Did you mean {names[0]!r}?" if names else "Remove it, or move it to its section."
+            return ConfigError(f"{path}: unknown key {key}", hint)
+        case "missing":
+            return ConfigError(f"{path}: the key {key} is missing", "Add it; see docs/configuration.md.")
+        case "union_tag_invalid" | "union_tag_not_found":
+            given = document["sources"][location[1]].get("type")
+            problem = "is missing" if given is None else f"cannot be {given!r}"
+            hint = 'Use "postgres", "mongodb", "valkey", "delta" or "clickhouse".'
+            return ConfigError(f"{path}: {key}.type {problem}", hint)
+        case "list_type":
+            return ConfigError(f"{path}: {key} must be a list", f'Write {location[-1]} = ["..."].')
+    message = details["msg"].removeprefix("Value error, ")
+    return ConfigError(f"{path}: {key}: {message}" if key else f"{path}: {message}")

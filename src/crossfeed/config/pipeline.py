@@ -1,0 +1,104 @@
+"""The top level of the configuration file."""
+
+from pathlib import Path
+from typing import Annotated, Any, Self
+
+from pydantic import AfterValidator, Field, SecretStr, StringConstraints, model_validator
+
+from crossfeed.config.base import Section
+from crossfeed.config.gateway import GatewayConfig
+from crossfeed.config.sources import SourceConfig
+
+SourceName = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][A-Za-z0-9_-]{0,62}$")]
+
+
+def _check_storage_url(url: str) -> str:
+    if "://" in url and not url.startswith("s3://"):
+        raise ValueError("must be a directory or s3://bucket/prefix")
+    return url
+
+
+class StorageConfig(Section):
+    """Where versions are stored.
+
+    Attributes:
+        options: S3 client settings, such as `endpoint`, `region` and `access_key_id`.
+        local_directory: Holds caches, and the metadata file if there is no `[metadata]` section.
+    """
+
+    url: Annotated[str, AfterValidator(_check_storage_url)] = Field(min_length=1)
+    options: dict[str, Any] = Field(default={}, repr=False)
+    local_directory: Path | None = None
+
+    @property
+    def is_local(self) -> bool:
+        return "://" not in self.url
+
+
+class MetadataConfig(Section):
+    """An etcd cluster. Pipelines that share one need a `prefix` each."""
+
+    urls: list[Annotated[str, StringConstraints(pattern=r"^etcds?://[^/@]+/?$")]] = Field(min_length=1)
+    prefix: str = "crossfeed"
+
+
+class ClusterConfig(Section):
+    """Settings shared by all nodes.
+
+    Attributes:
+        standby_count: Warm copies of each worker's state. Defaults to 1 with etcd, otherwise 0.
+        version_interval_seconds: The shortest time between two versions of a view.
+    """
+
+    secret: SecretStr | None = Field(default=None, min_length=16)
+    tls_certificate_file: Path | None = None
+    tls_key_file: Path | None = None
+    tls_ca_file: Path | None = None
+    standby_count: int | None = Field(default=None, ge=0, le=3)
+    version_interval_seconds: float = Field(default=0.2, ge=0.01, le=30)
+
+    @model_validator(mode="after")
+    def check_tls_files(self) -> Self:
+        files = (self.tls_certificate_file, self.tls_key_file, self.tls_ca_file)
+        if any(files) and not all(files):
+            raise ValueError("tls_certificate_file, tls_key_file and tls_ca_file must be set together")
+        return self
+
+
+class ViewConfig(Section):
+    sql: str
+
+
+class Config(Section):
+    """A whole configuration file. `load_config` makes its paths absolute."""
+
+    storage: StorageConfig
+    metadata: MetadataConfig | None = None
+    cluster: ClusterConfig = ClusterConfig()
+    gateway: GatewayConfig = GatewayConfig()
+    sources: dict[SourceName, SourceConfig] = Field(min_length=1)
+    views: dict[Annotated[str, StringConstraints(min_length=1)], ViewConfig] = Field(min_length=1)
+
+    @model_validator(mode="after")
+    def check_names(self) -> Self:
+        for section, names in (("sources", self.sources), ("views", self.views)):
+            if len({name.lower() for name in names}) < len(names):
+                raise ValueError(f"two names in [{section}] differ only in letter case, which SQL ignores")
+        for name, source in self.sources.items():
+            if len(set(source.urls)) < len(source.urls):
+                raise ValueError(f"sources.{name}.urls lists a shard twice, which would double its rows")
+        return self
+
+    @property
+    def view_sql(self) -> dict[str, str]:
+        return {name: view.sql for name, view in self.views.items()}
+
+    @property
+    def local_directory(self) -> Path:
+        assert self.storage.local_directory is not None
+        return self.storage.local_directory
+
+    @property
+    def standby_count(self) -> int:
+        configured = self.cluster.standby_count
+        return int(self.metadata is not None) if configured is None else configured

@@ -1,0 +1,26 @@
+"""Bounded parallelism for blocking I/O."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
+
+
+def map_in_threads(
+    function: Callable[[ItemT], ResultT], items: Iterable[ItemT], thread_count: int, lookahead: int = 0
+) -> Iterator[ResultT]:
+    """Yield `function(item)` in order, with at most `thread_count + lookahead` results outstanding."""
+    executor = ThreadPoolExecutor(thread_count)
+    futures: deque[Future[ResultT]] = deque()
+    try:
+        for item in items:
+            futures.append(executor.submit(function, item))
+            if len(futures) >= thread_count + lookahead:
+                yield futures.popleft().result()
+        while futures:
+            yield futures.popleft().result()
+    finally:
+        executor.shutdown(wait=False, cancel_futures=True)

@@ -1,0 +1,51 @@
+"""Which layers to merge, and the merge itself."""
+
+from collections.abc import Sequence
+from itertools import accumulate
+
+from crossfeed.model.partitions import PartitionRange
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter
+from crossfeed.storage.object_store import ObjectStore
+
+_MAX_LAYER_COUNT = 96
+_MIN_MERGED_LAYER_COUNT = 16
+_MIN_DEAD_ROW_COUNT = 10_000
+
+
+def choose_layers_to_merge(layers: Sequence[Layer]) -> tuple[int, int] | None:
+    """Return the bounds of the slice of `layers` to merge next, or None.
+
+    All layers are merged once dead rows outnumber live ones, which bounds both disk use and write
+    amplification. Otherwise the layer count is bounded by the merge that rewrites the fewest rows per
+    layer removed.
+    """
+    row_counts = [sum(piece.row_count for piece in layer) for layer in layers]
+    dead_count = sum(piece.row_count for layer in layers for piece in layer if piece.is_deleted)
+    live_count = sum(row_counts) - 2 * dead_count
+    if dead_count >= max(live_count, _MIN_DEAD_ROW_COUNT):
+        return 0, len(layers)
+    if len(layers) <= _MAX_LAYER_COUNT:
+        return None
+    # After an outage of compaction there are many small layers. Treat all of the newest as one candidate.
+    totals = [0, *accumulate(row_counts)]
+    bounds = [*range(_MAX_LAYER_COUNT), len(layers)]
+    candidates = [
+        (start, end) for start in bounds for end in bounds if end - start >= _MIN_MERGED_LAYER_COUNT
+    ]
+    minimum_length = len(layers) - _MAX_LAYER_COUNT
+    return min(
+        ((start, end) for start, end in candidates if end - start > minimum_length),
+        key=lambda bound: (totals[bound[1]] - totals[bound[0]]) / (bound[1] - bound[0] - 1),
+    )
+
+
+def merge_layers(
+    store: ObjectStore, layers: Sequence[Layer], partitions: PartitionRange, name_prefix: str
+) -> Layer:
+    """Write the net effect of consecutive `layers` on `partitions`, and return its pieces."""
+    writer = LayerWriter(store, name_prefix, partitions)
+    for relation in sorted({piece.relation for layer in layers for piece in layer}):
+        fold = LayerFold(store, layers, relation, partitions)
+        writer.add_tables(relation, fold.read_inserted(), is_deleted=False)
+        writer.add_tables(relation, fold.read_deleted(), is_deleted=True)
+    return writer.finish()

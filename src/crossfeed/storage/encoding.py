@@ -1,0 +1,86 @@
+"""The bytes of stored objects. Everything that is read is checked against a CRC-32."""
+
+import struct
+import zlib
+from typing import TypeVar
+
+import msgspec
+import pyarrow as pa
+
+from crossfeed.model.errors import TransientError
+from crossfeed.storage.object_store import ObjectStore
+
+ValueT = TypeVar("ValueT")
+
+_HEADER_PREFIX = struct.Struct("<II")
+_HEADER_READ_SIZE = 16 * 1024
+_COMPRESSED = pa.ipc.IpcWriteOptions(compression=pa.Codec("zstd", 1), use_threads=False)
+_READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
+
+
+class Extent(msgspec.Struct, frozen=True, array_like=True):
+    """The location of one stored table."""
+
+    object_name: str
+    offset: int
+    size: int
+    checksum: int
+
+
+def serialize_table(table: pa.Table, options: pa.ipc.IpcWriteOptions | None = None) -> pa.Buffer:
+    """Return `table` as an Arrow IPC stream."""
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema, options=options) as writer:
+        writer.write_table(table)
+    return sink.getvalue()
+
+
+def deserialize_table(data: bytes | pa.Buffer) -> pa.Table:
+    return pa.ipc.open_stream(data, options=_READ_OPTIONS).read_all()
+
+
+class ObjectBuilder:
+    """Collects the tables of one object."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.size = 0
+        self._parts: list[pa.Buffer] = []
+
+    def add_table(self, table: pa.Table) -> Extent:
+        """Append `table`. The extent's offset counts from the first table."""
+        data = serialize_table(table.combine_chunks(), _COMPRESSED)
+        extent = Extent(self.name, self.size, len(data), zlib.crc32(data))
+        self._parts.append(data)
+        self.size += len(data)
+        return extent
+
+    def write(self, store: ObjectStore, header: bytes = b"") -> None:
+        store.put(self.name, b"".join([header, *self._parts]))
+
+
+def _verify_checksum(data: bytes, checksum: int, object_name: str) -> None:
+    if zlib.crc32(data) != checksum:
+        raise TransientError(f"the object {object_name} is corrupt: its checksum does not match")
+
+
+def read_table(store: ObjectStore, extent: Extent) -> pa.Table:
+    data = store.get(extent.object_name, extent.offset, extent.size)
+    _verify_checksum(data, extent.checksum, extent.object_name)
+    return deserialize_table(data)
+
+
+def encode_header(value: object) -> bytes:
+    """Return `value` as MessagePack, after its size and checksum. An object may be a header alone."""
+    data = msgspec.msgpack.encode(value)
+    return _HEADER_PREFIX.pack(len(data), zlib.crc32(data)) + data
+
+
+def read_header(store: ObjectStore, name: str, value_type: type[ValueT]) -> tuple[ValueT, int]:
+    """Return the value at the start of an object, and the offset at which it ends."""
+    data = store.get(name, 0, _HEADER_READ_SIZE)
+    size, checksum = _HEADER_PREFIX.unpack_from(data.ljust(_HEADER_PREFIX.size, b"\xff"))
+    end = _HEADER_PREFIX.size + size
+    encoded = (data if end <= len(data) else store.get(name))[_HEADER_PREFIX.size : end]
+    _verify_checksum(encoded, checksum if size else -1, name)
+    return msgspec.msgpack.decode(encoded, type=value_type), end

@@ -1,0 +1,97 @@
+"""The interface to immutable objects, and its local implementation."""
+
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from crossfeed.model.errors import TransientError
+
+
+class ObjectNotFoundError(TransientError):
+    """The object was collected as garbage, or a replica of the store does not have it yet."""
+
+
+class ObjectStore(ABC):
+    """Objects with unique names that are written once. Failures raise `TransientError`.
+
+    An object is referenced only after `put` has returned, so a partly written one is never read.
+    """
+
+    @abstractmethod
+    def put(self, name: str, data: bytes) -> None:
+        """Write an object. On return it survives a power cut."""
+
+    @abstractmethod
+    def get(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        """Read `size` bytes at `offset`, or fewer at the object's end. None reads the whole object."""
+
+    @abstractmethod
+    def list_names(self, prefix: str) -> list[str]:
+        """List the objects below the directory `prefix`. Only garbage collection may depend on this."""
+
+    @abstractmethod
+    def delete(self, names: Sequence[str]) -> None:
+        """Delete those of `names` that exist."""
+
+
+def sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    """Create `path` and its parents, so that they survive a power cut and only their owner can read them."""
+    if not path.parent.is_dir():
+        create_directory(path.parent)
+    path.mkdir(mode=0o700, exist_ok=True)
+    sync_directory(path.parent)
+
+
+class LocalObjectStore(ObjectStore):
+    """Files below `root`."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+        self._synced_directories: set[Path] = set()
+
+    @contextmanager
+    def _translate_errors(self, action: str, name: str) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            error_type = ObjectNotFoundError if isinstance(error, FileNotFoundError) else TransientError
+            raise error_type(f"cannot {action} {self._root / name}: {error.strerror}") from error
+
+    def put(self, name: str, data: bytes) -> None:
+        path = self._root / name
+        with self._translate_errors("write", name):
+            if path.parent not in self._synced_directories:
+                create_directory(path.parent)
+                self._synced_directories.add(path.parent)
+            with path.open("wb") as file:
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+            sync_directory(path.parent)
+
+    def get(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        with self._translate_errors("read", name), (self._root / name).open("rb") as file:
+            file.seek(offset)
+            return file.read(size)
+
+    def list_names(self, prefix: str) -> list[str]:
+        return [
+            f"{Path(directory).relative_to(self._root)}/{file_name}"
+            for directory, _, file_names in os.walk(self._root / prefix)
+            for file_name in file_names
+        ]
+
+    def delete(self, names: Sequence[str]) -> None:
+        for name in names:
+            with suppress(ObjectNotFoundError), self._translate_errors("delete", name):
+                (self._root / name).unlink()

@@ -1,0 +1,69 @@
+"""A metadata record with one writer, who is fenced by whoever writes it next."""
+
+import logging
+import time
+from collections.abc import Callable
+from typing import Generic, Self, TypeVar
+
+import msgspec
+
+from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.storage.metadata_store import ABSENT, MetadataStore
+
+ValueT = TypeVar("ValueT")
+_logger = logging.getLogger(__name__)
+
+
+def read_record(metadata: MetadataStore, key: str, value_type: type[ValueT]) -> ValueT | None:
+    entry = metadata.get(key)
+    return None if entry is None else msgspec.msgpack.decode(entry.value, type=value_type)
+
+
+class OwnedRecord(Generic[ValueT]):
+    """The last value that this process wrote to `key`, and the right to write the next.
+
+    Values must identify their writer, for example by an epoch, so that a write whose outcome is unknown
+    can be settled by reading the key back.
+    """
+
+    def __init__(self, metadata: MetadataStore, key: str, value: ValueT, revision: int) -> None:
+        self._metadata = metadata
+        self._key = key
+        self.value = value
+        self._revision = revision
+
+    @classmethod
+    def acquire(
+        cls,
+        metadata: MetadataStore,
+        key: str,
+        value_type: type[ValueT],
+        claim: Callable[[ValueT | None], ValueT],
+    ) -> Self:
+        """Replace the current value by `claim(value)`, which fences the previous owner."""
+        while True:
+            entry = metadata.get(key)
+            value = claim(None if entry is None else msgspec.msgpack.decode(entry.value, type=value_type))
+            expected_revision = entry.revision if entry else ABSENT
+            if revision := metadata.compare_and_swap(key, expected_revision, msgspec.msgpack.encode(value)):
+                return cls(metadata, key, value, revision)
+
+    def write(self, value: ValueT) -> None:
+        """Store `value`, waiting as long as the store is unavailable. Raises only `FencedError`."""
+        encoded = msgspec.msgpack.encode(value)
+        is_outcome_unknown = False
+        while True:
+            try:
+                revision = self._metadata.compare_and_swap(self._key, self._revision, encoded)
+                if revision is None and is_outcome_unknown:
+                    entry = self._metadata.get(self._key)
+                    revision = entry.revision if entry and entry.value == encoded else None
+                break
+            except TransientError as error:
+                if not is_outcome_unknown:
+                    _logger.warning("retrying the write of %s: %s", self._key, error)
+                is_outcome_unknown = True
+                time.sleep(0.1)
+        if revision is None:
+            raise FencedError(f"another process has taken over {self._key}")
+        self.value, self._revision = value, revision

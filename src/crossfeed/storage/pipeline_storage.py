@@ -1,0 +1,74 @@
+"""Opening of a pipeline's metadata store and object store."""
+
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import ConfigError
+from crossfeed.storage.etcd import EtcdMetadataStore
+from crossfeed.storage.metadata_store import ABSENT, MetadataStore, SqliteMetadataStore
+from crossfeed.storage.object_store import LocalObjectStore, ObjectStore
+from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
+from crossfeed.storage.s3 import S3ObjectStore
+
+_METADATA_FILE_NAME = "metadata.sqlite3"
+
+
+@dataclass(frozen=True)
+class PipelineStorage:
+    """Object names are relative to a directory named `pipeline_id`, so pipelines never share objects."""
+
+    pipeline_id: str
+    metadata: MetadataStore
+    objects: ObjectStore
+
+
+def create_pipeline_id() -> str:
+    return secrets.token_hex(6)
+
+
+def open_storage(config: Config) -> PipelineStorage:
+    """Open the pipeline's storage, and create the pipeline if it is new."""
+    metadata = _open_metadata(config)
+    while (record := read_record(metadata, PIPELINE_KEY, PipelineRecord)) is None:
+        new_record = PipelineRecord(FORMAT_VERSION, create_pipeline_id(), config.storage.url)
+        metadata.compare_and_swap(PIPELINE_KEY, ABSENT, msgspec.msgpack.encode(new_record))
+    return _open_objects(config, metadata, record)
+
+
+def open_existing_storage(config: Config) -> PipelineStorage | None:
+    """Open the pipeline's storage. Return None, and create nothing, if the pipeline has never run."""
+    if config.metadata is None and not (config.local_directory / _METADATA_FILE_NAME).exists():
+        return None
+    metadata = _open_metadata(config)
+    record = read_record(metadata, PIPELINE_KEY, PipelineRecord)
+    return None if record is None else _open_objects(config, metadata, record)
+
+
+def _open_metadata(config: Config) -> MetadataStore:
+    if config.metadata:
+        return EtcdMetadataStore(config.metadata.urls, config.metadata.prefix)
+    return SqliteMetadataStore(config.local_directory / _METADATA_FILE_NAME)
+
+
+def _open_objects(config: Config, metadata: MetadataStore, record: PipelineRecord) -> PipelineStorage:
+    if record.format_version != FORMAT_VERSION:
+        raise ConfigError(
+            f"the storage has format version {record.format_version}, and this release reads {FORMAT_VERSION}",
+            "Upgrade Crossfeed.",
+        )
+    url = config.storage.url
+    if config.metadata and record.storage_url != url:
+        raise ConfigError(
+            f"metadata.prefix {config.metadata.prefix!r} belongs to the pipeline in {record.storage_url}",
+            "Give each pipeline its own metadata.prefix, or restore storage.url.",
+        )
+    if config.storage.is_local:
+        objects: ObjectStore = LocalObjectStore(Path(url) / record.pipeline_id)
+    else:
+        objects = S3ObjectStore(f"{url.rstrip('/')}/{record.pipeline_id}", config.storage.options)
+    return PipelineStorage(record.pipeline_id, metadata, objects)
