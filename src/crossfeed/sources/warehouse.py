@@ -12,13 +12,14 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
-from crossfeed.model.changes import Changes, Operation
-from crossfeed.model.errors import ConfigError, DataError
+from crossfeed.model.changes import Changes, Operation, concatenate_changes
+from crossfeed.model.errors import ConfigError, CrossfeedError, DataError
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.base import LogBatch, ShardContext, SourceSession
 
 BATCH_BYTE_COUNT = 32 << 20
+RELOAD_HINT = "Crossfeed must load the table again: start the pipeline with empty storage."
 
 
 def match_name(name: str, candidates: Collection[str]) -> str | None:
@@ -53,6 +54,20 @@ def resolve_primary_key(
             )
         key_names.append(column_name)
     return tuple(dict.fromkeys(key_names))
+
+
+def check_column_types(
+    label: str, table: TableSchema, actual_types: Mapping[str, str], error_type: type[CrossfeedError]
+) -> None:
+    """Raise `error_type` unless `actual_types` has every column of `table`, with the same type."""
+    for column in table.columns:
+        actual_type = actual_types.get(column.name)
+        if actual_type != column.type:
+            problem = f"has the type {actual_type}" if actual_type else "is missing or unsupported"
+            raise error_type(
+                f"{label}: column {column.name!r} {problem}, but {column.type} is expected",
+                f"Restore the column. Otherwise, {RELOAD_HINT}",
+            )
 
 
 def connect_duckdb() -> duckdb.DuckDBPyConnection:
@@ -127,6 +142,17 @@ def build_deletes(keys: pa.Table, table: TableSchema) -> Changes:
         for field in table.arrow_schema
     ]
     return Changes.from_rows(pa.table(columns, schema=table.arrow_schema), Operation.DELETE)
+
+
+def group_changes(parts: Iterable[tuple[str, Changes]]) -> Generator[LogBatch, None, dict[str, Changes]]:
+    """Yield full batches of `(table name, changes)`, and return the rest, which precedes the checkpoint."""
+    changes: dict[str, Changes] = {}
+    for name, part in parts:
+        if sum(pending.rows.nbytes for pending in changes.values()) >= BATCH_BYTE_COUNT:
+            yield LogBatch(changes, None)
+            changes = {}
+        changes[name] = concatenate_changes([changes[name], part]) if name in changes else part
+    return changes
 
 
 class PollingSession(SourceSession):

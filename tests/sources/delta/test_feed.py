@@ -7,7 +7,6 @@ from deltalake import WriterProperties
 
 from crossfeed.model.changes import Operation
 from crossfeed.sources import warehouse
-from crossfeed.sources.delta import session
 from tests.sources.delta.lake import build_rates
 from tests.sources.replica import Replica
 
@@ -102,8 +101,7 @@ def test_columns_named_like_internal_ones_and_composite_key(lake):
 
 
 def test_large_commit_spans_batches_and_restart_inside_it_loses_nothing(lake, monkeypatch):
-    for module in (warehouse, session):
-        monkeypatch.setattr(module, "BATCH_BYTE_COUNT", 50_000)
+    monkeypatch.setattr(warehouse, "BATCH_BYTE_COUNT", 50_000)
     lake.create(build_rates(range(5000)))
     with lake.follow(chunk_row_count=5000) as replica:
         lake.write(build_rates(range(2500, 30_000), 2.0), mode="overwrite")

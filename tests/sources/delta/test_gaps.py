@@ -84,7 +84,7 @@ def test_deleted_table_is_a_gap_and_is_not_created_again(lake, replica):
 
 @pytest.mark.parametrize(
     ("columns", "message"),
-    [({"rate": ["1"]}, "'rate' has the type VARCHAR .* DOUBLE"), ({}, "'rate' is missing")],
+    [({"rate": ["1"]}, "'rate' has the type VARCHAR, but DOUBLE"), ({}, "'rate' is missing")],
 )
 def test_changed_column_stops_capture(lake, replica, columns, message):
     lake.write(pa.table({"id": [1], "zone": ["a"], **columns}), mode="overwrite", schema_mode="overwrite")

@@ -20,12 +20,12 @@ from pyarrow.fs import FileSelector, FileType
 from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import ShardContext
+from crossfeed.sources.warehouse import RELOAD_HINT
 
 _DEFAULT_CLIENT_OPTIONS = {"connect_timeout": "5s", "read_timeout": "5s", "timeout": "5m", "max_retries": "1"}
 _FINGERPRINT_BYTE_COUNT = 512
 _ACCESS_DENIED_PATTERN = re.compile(r"403 Forbidden|401 Unauthorized|Permission denied|necessary privileges")
 _ANSI_ESCAPE_PATTERN = re.compile(r"\x1b\[[\d;]*m")
-RELOAD_HINT = "Crossfeed must load the table again: start the pipeline with empty storage."
 
 
 class TableDirectory:

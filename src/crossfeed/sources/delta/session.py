@@ -15,7 +15,6 @@ from collections.abc import Generator
 import msgspec
 
 from crossfeed.config.sources import DeltaConfig
-from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext
@@ -23,7 +22,7 @@ from crossfeed.sources.delta.backfill import plan_chunks, read_chunk
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.snapshot import Snapshot
 from crossfeed.sources.delta.table_log import TableCursor, TableLog
-from crossfeed.sources.warehouse import BATCH_BYTE_COUNT, PollingSession
+from crossfeed.sources.warehouse import PollingSession, group_changes
 
 
 class _ResumeToken(msgspec.Struct, frozen=True):
@@ -54,16 +53,10 @@ class DeltaSession(PollingSession):
     def run_poll(self, duration: float) -> Generator[LogBatch, None, None]:
         deadline = time.monotonic() + duration
         heads, log_offset = self._refresh_heads()
-        changes: dict[str, Changes] = {}
-        is_idle = True
-        for name, log in self._logs.items():
-            for part in log.read_changes(*heads[name]):
-                if sum(pending.rows.nbytes for pending in changes.values()) >= BATCH_BYTE_COUNT:
-                    yield LogBatch(changes, None)
-                    changes = {}
-                changes[name] = concatenate_changes([changes[name], part]) if name in changes else part
-                is_idle = False
-        if is_idle:
+        changes = yield from group_changes(
+            (name, part) for name, log in self._logs.items() for part in log.read_changes(*heads[name])
+        )
+        if not changes:
             time.sleep(max(0.0, deadline - time.monotonic()))
         yield LogBatch(changes, self._build_checkpoint(log_offset))
 

@@ -12,13 +12,14 @@ from deltalake import DeltaTable
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.actions import DataFile, DeletionVector
-from crossfeed.sources.delta.directory import RELOAD_HINT, TableDirectory
+from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.schema import (
     DeltaColumn,
     UnsupportedColumnError,
     get_physical_name,
     parse_column,
 )
+from crossfeed.sources.warehouse import check_column_types
 
 _SUPPORTED_READER_FEATURES = {
     "columnMapping",
@@ -76,15 +77,8 @@ class Snapshot:
 
     def check_columns(self, table: TableSchema, error_type: type[CrossfeedError]) -> None:
         """Raise `error_type` unless every column of `table` exists with its type."""
-        for column in table.columns:
-            actual = self.columns.get(column.name)
-            if actual is None or actual.sql_type != column.type:
-                problem = f"has the type {actual.sql_type}" if actual else "is missing or unsupported"
-                raise error_type(
-                    f"{self.directory.label}: column {column.name!r} {problem} at version {self.version}, "
-                    f"but {column.type} is expected",
-                    f"Restore the column. Otherwise: {RELOAD_HINT}",
-                )
+        label = f"{self.directory.label} at version {self.version}"
+        check_column_types(label, table, {n: c.sql_type for n, c in self.columns.items()}, error_type)
 
     def estimate_row_count(self) -> int:
         return self._delta_table.count()

@@ -9,9 +9,10 @@ from crossfeed.model.changes import Changes
 from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.consolidation import check_snapshot_keys, read_net_changes
-from crossfeed.sources.delta.directory import RELOAD_HINT, TableDirectory
+from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.warehouse import RELOAD_HINT
 
 
 class TableCursor(msgspec.Struct, frozen=True):

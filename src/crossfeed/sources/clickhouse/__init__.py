@@ -1,0 +1,1 @@
+"""The ClickHouse connector, which finds changes by comparing checksums."""

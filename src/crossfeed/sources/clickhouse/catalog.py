@@ -1,0 +1,107 @@
+"""Lookup of tables and columns in the system tables."""
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import pyarrow as pa
+from clickhouse_connect.driver.binding import format_str
+
+from crossfeed.model.errors import ConfigError, CrossfeedError
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.clickhouse.client import Client, quote_name
+from crossfeed.sources.clickhouse.types import TypeMapping, map_type
+from crossfeed.sources.warehouse import check_column_types, match_name
+
+# Other engines do not read one snapshot, or, like Kafka, consume the rows that they return.
+_SUPPORTED_ENGINE_PATTERN = re.compile(r"\w*MergeTree|Memory|Log|TinyLog|StripeLog")
+# FINAL returns this engine's unmatched cancel rows. Its sign column follows any replication arguments.
+_SIGN_COLUMN_PATTERN = re.compile(
+    r"\w*VersionedCollapsingMergeTree\((?:'(?:[^'\\]|\\.)*', )*(`(?:[^`\\]|\\.)*`|\w+)"
+)
+_LISTED_NAME_COUNT = 20
+
+
+@dataclass(frozen=True)
+class CatalogTable:
+    """`row_source` is the SQL text `table WHERE condition`. `label` names the table in messages."""
+
+    label: str
+    row_source: str
+    columns: dict[str, TypeMapping]
+    unsupported_columns: dict[str, str]
+
+    def check_columns(self, table: TableSchema, error_type: type[CrossfeedError]) -> None:
+        """Raise `error_type` unless every column of `table` exists with its type."""
+        check_column_types(self.label, table, {n: c.sql_type for n, c in self.columns.items()}, error_type)
+
+
+def resolve_table(client: Client, name_parts: Sequence[str]) -> tuple[str, int]:
+    """Return the canonical name and estimated row count of a table.
+
+    The name is `table` in the URL's database, and `database.table` elsewhere or if it contains a dot.
+    """
+    if len(name_parts) > 2:
+        raise ConfigError(
+            f"{client.label}: the table name {'.'.join(name_parts)!r} has too many parts",
+            "Write SOURCE.TABLE or SOURCE.DATABASE.TABLE.",
+        )
+    condition = "database = currentDatabase()"
+    if len(name_parts) == 2:
+        condition = f"lowerUTF8(database) = lowerUTF8({format_str(name_parts[0])})"
+    rows = _fetch_rows(
+        client,
+        "SELECT database, name, database = currentDatabase() AS is_default, total_rows "
+        f"FROM system.tables WHERE {condition} ORDER BY name",
+    )
+    database = match_name(name_parts[0], {row["database"] for row in rows})
+    tables = {row["name"]: row for row in rows if len(name_parts) == 1 or row["database"] == database}
+    name = match_name(name_parts[-1], tables)
+    if name is None:
+        raise ConfigError(
+            f"{client.label}: table {'.'.join(name_parts)!r} does not exist, or the user may not read it",
+            "Check the database in urls and the user's SELECT grant. The visible tables are: "
+            f"{', '.join(list(tables)[:_LISTED_NAME_COUNT]) or 'none'}.",
+        )
+    row = tables[name]
+    canonical_name = name if row["is_default"] and "." not in name else f"{row['database']}.{name}"
+    return canonical_name, row["total_rows"] or 0
+
+
+def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
+    """Return the current definition of the table with the canonical `name`."""
+    label = f"{client.label}: table {name!r}"
+    parts = name.split(".", 1)
+    database = format_str(parts[0]) if len(parts) == 2 else "currentDatabase()"
+    table = format_str(parts[-1])
+    rows = _fetch_rows(
+        client,
+        "SELECT c.name AS name, c.type AS type, t.engine AS engine, t.engine_full AS engine_full "
+        f"FROM (SELECT name, type, position FROM system.columns WHERE database = {database} "
+        f"AND table = {table} AND default_kind != 'EPHEMERAL') AS c CROSS JOIN "
+        f"(SELECT engine, engine_full FROM system.tables WHERE database = {database} AND name = {table}) "
+        "AS t ORDER BY position",
+    )
+    if not rows:
+        raise ConfigError(f"{label} does not exist", "Create the table again, and capture continues.")
+    if not _SUPPORTED_ENGINE_PATTERN.fullmatch(engine := rows[0]["engine"]):
+        raise ConfigError(
+            f"{label} has the engine {engine}, which cannot be captured",
+            "Use the MergeTree table that stores the rows. For a Distributed table, list each shard in urls.",
+        )
+    columns, unsupported_columns = {}, {}
+    for row in rows:
+        if mapping := map_type(row["type"]):
+            columns[row["name"]] = mapping
+        else:
+            unsupported_columns[row["name"]] = f"the ClickHouse type {row['type']} is not supported"
+    sign = _SIGN_COLUMN_PATTERN.match(rows[0]["engine_full"])
+    row_source = f"{'.'.join(map(quote_name, parts))} WHERE {f'{sign[1]} > 0' if sign else 'true'}"
+    return CatalogTable(label, row_source, columns, unsupported_columns)
+
+
+def _fetch_rows(client: Client, query: str) -> list[dict[str, Any]]:
+    result = client.fetch_table(query)
+    schema = pa.schema(f.with_type(pa.string()) if f.type == pa.binary() else f for f in result.schema)
+    return result.cast(schema).to_pylist()

@@ -1,0 +1,137 @@
+"""Rate-limited queries over ClickHouse's HTTP interface, with Arrow results."""
+
+import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import BinaryIO, cast
+from urllib.parse import unquote, urlsplit
+
+import clickhouse_connect
+import pyarrow as pa
+from clickhouse_connect.driver.exceptions import ClickHouseError, ProgrammingError
+from urllib3.exceptions import HTTPError
+
+from crossfeed.config.sources import ClickHouseConfig
+from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.sources.base import ShardContext
+
+_QUERY_SETTINGS = {
+    # Reads ReplacingMergeTree and the other merging engines as if all parts were merged.
+    "final": 1,
+    # Without it, a query sees a mutation in some parts and not in others.
+    "apply_mutations_on_fly": 1,
+    # Both scans of the diff query read the same parts.
+    "enable_shared_storage_snapshot_in_query": 1,
+    "use_query_cache": 0,
+    "join_use_nulls": 0,
+    "max_query_size": 4 << 20,
+    "output_format_arrow_compression_method": "zstd",
+    "output_format_arrow_low_cardinality_as_dictionary": 0,
+    # Strings are arbitrary bytes. They are validated when they are cast to text.
+    "output_format_arrow_string_as_string": 0,
+}
+_INTERFACES = {"http": "http", "https": "https", "clickhouse": "http", "clickhouses": "https"}
+_URL_HINT = (
+    "Use the HTTP interface: http://USER:PASSWORD@HOST:8123/DATABASE, or https:// with port 8443. "
+    "Percent-encode special characters in the password."
+)
+_CREDENTIALS_HINT = "Correct the user name and password in urls."
+_SETTINGS_HINT = "Use a recent ClickHouse release, and a user whose readonly setting is 0 or 2."
+_HINTS_BY_ERROR_CODE = {
+    81: "Correct the database name in urls.",
+    115: _SETTINGS_HINT,
+    164: _SETTINGS_HINT,
+    192: _CREDENTIALS_HINT,
+    193: _CREDENTIALS_HINT,
+    194: _CREDENTIALS_HINT,
+    452: _SETTINGS_HINT,
+    497: "Run: GRANT SELECT ON DATABASE.TABLE TO USER",
+    516: _CREDENTIALS_HINT,
+}
+
+
+class Client:
+    """A connection pool that several threads may use."""
+
+    def __init__(self, context: ShardContext[ClickHouseConfig]) -> None:
+        self.label = context.label
+        self._rate_limiter = context.rate_limiter
+        try:
+            url = urlsplit(context.url)
+            is_valid = url.scheme in _INTERFACES and url.hostname and url.port not in (9000, 9440)
+        except ValueError:
+            is_valid = False
+        if not is_valid or "@" in url.path + url.query + url.fragment:
+            raise ConfigError(f"{self.label}: the URL is not that of a ClickHouse HTTP interface", _URL_HINT)
+        self._password = unquote(url.password or "")
+        self._rate_limiter.acquire()
+        with self._translate_errors():
+            self._client = clickhouse_connect.get_client(
+                dsn=context.url,
+                interface=_INTERFACES[url.scheme],
+                client_name="crossfeed",
+                compress=False,
+                connect_timeout=10,
+                # While a query runs, the server sends a progress header every 10 seconds.
+                send_receive_timeout=15,
+                query_retries=0,
+                autogenerate_session_id=False,
+                dedicated_pool=True,
+            )
+        self._check_settings()
+
+    def close(self) -> None:
+        self._client.close()
+
+    def fetch_table(self, query: str) -> pa.Table:
+        """Return a result that fits in memory."""
+        with self.spool_result(query) as result:
+            return result.read_all()
+
+    @contextmanager
+    def spool_result(self, query: str) -> Iterator[pa.ipc.RecordBatchFileReader]:
+        """Download a result to a temporary file, so that a slow consumer does not hold up the server."""
+        self._rate_limiter.acquire()
+        with tempfile.TemporaryFile(prefix="crossfeed-clickhouse-") as file:
+            settings = {**_QUERY_SETTINGS, "wait_end_of_query": 1}
+            with self._translate_errors(), self._client.raw_stream(query, None, settings, "Arrow") as body:
+                while data := cast(BinaryIO, body).read(1 << 20):
+                    file.write(data)
+            try:
+                # Only a complete result has the footer.
+                result = pa.ipc.open_file(file)
+            except (pa.ArrowInvalid, OSError):
+                file.seek(max(0, file.seek(0, os.SEEK_END) - 500))
+                tail = file.read().decode(errors="replace")
+                raise TransientError(
+                    f"{self.label}: a query result is incomplete. It ends: {tail!r}"
+                ) from None
+            yield result
+
+    def _check_settings(self) -> None:
+        """Refuse a server that cannot apply a setting, which the driver might otherwise omit."""
+        for name, value in _QUERY_SETTINGS.items():
+            setting = self._client.server_settings.get(name)
+            if setting is None or (setting.readonly and setting.value != str(value)):
+                self.close()
+                problem = "the server does not have" if setting is None else "the user may not change"
+                raise ConfigError(f"{self.label}: {problem} the setting {name}", _SETTINGS_HINT)
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (ClickHouseError, HTTPError, OSError) as error:
+            text = str(error)[:1000]
+            message = f"{self.label}: {text.replace(self._password, '***') if self._password else text}"
+            if hint := _HINTS_BY_ERROR_CODE.get(getattr(error, "code", None) or 0):
+                raise ConfigError(message, hint) from None
+            if isinstance(error, ProgrammingError):
+                raise ConfigError(message, _URL_HINT) from None
+            raise TransientError(message) from None
+
+
+def quote_name(name: str) -> str:
+    """Quote an identifier for ClickHouse, which treats a backslash as an escape character."""
+    return "`" + name.replace("\\", "\\\\").replace("`", "\\`") + "`"

@@ -1,0 +1,103 @@
+"""The checksum queries of one table, and the decoding of their rows.
+
+A row's hash covers the RowBinary encoding of its captured columns. That encoding has a NULL marker and
+length prefixes, so different rows have different inputs. Hashing the columns directly would make the hash
+of any row with a NULL itself NULL, which `sum` skips.
+
+A row's slot is 16 bits of its key's hash. Its bucket is the slot modulo the poll's bucket count.
+"""
+
+import base64
+from collections.abc import Iterable
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from crossfeed.model.errors import DataError
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.clickhouse.catalog import CatalogTable
+from crossfeed.sources.clickhouse.client import quote_name
+
+SLOT_COUNT = 1 << 16
+# An alias would hide a source column of the same name, hence the prefix.
+SLOT = "_crossfeed_slot"
+ROW_HASH = "_crossfeed_hash"
+BUCKET = "_crossfeed_bucket"
+IS_ROW = "_crossfeed_is_row"
+DIGEST_CHANGE = "_crossfeed_digest_change"
+
+
+class TableQueries:
+    def __init__(self, catalog_table: CatalogTable, table: TableSchema) -> None:
+        self.label = catalog_table.label
+        self._source = catalog_table.row_source
+        self._mappings = {column.name: catalog_table.columns[column.name] for column in table.columns}
+        self._aliases = {name: f"_crossfeed_{index}" for index, name in enumerate(self._mappings)}
+        self._row_hash = self._build_hash(self._mappings)
+        self._slot = f"toUInt16({self._build_hash(table.primary_key)} % {SLOT_COUNT})"
+
+    def build_digest_query(self) -> str:
+        """Select the sum of all row hashes. Sums of UInt64 wrap around."""
+        return f"SELECT sum({self._row_hash}) FROM {self._source}"
+
+    def build_diff_query(self, bucket_sums: NDArray[np.uint64], column_names: Iterable[str]) -> str:
+        """Select every row of each bucket whose sum of row hashes differs from `bucket_sums`.
+
+        A differing bucket without rows gives one row whose `IS_ROW` is 0. `DIGEST_CHANGE` is the digest
+        that the first scan saw, minus the total of `bucket_sums`.
+        """
+        bucket_count = len(bucket_sums)
+        negated_sums = base64.b64encode(np.negative(bucket_sums).astype("<u8").tobytes()).decode()
+        return f"""
+            SELECT * FROM ({self._build_row_query(column_names)}) AS table_rows
+            ALL RIGHT JOIN (
+                SELECT {BUCKET}, sum(bucket_change) OVER () AS {DIGEST_CHANGE}
+                FROM (
+                    SELECT {BUCKET}, sum({ROW_HASH}) AS bucket_change
+                    FROM (
+                        SELECT toUInt32({self._slot} % {bucket_count}) AS {BUCKET},
+                            {self._row_hash} AS {ROW_HASH}
+                        FROM {self._source}
+                        UNION ALL
+                        SELECT toUInt32(arrayJoin(range({bucket_count}))) AS {BUCKET},
+                            reinterpretAsUInt64(
+                                substring(base64Decode('{negated_sums}'), {BUCKET} * 8 + 1, 8)
+                            )
+                    )
+                    GROUP BY {BUCKET} HAVING bucket_change != 0
+                )
+            ) AS differing_buckets ON toUInt32({SLOT} % {bucket_count}) = {BUCKET}"""
+
+    def build_chunk_query(self, start_slot: int, stop_slot: int) -> str:
+        """Select every row whose slot is in `[start_slot, stop_slot)`."""
+        return f"{self._build_row_query(self._mappings)} AND {SLOT} >= {start_slot} AND {SLOT} < {stop_slot}"
+
+    def decode_rows(self, result: pa.Table, table: TableSchema) -> pa.Table:
+        """Return the columns of `table` from part of a query's result."""
+        columns = []
+        for column in table.columns:
+            try:
+                columns.append(self._mappings[column.name].decode_values(result[self._aliases[column.name]]))
+            except (pa.ArrowException, duckdb.Error) as error:
+                raise DataError(
+                    f"{self.label}: a value of column {column.name!r} does not fit {column.type}: {error}",
+                    "Correct the value, or capture an ALIAS column that converts it, such as hex(column).",
+                ) from None
+        return pa.table(columns, schema=table.arrow_schema)
+
+    def _build_row_query(self, column_names: Iterable[str]) -> str:
+        columns = ", ".join(f"{self._build_value(name)} AS {self._aliases[name]}" for name in column_names)
+        return (
+            f"SELECT 1 AS {IS_ROW}, {self._slot} AS {SLOT}, {self._row_hash} AS {ROW_HASH}, {columns} "
+            f"FROM {self._source}"
+        )
+
+    def _build_value(self, column_name: str) -> str:
+        return self._mappings[column_name].template.format(quote_name(column_name))
+
+    def _build_hash(self, column_names: Iterable[str]) -> str:
+        return (
+            f"sipHash64(formatRowNoNewline('RowBinary', {', '.join(map(self._build_value, column_names))}))"
+        )

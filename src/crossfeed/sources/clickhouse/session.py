@@ -1,0 +1,161 @@
+"""A log made of polls, and a backfill that is exact against it.
+
+A poll reports only net changes, so a chunk cannot simply be read from the live table: if a value goes from
+A to B and back between two polls, a chunk may hold B while no poll ever reports the key. Therefore a chunk
+keeps only the rows whose hash is in the index of the last poll. Indexed rows that it did not find are
+marked stale, which makes the next poll report their keys whatever their state, and the chunk's
+`high_offset` is that poll. Marks are not stored, so the caller must reach `high_offset` in this session.
+"""
+
+import math
+import threading
+import time
+from collections.abc import Generator, Iterator
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from crossfeed.config.sources import ClickHouseConfig
+from crossfeed.model.changes import Changes
+from crossfeed.model.errors import DataError, LogGapError
+from crossfeed.model.positions import Checkpoint, LogOffset, Position
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, StateUpdate
+from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
+from crossfeed.sources.clickhouse.client import Client
+from crossfeed.sources.clickhouse.diff import TableDiff, find_members
+from crossfeed.sources.clickhouse.queries import ROW_HASH, SLOT_COUNT, TableQueries
+from crossfeed.sources.clickhouse.state import RowIndex, decode_state, encode_snapshot, encode_updates
+from crossfeed.sources.warehouse import RELOAD_HINT, PollingSession, group_changes
+
+# Replaying an update copies the index, so their number bounds the time to open a session.
+_MAX_UPDATE_COUNT = 200
+
+
+class _ResumeToken(msgspec.Struct, frozen=True):
+    digests: dict[str, int]
+    format_version: int = 1
+
+
+class _ChunkDescriptor(msgspec.Struct, frozen=True):
+    start_slot: int
+    stop_slot: int
+    format_version: int = 1
+
+
+class ClickHouseSession(PollingSession):
+    def __init__(self, context: ShardContext[ClickHouseConfig], request: SessionRequest) -> None:
+        self._tables = request.tables
+        self._chunk_row_count = request.chunk_row_count
+        self._poll_interval = context.config.poll_interval_seconds
+        self._next_poll_time = 0.0
+        self._checkpoint = request.checkpoint or Checkpoint(Position(1, 0))
+        self._generation, self._started_poll_number = self._checkpoint.position.log_offset
+        stored_indexes = _restore_indexes(context.label, request)
+        self._indexes = {
+            table.name: index
+            for table in request.tables
+            if (index := stored_indexes.get(table.name))
+            and index.entries.schema == RowIndex.create_empty(table).entries.schema
+        }
+        is_state_current = stored_indexes.keys() == self._indexes.keys() == {t.name for t in request.tables}
+        self._state_sizes = [len(data) for data in request.state] if is_state_current else []
+        self._stale_hashes: dict[str, NDArray[np.uint64]] = {}
+        # Guards `_checkpoint`, `_indexes`, `_stale_hashes` and `_started_poll_number`.
+        self._lock = threading.Lock()
+        self._client = Client(context)
+
+    def run_poll(self, duration: float) -> Generator[LogBatch, None, None]:
+        delay = self._next_poll_time - time.monotonic()
+        time.sleep(max(0.0, min(delay, duration)))
+        if delay > duration:
+            yield LogBatch({}, self._checkpoint)
+            return
+        with self._lock:
+            self._started_poll_number += 1
+            stale_hashes, self._stale_hashes = self._stale_hashes, {}
+        diffs: dict[str, TableDiff] = {}
+        changes = yield from group_changes(self._read_changes(stale_hashes, diffs))
+        indexes = {name: diff.index for name, diff in diffs.items()}
+        digests = {name: index.digest for name, index in indexes.items()}
+        text = f"{self._started_poll_number}:{sum(digests.values()) % 2**64:016x}"
+        position = Position(self._generation, self._started_poll_number, text)
+        with self._lock:
+            self._indexes = indexes
+            self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(_ResumeToken(digests)))
+        self._next_poll_time = time.monotonic() + self._poll_interval
+        yield LogBatch(changes, self._checkpoint, self._build_state_update(diffs))
+
+    def fetch_head(self) -> LogOffset:
+        with self._lock:
+            return (self._generation, self._started_poll_number + 1)
+
+    def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
+        chunk_count = max(1, math.ceil(self._indexes[table.name].entries.num_rows / self._chunk_row_count))
+        width = math.ceil(SLOT_COUNT / chunk_count)
+        chunks = (
+            _ChunkDescriptor(slot, min(slot + width, SLOT_COUNT)) for slot in range(0, SLOT_COUNT, width)
+        )
+        return [msgspec.msgpack.encode(chunk) for chunk in chunks]
+
+    def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
+        chunk = msgspec.msgpack.decode(descriptor, type=_ChunkDescriptor)
+        catalog_table = fetch_catalog_table(self._client, table.name)
+        catalog_table.check_columns(table, DataError)
+        # Hashes cover the session's columns, of which `table` may have only some.
+        queries = TableQueries(catalog_table, next(t for t in self._tables if t.name == table.name))
+        result = self._client.fetch_table(queries.build_chunk_query(chunk.start_slot, chunk.stop_slot))
+        row_hashes, row_indexes = np.unique(result[ROW_HASH].to_numpy(), return_index=True)
+        with self._lock:
+            index, high_offset = self._indexes[table.name], self._checkpoint.position.log_offset
+            indexed = index.row_hashes[(index.slots >= chunk.start_slot) & (index.slots < chunk.stop_slot)]
+            missing = indexed[~find_members(indexed, row_hashes)]
+            if len(missing):
+                self._stale_hashes[table.name] = np.union1d(
+                    self._stale_hashes.get(table.name, missing), missing
+                )
+                high_offset = (self._generation, self._started_poll_number + 1)
+        rows = result.take(row_indexes[find_members(row_hashes, indexed)])
+        return Chunk(queries.decode_rows(rows, table), high_offset)
+
+    def close(self) -> None:
+        super().close()
+        self._client.close()
+
+    def _read_changes(
+        self, stale_hashes: dict[str, NDArray[np.uint64]], diffs: dict[str, TableDiff]
+    ) -> Iterator[tuple[str, Changes]]:
+        """Yield the changes of every table, and add its `TableDiff` to `diffs`."""
+        for table in self._tables:
+            stale = stale_hashes.get(table.name, np.empty(0, np.uint64))
+            diffs[table.name] = TableDiff(self._client, table, self._indexes.get(table.name), stale)
+            for changes in diffs[table.name].read_changes():
+                yield table.name, changes
+
+    def _build_state_update(self, diffs: dict[str, TableDiff]) -> StateUpdate | None:
+        if self._state_sizes:
+            updates = {name: diff.update for name, diff in diffs.items() if diff.update}
+            if not updates:
+                return None
+            data = encode_updates(updates)
+            self._state_sizes.append(len(data))
+            snapshot_size, *update_sizes = self._state_sizes
+            if sum(update_sizes) <= snapshot_size and len(update_sizes) <= _MAX_UPDATE_COUNT:
+                return StateUpdate(data, is_snapshot=False)
+        data = encode_snapshot(self._indexes)
+        self._state_sizes = [len(data)]
+        return StateUpdate(data, is_snapshot=True)
+
+
+def _restore_indexes(label: str, request: SessionRequest) -> dict[str, RowIndex]:
+    if request.checkpoint is None:
+        return {}
+    indexes = decode_state(request.state)
+    token = msgspec.msgpack.decode(request.checkpoint.resume_token, type=_ResumeToken)
+    if {name: index.digest for name, index in indexes.items()} != token.digests:
+        raise LogGapError(
+            f"{label}: the stored row hashes do not match position {request.checkpoint.position.text}",
+            RELOAD_HINT,
+        )
+    return indexes

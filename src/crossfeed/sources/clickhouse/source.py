@@ -1,0 +1,47 @@
+"""The entry point of the ClickHouse connector."""
+
+from collections.abc import Sequence
+from contextlib import closing
+
+from crossfeed.config.sources import ClickHouseConfig
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.schema import Column, TableDescription, TableSchema
+from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.warehouse import resolve_primary_key
+
+try:
+    import clickhouse_connect  # noqa: F401
+except ImportError:
+    raise ConfigError(
+        'A source has type = "clickhouse", but the package clickhouse-connect is not installed',
+        "Run: pip install 'crossfeed[clickhouse]'",
+    ) from None
+
+from crossfeed.sources.clickhouse.catalog import fetch_catalog_table, resolve_table
+from crossfeed.sources.clickhouse.client import Client
+from crossfeed.sources.clickhouse.queries import TableQueries
+from crossfeed.sources.clickhouse.session import ClickHouseSession
+
+
+class ClickHouseSource(Source[ClickHouseConfig]):
+    """One ClickHouse server. Nothing is ever written to it."""
+
+    def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
+        with closing(Client(self.context)) as client:
+            name, row_count = resolve_table(client, name_parts)
+            table = fetch_catalog_table(client, name)
+        key = resolve_primary_key(self.context, name, table.columns, table.unsupported_columns)
+        columns = tuple(Column(name, mapping.sql_type) for name, mapping in table.columns.items())
+        schema = TableSchema(self.context.source_name, name, columns, key)
+        return TableDescription(schema, row_count, table.unsupported_columns)
+
+    def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
+        with closing(Client(self.context)) as client:
+            for table in tables:
+                catalog_table = fetch_catalog_table(client, table.name)
+                catalog_table.check_columns(table, ConfigError)
+                # Reads no rows, but fails without the SELECT grant.
+                client.fetch_table(TableQueries(catalog_table, table).build_chunk_query(0, 0) + " LIMIT 0")
+
+    def open_session(self, request: SessionRequest) -> SourceSession:
+        return ClickHouseSession(self.context, request)

@@ -1,0 +1,82 @@
+"""The mapping of ClickHouse types to DuckDB types."""
+
+from dataclasses import dataclass
+
+import pyarrow as pa
+from clickhouse_connect.datatypes.registry import parse_name
+
+from crossfeed.model.types import get_arrow_type
+from crossfeed.sources.warehouse import format_as_text
+
+_TIMESTAMP_TYPE = "TIMESTAMP WITH TIME ZONE"
+# ClickHouse type -> (DuckDB type, expression that converts the value in the server).
+_SCALAR_TYPES = {
+    "Bool": ("BOOLEAN", "{}"),
+    "Int8": ("TINYINT", "{}"),
+    "Int16": ("SMALLINT", "{}"),
+    "Int32": ("INTEGER", "{}"),
+    "Int64": ("BIGINT", "{}"),
+    "Int128": ("HUGEINT", "toString({})"),
+    "UInt8": ("UTINYINT", "{}"),
+    "UInt16": ("USMALLINT", "{}"),
+    "UInt32": ("UINTEGER", "{}"),
+    "UInt64": ("UBIGINT", "{}"),
+    "UInt128": ("UHUGEINT", "toString({})"),
+    "BFloat16": ("FLOAT", "toFloat32({})"),
+    "Float32": ("FLOAT", "{}"),
+    "Float64": ("DOUBLE", "{}"),
+    "String": ("VARCHAR", "{}"),
+    "FixedString": ("VARCHAR", "toString({})"),
+    "Enum8": ("VARCHAR", "toString({})"),
+    "Enum16": ("VARCHAR", "toString({})"),
+    "IPv4": ("VARCHAR", "toString({})"),
+    "IPv6": ("VARCHAR", "toString({})"),
+    "UUID": ("UUID", "toString({})"),
+    "JSON": ("JSON", "toJSONString({})"),
+    "Date": ("DATE", "toDate32({})"),
+    "Date32": ("DATE", "{}"),
+    "DateTime": (_TIMESTAMP_TYPE, "toDateTime64({}, 6, 'UTC')"),
+    "DateTime64": (_TIMESTAMP_TYPE, "toDateTime64({}, 6, 'UTC')"),
+}
+
+
+@dataclass(frozen=True)
+class TypeMapping:
+    """`template` is an expression over `{}` whose Arrow form can be cast to `arrow_type`."""
+
+    sql_type: str
+    template: str
+    arrow_type: pa.DataType
+
+    def decode_values(self, values: pa.ChunkedArray) -> pa.ChunkedArray:
+        """Return the carried form of `values`. Raises `pyarrow.ArrowInvalid` if that would lose data."""
+        values = values.cast(self.arrow_type)
+        return format_as_text(values, self.sql_type) if pa.types.is_nested(self.arrow_type) else values
+
+
+def map_type(type_name: str) -> TypeMapping | None:
+    """Return the mapping of a type from `system.columns`, or None if the type is not supported."""
+    base_name, _, definition = parse_name(type_name)
+    match base_name, definition.values:
+        case "SimpleAggregateFunction", (_, value_type):
+            return map_type(value_type)
+        case "Array", (element_type,) if element := map_type(element_type):
+            template = f"arrayMap(element -> {element.template.format('element')}, {{}})"
+            return TypeMapping(f"{element.sql_type}[]", template, pa.list_(element.arrow_type))
+        case "Map", (key_type, value_type) if (key := map_type(key_type)) and (value := map_type(value_type)):
+            entry = f"({key.template.format('key')}, {value.template.format('value')})"
+            return TypeMapping(
+                f"MAP({key.sql_type}, {value.sql_type})",
+                f"mapApply((key, value) -> {entry}, {{}})",
+                pa.map_(key.arrow_type, value.arrow_type),
+            )
+        case "Decimal", (precision, scale) if precision <= 38:
+            sql_type, template = f"DECIMAL({precision},{scale})", "{}"
+        case "DateTime64", (precision, *_) if precision > 6:
+            # Keeps the nanoseconds, so that the cast to microseconds fails if there are any.
+            sql_type, template = _TIMESTAMP_TYPE, "toDateTime64({}, 9, 'UTC')"
+        case _ if base_name in _SCALAR_TYPES:
+            sql_type, template = _SCALAR_TYPES[base_name]
+        case _:
+            return None
+    return TypeMapping(sql_type, template, get_arrow_type(sql_type))
