@@ -40,6 +40,14 @@ class SystemCatalog:
     status_columns: dict[str, tuple[Column, ...]]
 
 
+@dataclass(frozen=True)
+class QueryLimits:
+    """How many queries of views run at once, and the memory beyond which each spills to disk."""
+
+    slot_count: int
+    memory_bytes: int
+
+
 def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
     """Create a database in `cache_directory` that holds the system catalog and no view."""
     cache_directory.mkdir(parents=True, exist_ok=True)
@@ -50,6 +58,8 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
             "allow_community_extensions": False,
             "temp_directory": str(cache_directory / "spill"),
             "checkpoint_threshold": "1000TB",
+            # A checkpoint blocks the writer, and merging row groups is its only unbounded part.
+            "max_vacuum_tasks": 4,
             **({"threads": config.threads} if config.threads else {}),
         }
     )
@@ -94,6 +104,15 @@ def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
             if schema == STATUS_SCHEMA
         },
     )
+
+
+def get_query_limits(instance: duckdb.DuckDBPyConnection, config: GatewayConfig) -> QueryLimits:
+    """Return limits that leave half of the memory, and a share of the cores, to the writer."""
+    [(thread_count, memory_bytes)] = instance.execute(
+        "SELECT system.current_setting('threads'), parse_formatted_bytes(system.current_setting('memory_limit'))"
+    ).fetchall()
+    slot_count = config.max_concurrent_queries or max(2, thread_count // 2)
+    return QueryLimits(slot_count, memory_bytes // 2 // slot_count)
 
 
 def open_cursor(instance: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyConnection:

@@ -134,10 +134,9 @@ def _build_marker(suffix: str) -> Token:
 
 def _is_row_count(tokens: list[Token], index: int) -> bool:
     keywords = [token.keyword for token in tokens[max(index - 2, 0) : index] if token.text != "("]
-    return (
-        (bool(keywords)
-        and keywords[-1] in ("limit", "offset"))
-        or keywords in (["fetch", "first"], ["fetch", "next"])
+    return (bool(keywords) and keywords[-1] in ("limit", "offset")) or keywords in (
+        ["fetch", "first"],
+        ["fetch", "next"],
     )
 
 

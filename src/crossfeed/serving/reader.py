@@ -94,7 +94,8 @@ class SnapshotReader:
         self._write_warning = write_warning
         self._cursor = self._database.open_cursor()
         self._parser = self._database.open_cursor()
-        self._cursor.execute("SET errors_as_json = true")
+        memory_bytes = self._database.query_limits.memory_bytes
+        self._cursor.execute(f"SET errors_as_json = true; SET operator_memory_limit = '{memory_bytes}B'")
         self._variables: dict[str, str] = {}
         self._time_zone = "UTC"
         self._is_in_transaction = False

@@ -106,7 +106,7 @@ class _Server:
         self._loop = asyncio.get_running_loop()
         self._confirm_version = confirm_version
         self._authenticator = Authenticator(config)
-        view_queue = AdmissionQueue(config.max_concurrent_queries or max(2, database.thread_count // 2))
+        view_queue = AdmissionQueue(database.query_limits.slot_count)
         metadata_queue = AdmissionQueue(_METADATA_SLOT_COUNT)
         self._context = ReaderContext(
             config, database, view_queue, metadata_queue, self._wait_for_confirmation

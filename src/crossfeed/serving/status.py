@@ -93,7 +93,7 @@ def has_reached_target(views: ViewStates, target: WaitTarget, called_at: float) 
 
     A target without a position stands for every commit before the Unix time `called_at`.
     """
-    if target.view_name in views:
+    if target.view_name and target.view_name in views:
         check_view_published(views[target.view_name])
     shards = [
         shard

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 
 from crossfeed.model.schema import Column
@@ -12,6 +13,9 @@ from crossfeed.model.types import get_arrow_type, quote_identifier
 STORAGE_SCHEMA = "storage"
 VIEW_SCHEMA = "public"
 _INSERT_BYTES = 128 * 2**20
+# DuckDB filters the scan by the set of k0 values only if the join has one equality and its build side has a
+# filter. Hence this always-true filter, and xor for the other key columns (journal/gateway-apply.md).
+_FILTERED_KEYS = "(FROM input_rows WHERE bit_count(k0) <= 64)"
 
 
 @dataclass(frozen=True)
@@ -41,7 +45,7 @@ class StoredTable:
         connection.execute(f"CREATE TABLE {self.name} ({', '.join(definitions)})")
 
     def drop(self, connection: duckdb.DuckDBPyConnection) -> None:
-        connection.execute(f"DROP TABLE {self.name}")
+        connection.execute(f"DROP TABLE IF EXISTS {self.name}")
 
     def expose_as(self, connection: duckdb.DuckDBPyConnection, view_name: str) -> None:
         """Point the SQL view `view_name` at this table, without the key."""
@@ -57,23 +61,20 @@ class StoredTable:
         """Append `rows`, which have `row_schema`. INSERT casts each carried type to the declared one."""
         _execute_with_input(connection, f"INSERT INTO {self.name} FROM input_rows", rows)
 
-    def delete_keys(self, connection: duckdb.DuckDBPyConnection, keys: pa.Table) -> int:
-        """Delete the rows with `keys`, and return their number.
+    def delete_keys(self, connection: duckdb.DuckDBPyConnection, keys: pa.Table) -> None:
+        """Delete the rows with `keys`, which have `key_schema`."""
+        sql = f"DELETE FROM {self.name} t USING {_FILTERED_KEYS} d WHERE {self._build_key_condition()}"
+        _execute_with_input(connection, sql, keys)
 
-        DuckDB pushes a prefix range filter on `k0` into the scan only if the join has one equality and
-        its build side is filtered. Hence the always-true filter, and the other key columns compared
-        by a residual predicate (journal/gateway-apply.md).
-        """
-        if not keys.num_rows:
-            return 0
-        key_names = self.key_schema.names
-        conditions = ["t.k0 = d.k0", *(f"xor(t.{name}, d.{name}) = 0" for name in key_names[1:])]
-        return _execute_with_input(
-            connection,
-            f"DELETE FROM {self.name} t USING (FROM input_rows WHERE bit_count(k0) <= 64) d "
-            f"WHERE {' AND '.join(conditions)}",
-            keys.rename_columns(key_names),
-        )
+    def copy_keys(self, connection: duckdb.DuckDBPyConnection, source: "StoredTable", keys: pa.Table) -> None:
+        """Append the rows of `source` that have `keys`, in which a key may be repeated."""
+        join = f"{source.name} t SEMI JOIN {_FILTERED_KEYS} d ON {self._build_key_condition()}"
+        _execute_with_input(connection, f"INSERT INTO {self.name} FROM {join}", keys)
+
+    def copy_key_columns(self, rows: pa.Table) -> pa.Table:
+        """Return the leading columns of `rows` with `key_schema`. A slice could keep a whole batch alive."""
+        columns = [np.array(column.to_numpy()) for column in rows.columns[: self.key_count]]
+        return pa.table(columns, schema=self.key_schema)
 
     def coalesce_batches(self, batches: Iterable[pa.Table]) -> Iterator[pa.Table]:
         """Convert positional `batches` to `row_schema`, and merge small ones to save INSERT statements."""
@@ -91,9 +92,13 @@ class StoredTable:
         if pending:
             yield pa.concat_tables(pending)
 
+    def _build_key_condition(self) -> str:
+        other_keys = [f"xor(t.{name}, d.{name}) = 0" for name in self.key_schema.names[1:]]
+        return " AND ".join(["t.k0 = d.k0", *other_keys])
 
-def _execute_with_input(connection: duckdb.DuckDBPyConnection, sql: str, rows: pa.Table) -> int:
-    connection.register("input_rows", rows)
-    row_count: int = connection.execute(sql).fetchall()[0][0]
-    connection.unregister("input_rows")
-    return row_count
+
+def _execute_with_input(connection: duckdb.DuckDBPyConnection, sql: str, rows: pa.Table) -> None:
+    if rows.num_rows:
+        connection.register("input_rows", rows)
+        connection.execute(sql)
+        connection.unregister("input_rows")

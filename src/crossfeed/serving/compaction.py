@@ -1,0 +1,82 @@
+"""Copies a table's live rows into a new table, sorted by key, while the writer goes on changing it.
+
+DuckDB reclaims deleted rows only in a checkpoint that no older snapshot overlaps, which is rare while
+analysts are querying. A copy needs no such moment.
+
+The writer records the keys of each transaction after it commits, from before the copy's first snapshot.
+`catch_up` takes the recorded keys, then starts a snapshot and copies those keys again. So a key whose row
+differs between the tables is always either recorded, or in a transaction that has yet to record it. While
+the writer is locked out there is no such transaction, and one more `catch_up` makes the tables equal.
+Nothing depends on the ranges being copied from one snapshot.
+"""
+
+import itertools
+import queue
+from collections.abc import Iterator
+
+import duckdb
+import pyarrow as pa
+
+from crossfeed.serving.tables import StoredTable
+
+_MIN_DEAD_ROW_COUNT = 500_000
+_ROWS_PER_RANGE = 1_000_000
+# Each range scans the table's unsorted rows, so the count of ranges is limited.
+_MAX_RANGE_COUNT = 64
+_MAX_CATCH_UP_ROUNDS = 5
+_FINAL_KEY_COUNT = 200_000
+
+
+def needs_compaction(connection: duckdb.DuckDBPyConnection, table: StoredTable) -> bool:
+    """Return whether more than a third of the stored rows are deleted."""
+    [(live_count, stored_count)] = connection.execute(
+        f"SELECT (SELECT count(*) FROM {table.name}), estimated_size FROM duckdb_tables() "
+        f"WHERE schema_name || '.' || table_name = '{table.name}'"
+    ).fetchall()
+    return bool(stored_count - live_count > max(live_count // 2, _MIN_DEAD_ROW_COUNT))
+
+
+class Compaction:
+    """The copy of `source` into `target`, which has the same columns."""
+
+    def __init__(self, source: StoredTable, target: StoredTable) -> None:
+        self.source = source
+        self.target = target
+        self._changed_keys: queue.SimpleQueue[pa.Table] = queue.SimpleQueue()
+
+    def record_keys(self, keys: pa.Table) -> None:
+        """Record `keys`, whose rows in `source` a committed transaction has deleted or inserted."""
+        self._changed_keys.put(keys)
+
+    def copy_rows(self, connection: duckdb.DuckDBPyConnection) -> Iterator[None]:
+        """Create and fill `target` until few recorded keys are left. Yields between transactions.
+
+        Each transaction sorts one range of the first key column, which bounds the memory.
+        """
+        self.target.create(connection)
+        source = self.source.name
+        [(row_count,)] = connection.execute(f"SELECT count(*) FROM {source}").fetchall()
+        range_count = min(row_count // _ROWS_PER_RANGE + 1, _MAX_RANGE_COUNT)
+        sample = connection.execute(
+            f"SELECT k0 FROM {source} USING SAMPLE {range_count * 100} ROWS"
+        ).fetchall()
+        bounds = [-(2**63), *sorted(key for (key,) in sample)[100::100], 2**63]
+        for lower, upper in itertools.pairwise(bounds):
+            if lower < upper:
+                connection.execute(
+                    f"INSERT INTO {self.target.name} FROM {source} "
+                    f"WHERE k0 BETWEEN {lower} AND {upper - 1} ORDER BY k0"
+                )
+                yield
+        for _ in range(_MAX_CATCH_UP_ROUNDS):
+            if self.catch_up(connection) < _FINAL_KEY_COUNT:
+                return
+            yield
+
+    def catch_up(self, connection: duckdb.DuckDBPyConnection) -> int:
+        """Copy the rows of the recorded keys again, and return the number of keys."""
+        recorded = [self._changed_keys.get() for _ in range(self._changed_keys.qsize())]
+        keys = pa.concat_tables([self.source.key_schema.empty_table(), *recorded])
+        self.target.delete_keys(connection, keys)
+        self.target.copy_keys(connection, self.source, keys)
+        return int(keys.num_rows)
