@@ -11,7 +11,10 @@ _database_numbers = itertools.count()
 
 @pytest.fixture(scope="package")
 def mongo_server(tmp_path_factory):
-    with MongoServer(tmp_path_factory.mktemp("mongodb"), FAST_JOURNAL) as server:
+    # A transaction must fit in a small fraction of the cache, and one test commits 80 MB.
+    with MongoServer(
+        tmp_path_factory.mktemp("mongodb"), FAST_JOURNAL | {"wiredTigerCacheSizeGB": 4}
+    ) as server:
         yield server
 
 

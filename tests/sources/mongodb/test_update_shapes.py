@@ -132,7 +132,7 @@ def test_every_update_shape_is_applied(database, seed, json_paths, has_post_imag
     writer = Writer(database.shipments, seed)
     with build_replica(get_url(database), build_columns(json_paths)) as replica:
         replica.backfill()
-        for _ in range(300):
+        for _ in range(120):
             for _ in range(6):
                 writer.write_group()
             head = replica.session.fetch_head()

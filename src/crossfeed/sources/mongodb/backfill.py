@@ -2,7 +2,8 @@
 
 The server picks and compares the bounds, so they follow the collection's collation. They are index bounds
 (`min` and `max`), not `$gte` and `$lt`, which would match only values of the bound's own BSON type. The
-first and last ranges are open, so the chunks partition every possible `_id`.
+ranges run from MinKey to MaxKey. `max` is exclusive, so the last chunk also reads the `_id` MaxKey, and the
+chunks partition every possible `_id`.
 """
 
 import math
@@ -21,6 +22,8 @@ from crossfeed.sources.mongodb.raw_bson import RawValues
 
 _SAMPLES_PER_CHUNK = 32
 _UNLIMITED_BATCH_SIZE = 2**31 - 1  # The server still ends a reply at 16 MB.
+_MIN_BOUND = bson.encode({"_id": bson.MinKey()})
+_MAX_BOUND = bson.encode({"_id": bson.MaxKey()})
 
 
 class ChunkDescriptor(msgspec.Struct, frozen=True):
@@ -28,8 +31,8 @@ class ChunkDescriptor(msgspec.Struct, frozen=True):
 
     format_version: int
     start_time: int
-    lower: bytes | None
-    upper: bytes | None
+    lower: bytes
+    upper: bytes
 
 
 def estimate_document_count(client: Client, collection_name: str) -> int:
@@ -44,6 +47,7 @@ def plan_chunks(client: Client, collection_name: str, start_time: int, chunk_row
     if chunk_count > 1:
         pipeline = [
             {"$sample": {"size": chunk_count * _SAMPLES_PER_CHUNK}},
+            {"$match": {"_id": {"$not": {"$type": "maxKey"}}}},
             {"$bucketAuto": {"groupBy": "$_id", "buckets": chunk_count}},
             {"$project": {"_id": "$_id.min"}},
         ]
@@ -52,7 +56,7 @@ def plan_chunks(client: Client, collection_name: str, start_time: int, chunk_row
             bounds.extend(bson.encode({"_id": key}) for key in _list_keys(batch))
     return [
         msgspec.msgpack.encode(ChunkDescriptor(1, start_time, lower, upper))
-        for lower, upper in pairwise([None, *bounds[1:], None])
+        for lower, upper in pairwise([_MIN_BOUND, *bounds[1:], _MAX_BOUND])
     ]
 
 
@@ -64,13 +68,15 @@ def _list_keys(documents: RawValues) -> list[Any]:
 def read_chunk_rows(client: Client, layout: CollectionLayout, descriptor: bytes) -> pa.Table:
     """Read one range. The read concern keeps out writes that an election could roll back."""
     chunk = msgspec.msgpack.decode(descriptor, type=ChunkDescriptor)
-    options: dict[str, Any] = {
-        "readConcern": {"level": "majority", "afterClusterTime": to_timestamp(chunk.start_time)}
-    }
-    for name, bound in (("min", chunk.lower), ("max", chunk.upper)):
-        if bound is not None:
-            options |= {name: RawBSONDocument(bound), "hint": {"_id": 1}}
-    return find_rows(client, layout, options)
+    queries: list[dict[str, Any]] = [
+        {"min": RawBSONDocument(chunk.lower), "max": RawBSONDocument(chunk.upper), "hint": {"_id": 1}}
+    ]
+    if chunk.upper == _MAX_BOUND:
+        queries.append({"filter": RawBSONDocument(_MAX_BOUND)})
+    read_concern = {"level": "majority", "afterClusterTime": to_timestamp(chunk.start_time)}
+    return pa.concat_tables(
+        find_rows(client, layout, query | {"readConcern": read_concern}) for query in queries
+    )
 
 
 def find_rows(client: Client, layout: CollectionLayout, options: dict[str, Any]) -> pa.Table:

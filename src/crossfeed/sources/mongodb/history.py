@@ -51,7 +51,9 @@ class History:
             name: stored.collections.get(name, CollectionState(uuid, head)) for name, uuid in uuids.items()
         }
         self.last_event_time = stored.last_event_time
-        self._unexplained = {name for name, uuid in uuids.items() if self.collections[name].uuid != uuid}
+        self._unexplained = {
+            name: state.uuid for name, state in self.collections.items() if state.uuid != uuids[name]
+        }
         self._explanation_deadline = client.fetch_head(min(self._unexplained)) if self._unexplained else 0
         if self.last_event_time is not None:
             self._check_event_exists(self.last_event_time, head)
@@ -80,9 +82,11 @@ class History:
                 f"{format_cluster_time(event.time)}",
                 "Only ordinary, unsharded collections can be captured.",
             )
-        uuid = None if is_removed else bytes(event.description["uuid"])
-        self.collections[name] = msgspec.structs.replace(self.collections[name], uuid=uuid)
-        self._unexplained.discard(name)
+        uuid = bytes(event.description["uuid"])
+        old_uuid, new_uuid = (uuid, None) if is_removed else (None, uuid)
+        self.collections[name] = msgspec.structs.replace(self.collections[name], uuid=new_uuid)
+        if name in self._unexplained and self._unexplained[name] == old_uuid:
+            del self._unexplained[name]
         return name if is_removed else None
 
     def is_verified(self, cluster_time: int) -> bool:

@@ -1,5 +1,6 @@
 """The mapping between a collection's fields and a table's columns."""
 
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -11,6 +12,9 @@ from crossfeed.sources.mongodb.raw_bson import is_array_index
 from crossfeed.sources.mongodb.scalars import is_supported_type
 
 KEY_COLUMNS = (Column("_id", "VARCHAR"), Column("__crossfeed_id_type", "UTINYINT"))
+
+# A JSONPath subscript, as in `items[0]`, would name a field that never exists.
+_FIELD_NAME_PATTERN = re.compile(r"(?!\$|.*\[(\d+|\*)\]$)[^\0]+")
 
 
 @dataclass
@@ -84,10 +88,10 @@ def build_schema(context: ShardContext[MongoConfig], name: str) -> TableSchema:
                 "Use an integer type of up to 64 bits, DOUBLE, DECIMAL, BOOLEAN, VARCHAR, TIMESTAMP, "
                 "TIMESTAMPTZ, DATE, BLOB or UUID, or JSON for arrays and embedded documents.",
             )
-        if any(not part or part.startswith("$") or "\0" in part for part in path.split(".")):
+        if not all(_FIELD_NAME_PATTERN.fullmatch(part) for part in path.split(".")):
             raise ConfigError(
                 f"{section}: column {column_name!r} has the invalid path {path!r}",
-                'Write field names separated by dots and with no leading $, such as "dest.city".',
+                'Separate field names and array indexes with dots, with no leading $, as in "items.0.sku".',
             )
         columns[column_name.lower()] = Column(column_name, declared.type)
     primary_key = tuple(column.name for column in KEY_COLUMNS)

@@ -6,6 +6,7 @@ at an unknown later time. If the read is impossible, the keys stay pending and t
 until it succeeds at a later time. So a log that is behind the server's snapshot history still recovers.
 """
 
+import logging
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
@@ -22,6 +23,8 @@ from crossfeed.sources.mongodb.raw_bson import decode_value
 
 _MAX_FILTER_BYTES = 500_000
 
+_logger = logging.getLogger(__name__)
+
 
 class PendingLookups:
     """The documents that must be read before the next checkpoint."""
@@ -30,6 +33,7 @@ class PendingLookups:
         self._client = client
         self._layouts = layouts
         self._last_event_times: dict[str, dict[bytes, int]] = defaultdict(dict)
+        self._is_history_missing = False
 
     def add_events(self, table_name: str, events: RowEvents) -> None:
         """Raises `DataError` if an invalid value in `events` has not been corrected in the source since."""
@@ -46,15 +50,29 @@ class PendingLookups:
             try:
                 if keys and (rows := self._read_rows(name, keys, read_concern)).num_rows:
                     upserts[name] = Changes.from_rows(rows)
-            except SnapshotUnavailableError:
+            except SnapshotUnavailableError as error:
+                self._report_missing_history(name, error)
                 return None
             except DataError:
                 self._read_rows(name, keys, {"level": "majority"})  # Raises unless corrected since.
                 return None
+        self._is_history_missing = False
         # A key whose event may be later than `cluster_time` is read again at the next checkpoint.
         for name, keys in self._last_event_times.items():
             self._last_event_times[name] = {key: time for key, time in keys.items() if time > cluster_time}
         return upserts
+
+    def _report_missing_history(self, table_name: str, error: SnapshotUnavailableError) -> None:
+        if not self._is_history_missing:
+            _logger.warning(
+                "%s. Changed documents of collection %r cannot be read as of the log's position, so that "
+                "position will not advance until the log is within the server's history. To avoid this, "
+                "enable changeStreamPreAndPostImages on the collection, or raise "
+                "minSnapshotHistoryWindowInSeconds.",
+                error.message.rstrip("."),
+                table_name,
+            )
+        self._is_history_missing = True
 
     def _read_rows(self, table_name: str, keys: Collection[bytes], read_concern: dict[str, Any]) -> pa.Table:
         layout = self._layouts[table_name]

@@ -14,6 +14,7 @@ from crossfeed.sources.mongodb.client import Client, Cursor
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout, build_schema
 from crossfeed.sources.mongodb.log import LogReader
+from crossfeed.sources.warehouse import match_name
 
 _MIN_WIRE_VERSION = 21  # MongoDB 7.0, the first major release with `disambiguatedPaths`.
 
@@ -46,15 +47,15 @@ class MongoSource(Source[MongoConfig]):
 
     def _find_declared_name(self, name: str) -> str:
         declared = self.context.config.tables
-        matches = [name] if name in declared else [key for key in declared if key.lower() == name.lower()]
-        if len(matches) != 1:
+        declared_name = match_name(name, declared)
+        if declared_name is None:
             raise ConfigError(
                 f"{self.context.label}: table {name!r} is not declared in the configuration "
                 f"(declared: {', '.join(declared) or 'none'})",
                 f"Correct the name, or add [sources.{self.context.source_name}.tables.{name}] "
                 'with its fields, as in columns = { order_id = "BIGINT" }',
             )
-        return matches[0]
+        return declared_name
 
 
 class MongoSession(SourceSession):
@@ -104,11 +105,12 @@ def _get_uuid(collection: dict[str, Any] | None) -> bytes | None:
 
 def _check_server(client: Client) -> None:
     hello = client.run_command({"hello": 1})
-    if hello.get("msg") == "isdbgrid":
+    # Only the members of a sharded cluster report their implicit default write concern.
+    if hello.get("msg") == "isdbgrid" or "isImplicitDefaultMajorityWC" in hello:
         raise ConfigError(
-            f"{client.label}: the server is a mongos. Sharded clusters are not supported, because their "
-            "change streams split a cross-shard transaction over several positions",
-            "Use a replica set. If the application partitions its data over several replica sets, "
+            f"{client.label}: the server is a mongos or a member of a sharded cluster. These are not "
+            "supported, because their change streams split cross-shard transactions",
+            "Use a replica set. If the application partitions its data over independent replica sets, "
             "list each of them in urls.",
         )
     if "setName" not in hello:
