@@ -1,0 +1,1 @@
+"""The PostgreSQL connector: logical replication with pgoutput, and backfill with binary COPY."""

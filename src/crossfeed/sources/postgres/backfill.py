@@ -1,0 +1,119 @@
+"""Backfill in primary key ranges.
+
+Only the server orders and compares keys, so the ranges partition the key space under any type and
+collation. The first and last range are unbounded. Boundaries come from a sample of the table's pages, so
+their quality affects only the sizes of the chunks.
+"""
+
+import itertools
+import time
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from psycopg import sql
+
+from crossfeed.model.errors import DataError
+from crossfeed.model.schema import TableSchema
+from crossfeed.model.types import quote_identifier
+from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection
+from crossfeed.sources.postgres.copy_stream import CopyStream
+from crossfeed.sources.postgres.decoding import Fields, RowDecoder, split_fields
+from crossfeed.sources.postgres.names import quote_table_name
+
+_SAMPLE_PAGES_PER_CHUNK = 20
+_DENSITY_SAMPLE_PAGES = 200
+_MAX_CHUNK_BYTES = 256 << 20
+_DECODE_BYTES = 4 << 20
+_READ_INTERVAL_SECONDS = 0.002
+_SILENCE_TIMEOUT_SECONDS = 30
+_COPY_HEADER_SIZE = 19
+_SIZE_QUERY = """
+SELECT coalesce(sum(pg_relation_size(oid)), 0)::bigint / current_setting('block_size')::int,
+       coalesce(sum(pg_table_size(oid)), 0)::bigint
+FROM unnest(%s::oid[]) AS oid
+"""
+
+
+class KeyRange(msgspec.Struct, frozen=True):
+    """A chunk descriptor. The bounds are keys in PostgreSQL's text format, and `upper` is exclusive."""
+
+    format_version: int
+    lower: list[str] | None
+    upper: list[str] | None
+
+
+def plan_chunks(
+    connection: Connection, table: TableSchema, leaf_oids: list[int], chunk_row_count: int
+) -> list[bytes]:
+    """Return descriptors of about `chunk_row_count` rows each, or fewer if the rows are large."""
+    [(page_count, byte_count)] = connection.query(_SIZE_QUERY, [leaf_oids])
+    fraction = min(1, _DENSITY_SAMPLE_PAGES / max(page_count, 1))
+    [(sample_size,)] = connection.query(f"SELECT count(*) FROM {_format_sample(table, fraction)}")
+    row_count = max(sample_size, 1) / fraction
+    chunk_count = max(row_count / chunk_row_count, byte_count / _MAX_CHUNK_BYTES)
+    fraction = min(1, max(fraction, _SAMPLE_PAGES_PER_CHUNK * chunk_count / max(page_count, 1)))
+    step = max(1, round(row_count * fraction / chunk_count))
+    aliases = [f"key_{index}" for index in range(len(table.primary_key))]
+    key = ", ".join(map(quote_identifier, table.primary_key))
+    boundaries = connection.query(
+        f"SELECT ARRAY[{', '.join(f'concat({alias})' for alias in aliases)}] "
+        f"FROM (SELECT {key}, row_number() OVER (ORDER BY {key}) FROM {_format_sample(table, fraction)}) "
+        f"AS sample({', '.join(aliases)}, rank) WHERE rank > 1 AND mod(rank - 1, {step}) = 0 ORDER BY rank",
+        timeout=LONG_TIMEOUT_SECONDS,
+    )
+    bounds = [None, *(boundary for (boundary,) in boundaries), None]
+    return [msgspec.json.encode(KeyRange(1, *pair)) for pair in itertools.pairwise(bounds)]
+
+
+def read_rows(connection: Connection, decoder: RowDecoder, descriptor: bytes) -> pa.Table:
+    """Return the rows in the key range `descriptor`, as of one snapshot."""
+    table = decoder.table
+    key_range = msgspec.json.decode(descriptor, type=KeyRange)
+    key = ", ".join(map(quote_identifier, table.primary_key))
+    conditions = [
+        f"({key}) {operator} ({sql.SQL(', ').join(map(sql.Literal, bound)).as_string(connection)})"
+        for operator, bound in ((">=", key_range.lower), ("<", key_range.upper))
+        if bound
+    ]
+    connection.start_copy(
+        f"COPY (SELECT {', '.join(quote_identifier(column.name) for column in table.columns)} "
+        f"FROM {quote_table_name(table.name)} WHERE {' AND '.join(conditions) or 'true'}) "
+        "TO STDOUT (FORMAT binary)"
+    )
+    stream = CopyStream(connection)
+    parts: list[pa.Table] = []
+    while not stream.has_ended:
+        has_more = stream.receive()
+        # The last message may be the trailer, so it is never decoded as a row.
+        if stream.has_ended or (stream.byte_count >= _DECODE_BYTES and stream.message_count > 1):
+            parts.append(_decode_rows(stream, decoder, header_size=0 if parts else _COPY_HEADER_SIZE))
+            stream.discard(stream.message_count - 1)
+        elif not has_more:
+            time.sleep(_READ_INTERVAL_SECONDS)
+        connection.check_deadline(stream.last_receive_time + _SILENCE_TIMEOUT_SECONDS)
+    return pa.concat_tables(parts)
+
+
+def _format_sample(table: TableSchema, fraction: float) -> str:
+    return f"{quote_table_name(table.name)} TABLESAMPLE SYSTEM ({100 * fraction})"
+
+
+def _decode_rows(stream: CopyStream, decoder: RowDecoder, header_size: int) -> pa.Table:
+    """Decode all messages but the last. Each is a 16-bit field count followed by one row's fields."""
+    columns = decoder.table.columns
+    starts, ends = stream.offsets[:-2] + 2, stream.offsets[1:-1]
+    starts[:1] += header_size
+    fields = split_fields(stream.data, starts, ends, np.arange(len(starts) + 1) * len(columns))
+    if fields is None:
+        raise DataError(f"{decoder.label}: COPY of table {decoder.table.name!r} sent a malformed row")
+    return decoder.decode(
+        {
+            column.name: Fields(
+                stream.data,
+                fields.starts[index :: len(columns)].copy(),
+                fields.lengths[index :: len(columns)].copy(),
+            )
+            for index, column in enumerate(columns)
+        }
+    )

@@ -1,0 +1,205 @@
+"""The catalog rows that describe a set of tables, read in one statement that locks none of them."""
+
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.names import get_object_name, parse_table_name
+from crossfeed.sources.postgres.transactions import Snapshot
+from crossfeed.sources.postgres.types import CatalogType, ColumnType, resolve_type
+
+# Columns that only some server versions have are read through to_jsonb.
+_CATALOG_QUERY = """
+WITH RECURSIVE roots AS (
+    SELECT requested.name, c.oid
+    FROM unnest(%(names)s::text[], %(schemas)s::name[], %(tables)s::name[])
+        AS requested(name, nspname, relname)
+    JOIN pg_namespace n USING (nspname)
+    JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = requested.relname
+), tree AS (
+    SELECT oid AS root, oid, '0'::xid AS xmin, '0'::xid AS xmax FROM roots
+    UNION ALL
+    SELECT root, inhrelid, i.xmin, i.xmax FROM tree JOIN pg_inherits i ON inhparent = tree.oid
+), attributes AS (
+    SELECT a.xmin, a.xmax, attrelid, attname, attnum, atttypid, atttypmod, attndims, attgenerated
+    FROM roots JOIN pg_attribute a ON attrelid = roots.oid AND attnum > 0 AND NOT attisdropped
+), type_oids AS (
+    SELECT atttypid AS oid FROM attributes
+    UNION
+    SELECT (SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE typelem END
+            FROM pg_type t WHERE t.oid = o.oid)
+    FROM type_oids o WHERE o.oid <> 0
+), document AS MATERIALIZED (SELECT json_build_object(
+    'tables', (SELECT coalesce(json_object_agg(name, json_build_object(
+        'columns', (SELECT coalesce(json_object_agg(attname, json_build_object(
+            'number', attnum, 'type_oid', atttypid::int8, 'type_modifier', atttypmod,
+            'type_name', format_type(atttypid, atttypmod), 'dimension_count', attndims,
+            'generated', attgenerated, 'xmin', a.xmin::text::int8, 'xmax', a.xmax::text::int8,
+            'default_oid', (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
+        ) ORDER BY attnum), '{}') FROM attributes a WHERE attrelid = roots.oid),
+        'relations', (SELECT json_agg(json_build_object(
+            'oid', c.oid::int8, 'name', c.oid::regclass::text, 'kind', relkind,
+            'persistence', relpersistence, 'replica_identity', relreplident,
+            'file_node', relfilenode::int8, 'toast_oid', reltoastrelid::int8,
+            'link_xmin', tree.xmin::text::int8, 'link_xmax', tree.xmax::text::int8,
+            'indexes', (SELECT coalesce(json_agg(json_build_object(
+                'is_primary', indisprimary, 'is_identity', indisreplident,
+                'columns', ARRAY(SELECT attname FROM generate_series(0, indnkeyatts - 1) AS position
+                    JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[position] ORDER BY position)
+            ) ORDER BY indexrelid), '[]') FROM pg_index WHERE indrelid = c.oid
+                AND (indisprimary OR indisreplident) AND indimmediate AND indisvalid)
+        ) ORDER BY c.oid <> root, c.oid) FROM tree JOIN pg_class c USING (oid) WHERE root = roots.oid),
+        'membership', (SELECT json_build_object(
+            'oid', r.oid::int8, 'xmax', r.xmax::text::int8,
+            'is_filtered', coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL
+        ) FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
+          WHERE pubname = %(publication)s AND prrelid = roots.oid)
+    ) ORDER BY name), '{}') FROM roots),
+    'types', (SELECT coalesce(json_object_agg(oid, json_build_object(
+        'oid', oid::int8, 'name', typname, 'kind', typtype, 'base_oid', typbasetype::int8,
+        'base_modifier', typtypmod,
+        'element_oid', CASE WHEN typreceive = 'array_recv'::regproc THEN typelem::int8 ELSE 0 END,
+        'enum_xmaxes', ARRAY(SELECT e.xmax::text::int8 FROM pg_enum e WHERE enumtypid = t.oid ORDER BY e.oid),
+        'enum_labels', (SELECT coalesce(json_object_agg(e.oid, enumlabel ORDER BY e.oid), '{}')
+                        FROM pg_enum e WHERE enumtypid = t.oid)
+    ) ORDER BY oid), '{}') FROM pg_type t WHERE oid = ANY(ARRAY(SELECT oid FROM type_oids))),
+    'publication', (SELECT json_build_object(
+        'xmin', p.xmin::text::int8, 'xmax', p.xmax::text::int8, 'is_owned', pg_has_role(pubowner, 'USAGE'),
+        'has_required_options', pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
+            AND NOT puballtables AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's'
+    ) FROM pg_publication p WHERE pubname = %(publication)s)
+)::text AS text)
+SELECT pg_current_snapshot()::text, CASE WHEN sha256(convert_to(text, 'UTF8')) <> %(digest)s THEN text END
+FROM document
+"""
+
+
+class CatalogColumn(msgspec.Struct, frozen=True):
+    """A row of `pg_attribute`. `xmin` wrote the row, and `xmax` has tried to replace it."""
+
+    number: int
+    type_oid: int
+    type_modifier: int
+    type_name: str
+    dimension_count: int
+    generated: str
+    xmin: int
+    xmax: int
+    default_oid: int | None
+
+
+class CatalogIndex(msgspec.Struct, frozen=True):
+    """A primary key or replica identity index that is valid and not deferrable."""
+
+    is_primary: bool
+    is_identity: bool
+    columns: tuple[str, ...]
+
+
+class CatalogRelation(msgspec.Struct, frozen=True):
+    """A row of `pg_class`, with the xids of the `pg_inherits` row that links it to its parent."""
+
+    oid: int
+    name: str
+    kind: str
+    persistence: str
+    replica_identity: str
+    file_node: int
+    toast_oid: int
+    link_xmin: int
+    link_xmax: int
+    indexes: tuple[CatalogIndex, ...]
+
+    @property
+    def primary_key(self) -> tuple[str, ...]:
+        return next((index.columns for index in self.indexes if index.is_primary), ())
+
+    @property
+    def identity_key(self) -> tuple[str, ...]:
+        """The columns of the index by which the log identifies rows, if it uses one."""
+        if self.replica_identity == "i":
+            return next((index.columns for index in self.indexes if index.is_identity), ())
+        return self.primary_key if self.replica_identity == "d" else ()
+
+
+class Membership(msgspec.Struct, frozen=True):
+    """A row of `pg_publication_rel`."""
+
+    oid: int
+    xmax: int
+    is_filtered: bool
+
+
+class CatalogPublication(msgspec.Struct, frozen=True):
+    xmin: int
+    xmax: int
+    is_owned: bool
+    has_required_options: bool
+
+
+class CatalogTable(msgspec.Struct, frozen=True):
+    """A table. `relations` are the table itself followed by its partitions at every level."""
+
+    columns: dict[str, CatalogColumn]
+    relations: tuple[CatalogRelation, ...]
+    membership: Membership | None
+
+    @property
+    def root(self) -> CatalogRelation:
+        return self.relations[0]
+
+    @property
+    def leaves(self) -> list[CatalogRelation]:
+        """The relations that store rows."""
+        return [relation for relation in self.relations if relation.kind != "p"]
+
+    @property
+    def key(self) -> tuple[str, ...]:
+        """The primary key, unless the log identifies rows by an index that does not contain it."""
+        primary_key, identity_key = self.root.primary_key, self.root.identity_key
+        if identity_key and not (primary_key and set(primary_key) <= set(identity_key)):
+            return identity_key
+        return primary_key
+
+
+class Catalog(msgspec.Struct, frozen=True):
+    """The tables that exist among those requested, by canonical name, and the pipeline's publication."""
+
+    tables: dict[str, CatalogTable] = {}
+    types: dict[int, CatalogType] = {}
+    publication: CatalogPublication | None = None
+
+    def resolve_column_type(self, column: CatalogColumn) -> ColumnType | None:
+        return resolve_type(column.type_oid, column.type_modifier, self.types)
+
+
+@dataclass(frozen=True)
+class CatalogReading:
+    """The `catalog` as of `snapshot`."""
+
+    catalog: Catalog
+    snapshot: Snapshot
+    digest: bytes
+
+
+def fetch_catalog(
+    connection: Connection, table_names: Sequence[str], previous: CatalogReading | None = None
+) -> CatalogReading:
+    """Read the catalog. The server does not send it again if it equals `previous`."""
+    identifiers = [parse_table_name(name) for name in table_names]
+    parameters = {
+        "names": list(table_names),
+        "schemas": [schema for schema, _ in identifiers],
+        "tables": [table for _, table in identifiers],
+        "publication": get_object_name(connection.context),
+        "digest": previous.digest if previous else b"",
+    }
+    [(snapshot_text, document)] = connection.query(_CATALOG_QUERY, parameters)
+    snapshot = Snapshot.parse(snapshot_text)
+    if previous and document is None:
+        return CatalogReading(previous.catalog, snapshot, previous.digest)
+    digest = hashlib.sha256(document.encode()).digest()
+    return CatalogReading(msgspec.json.decode(document, type=Catalog), snapshot, digest)

@@ -1,0 +1,235 @@
+"""Conversion of binary wire values to Arrow. The log, backfill and lookups all use this one decoder."""
+
+import threading
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from crossfeed.model.errors import DataError
+from crossfeed.model.schema import TableSchema
+from crossfeed.model.types import get_arrow_type
+from crossfeed.sources.postgres import kernels
+from crossfeed.sources.postgres.kernels import Bytes, Integers
+from crossfeed.sources.postgres.types import ColumnType
+
+_EPOCH_DAYS = 10_957  # From 1970-01-01 to PostgreSQL's epoch, 2000-01-01.
+_EPOCH_OFFSETS = {"date": _EPOCH_DAYS, "timestamp": _EPOCH_DAYS * 86_400_000_000}
+_HEX_DIGITS = np.frombuffer(bytes(range(256)).hex().encode(), np.uint16)
+_UUID_DIGIT_INDEXES = np.delete(np.arange(36), [8, 13, 18, 23])
+_ARRAY_HEADER_SIZE = 12
+_MALFORMED = "a value is not in the column type's binary format, so the type has changed"
+_thread_state = threading.local()
+
+
+class _ValueOutOfRangeError(Exception):
+    """A wire value has no exact equivalent in its DuckDB type."""
+
+
+@dataclass(frozen=True)
+class Fields:
+    """One column's wire values, as ranges of `data`. A negative length means no value."""
+
+    data: Bytes
+    starts: Integers
+    lengths: Integers
+
+    @staticmethod
+    def from_values(values: Sequence[bytes | None]) -> "Fields":
+        lengths = np.array([kernels.NULL if value is None else len(value) for value in values], np.int64)
+        data = np.frombuffer(bytearray().join(filter(None, values)), np.uint8)
+        return Fields(data, _build_offsets(lengths)[:-1], lengths)
+
+    def get_value(self, row: int) -> bytes:
+        return self.data[self.starts[row] : self.starts[row] + self.lengths[row]].tobytes()
+
+    def gather_binary(self, arrow_type: pa.DataType) -> pa.Array:
+        """Copy the values to an array of the large binary or large string type `arrow_type`."""
+        offsets = _build_offsets(self.lengths)
+        values = np.empty(offsets[-1], np.uint8)
+        kernels.gather_bytes(self.data, self.starts, offsets, values)
+        return _build_array(arrow_type, self.lengths >= 0, offsets, values)
+
+
+@dataclass(frozen=True)
+class RowDecoder:
+    """Decodes the columns of `table`, whose types are in `column_types`."""
+
+    label: str
+    table: TableSchema
+    column_types: dict[str, ColumnType]
+
+    def decode(self, fields_by_column: dict[str, Fields]) -> pa.Table:
+        """Return the columns in `fields_by_column`, in its order. The result shares no memory with them."""
+        arrays = {}
+        for name, fields in fields_by_column.items():
+            column_type = self.column_types[name]
+            try:
+                arrays[name] = _decode_column(fields, column_type)
+            except _ValueOutOfRangeError as error:
+                raise DataError(
+                    f"{self.label}: column {name!r} of table {self.table.name!r} cannot be read as "
+                    f"{column_type.sql_type}: {error}"
+                ) from None
+        return pa.table(arrays)
+
+
+def read_integers(
+    data: Bytes, starts: Integers, width: int, is_valid: NDArray[np.bool_] | None = None
+) -> Integers:
+    """Return the signed big-endian integers at `starts`, with 0 where `is_valid` is false."""
+    values = np.empty(len(starts), np.int64)
+    is_valid = np.ones(len(starts), np.bool_) if is_valid is None else is_valid
+    kernels.read_integers(data, starts, is_valid, width, values)
+    return values
+
+
+def split_fields(data: Bytes, starts: Integers, ends: Integers, offsets: Integers) -> Fields | None:
+    """Return the fields that `kernels.split_fields` finds, or None if the input is malformed."""
+    fields = Fields(data, np.empty(offsets[-1], np.int64), np.empty(offsets[-1], np.int64))
+    return (
+        fields if kernels.split_fields(data, starts, ends, offsets, fields.starts, fields.lengths) else None
+    )
+
+
+def _decode_column(fields: Fields, column_type: ColumnType) -> pa.Array:
+    return _DECODERS.get(column_type.wire_format, _decode_fixed_width)(fields, column_type)
+
+
+def _build_offsets(lengths: Integers) -> Integers:
+    offsets = np.zeros(len(lengths) + 1, np.int64)
+    np.cumsum(np.maximum(lengths, 0), out=offsets[1:])
+    return offsets
+
+
+def _build_array(arrow_type: pa.DataType, is_valid: NDArray[np.bool_], *buffers: NDArray) -> pa.Array:
+    validity = None if is_valid.all() else pa.py_buffer(np.packbits(is_valid, bitorder="little"))
+    return pa.Array.from_buffers(arrow_type, len(is_valid), [validity, *map(pa.py_buffer, buffers)])
+
+
+def _check_width(fields: Fields, width: int) -> NDArray[np.bool_]:
+    """Return where `fields` has a value, after checking that each one is `width` bytes long."""
+    is_valid = fields.lengths >= 0
+    if (is_valid != (fields.lengths == width)).any():
+        raise _ValueOutOfRangeError(_MALFORMED)
+    return is_valid
+
+
+def _decode_fixed_width(fields: Fields, column_type: ColumnType) -> pa.Array:
+    arrow_type = get_arrow_type(column_type.sql_type)
+    width = max(arrow_type.bit_width // 8, 1)
+    is_valid = _check_width(fields, width)
+    values = read_integers(fields.data, fields.starts, width, is_valid)
+    if column_type.wire_format == "bool":
+        return _build_array(arrow_type, is_valid, np.packbits(values, bitorder="little"))
+    if epoch_offset := _EPOCH_OFFSETS.get(column_type.wire_format):
+        # PostgreSQL's infinities are the largest and smallest integers. DuckDB's are +/- the largest.
+        infinity = (1 << 8 * width - 1) - 1
+        is_infinite = (values == infinity) | (values == -infinity - 1)
+        if (~is_infinite & (values >= infinity - epoch_offset)).any():
+            raise _ValueOutOfRangeError("a value is later than 294247-01-10")
+        values = np.where(is_infinite, np.maximum(values, -infinity), values + epoch_offset)
+    return _build_array(arrow_type, is_valid, values.astype(f"i{width}", copy=False))
+
+
+def _decode_bytes(fields: Fields, column_type: ColumnType) -> pa.Array:
+    return fields.gather_binary(get_arrow_type(column_type.sql_type))
+
+
+def _decode_padded_text(fields: Fields, column_type: ColumnType) -> pa.Array:
+    return pc.ascii_rtrim(_decode_bytes(fields, column_type), " ")
+
+
+def _decode_jsonb(fields: Fields, column_type: ColumnType) -> pa.Array:
+    """The value is a version byte followed by text."""
+    return _decode_bytes(Fields(fields.data, fields.starts + 1, fields.lengths - 1), column_type)
+
+
+def _decode_numeric(fields: Fields, column_type: ColumnType) -> pa.Array:
+    arrow_type = get_arrow_type(column_type.sql_type)
+    limbs = np.zeros((len(fields.starts), 4), np.uint32)
+    error = _ValueOutOfRangeError("a value is NaN or infinite, or has too many digits")
+    if kernels.read_numerics(fields.data, fields.starts, fields.lengths, arrow_type.scale, limbs) >= 0:
+        raise error
+    array = _build_array(arrow_type, fields.lengths >= 0, limbs.ravel())
+    try:
+        array.validate(full=True)
+    except pa.ArrowInvalid:
+        raise error from None
+    return array
+
+
+def _decode_uuid(fields: Fields, column_type: ColumnType) -> pa.Array:
+    is_valid = _check_width(fields, 16)
+    values = fields.data[fields.starts[is_valid, None] + np.arange(16)]
+    text = np.full((len(values), 36), ord("-"), np.uint8)
+    text[:, _UUID_DIGIT_INDEXES] = _HEX_DIGITS[values].view(np.uint8)
+    return _build_array(pa.large_string(), is_valid, _build_offsets(is_valid * 36), text.ravel())
+
+
+def _decode_interval(fields: Fields, column_type: ColumnType) -> pa.Array:
+    is_valid = _check_width(fields, 16)
+    parts = {
+        name: _build_array(
+            pa.int64(), is_valid, read_integers(fields.data, fields.starts + start, width, is_valid)
+        )
+        for name, start, width in (("microseconds", 0, 8), ("days", 8, 4), ("months", 12, 4))
+    }
+    if pc.any(pc.greater_equal(pc.abs(parts["months"]), 2**31 - 1)).as_py():
+        raise _ValueOutOfRangeError("a value is infinite")
+    expression = "to_months(months::INTEGER) + to_days(days::INTEGER) + to_microseconds(microseconds)"
+    return _format_with_duckdb(pa.table(parts), expression, column_type)
+
+
+def _decode_array(fields: Fields, column_type: ColumnType) -> pa.Array:
+    """The value is a header, a length and a lower bound per dimension, and length-prefixed elements."""
+    assert column_type.element
+    data, starts, is_valid = fields.data, fields.starts, fields.lengths >= 0
+    has_elements = fields.lengths >= _ARRAY_HEADER_SIZE + 8
+    dimension_counts = read_integers(data, starts, 4, has_elements)
+    lower_bounds = read_integers(data, starts + _ARRAY_HEADER_SIZE + 4, 4, has_elements)
+    if (has_elements & ((dimension_counts != 1) | (lower_bounds != 1))).any():
+        raise _ValueOutOfRangeError("an array has more than one dimension, or a lower bound other than 1")
+    offsets = _build_offsets(read_integers(data, starts + _ARRAY_HEADER_SIZE, 4, has_elements))
+    ends = starts + np.maximum(fields.lengths, 0)
+    elements = split_fields(data, np.minimum(starts + _ARRAY_HEADER_SIZE + 8, ends), ends, offsets)
+    if elements is None:
+        raise _ValueOutOfRangeError(_MALFORMED)
+    values = _decode_column(elements, column_type.element)
+    lists = pa.LargeListArray.from_arrays(offsets, values, mask=pa.array(~is_valid))
+    expression = f"list_transform(elements, lambda element: element::{column_type.element.sql_type})"
+    return _format_with_duckdb(pa.table({"elements": lists}), expression, column_type)
+
+
+def _format_with_duckdb(inputs: pa.Table, expression: str, column_type: ColumnType) -> pa.Array:
+    """Return the text form of `expression`, after checking that it casts back to the same values."""
+    if not hasattr(_thread_state, "connection"):
+        _thread_state.connection = duckdb.connect(config={"threads": 1, "arrow_large_buffer_size": True})
+        _thread_state.connection.execute("SET TimeZone = 'UTC'")
+    projection = (
+        f"({expression})::VARCHAR AS text, "
+        f"TRY_CAST(text AS {column_type.sql_type}) IS NOT DISTINCT FROM ({expression}) AS is_exact"
+    )
+    try:
+        result = _thread_state.connection.from_arrow(inputs).project(projection).to_arrow_table()
+    except duckdb.DataError as error:
+        raise _ValueOutOfRangeError(str(error).splitlines()[0]) from None
+    if not pc.all(result["is_exact"], min_count=0).as_py():
+        raise _ValueOutOfRangeError("a value is outside the range of DuckDB's text format")
+    return result["text"].combine_chunks()
+
+
+_DECODERS: dict[str, Callable[[Fields, ColumnType], pa.Array]] = {
+    "array": _decode_array,
+    "bpchar": _decode_padded_text,
+    "bytea": _decode_bytes,
+    "interval": _decode_interval,
+    "jsonb": _decode_jsonb,
+    "numeric": _decode_numeric,
+    "text": _decode_bytes,
+    "uuid": _decode_uuid,
+}

@@ -1,0 +1,189 @@
+"""Compiled loops over PostgreSQL's binary formats.
+
+A field is a start and a length in a byte buffer. The length is `NULL` or `UNCHANGED` if it has no value.
+The loops share one file because numba's cache does not notice a change to a callee in another file.
+"""
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+Bytes = NDArray[np.uint8]
+Integers = NDArray[np.int64]
+
+NULL = -1
+UNCHANGED = -2
+
+_compile = numba.njit(cache=True, nogil=True)
+_NEW_TUPLE, _BINARY_VALUE, _TEXT_VALUE, _UNCHANGED_VALUE, _UPDATE = b"NbtuU"
+_NUMERIC_NEGATIVE = 0x4000
+_POWERS_OF_TEN = np.array([1, 10, 100, 1000, 10000])
+_MAX_DECIMAL_DIGITS = 38
+
+
+@_compile
+def _read_integer(data: Bytes, start: int, width: int) -> int:
+    value = np.int64(np.int8(data[start]))
+    for index in range(1, width):
+        value = (value << 8) | data[start + index]
+    return value  # type: ignore[return-value]
+
+
+@_compile
+def _read_int16(data: Bytes, start: int) -> int:
+    return np.int64(np.int8(data[start])) << 8 | data[start + 1]
+
+
+@_compile
+def _read_int32(data: Bytes, start: int) -> int:
+    return _read_int16(data, start) << 16 | _read_int16(data, start + 2) & 0xFFFF
+
+
+@_compile
+def read_integers(
+    data: Bytes, starts: Integers, is_valid: NDArray[np.bool_], width: int, out: Integers
+) -> None:
+    """Read signed big-endian integers of `width` bytes."""
+    for row in range(len(starts)):
+        out[row] = _read_integer(data, starts[row], width) if is_valid[row] else 0
+
+
+@_compile
+def gather_bytes(data: Bytes, starts: Integers, offsets: Integers, out: Bytes) -> None:
+    """Copy the field at each of `starts` to `out[offsets[row]:offsets[row + 1]]`."""
+    for row in range(len(starts)):
+        source = data[starts[row] :]
+        target = out[offsets[row] : offsets[row + 1]]
+        for index in range(len(target)):
+            target[index] = source[index]
+
+
+@_compile
+def read_numerics(
+    data: Bytes, starts: Integers, lengths: Integers, scale: int, out: NDArray[np.uint32]
+) -> int:
+    """Write each value times 10**scale as a 128-bit integer to a row of the zeroed `out`.
+
+    Return the first row that is not a finite integer of at most 38 digits, or -1.
+    """
+    for row in range(len(starts)):
+        start = starts[row]
+        if lengths[row] < 0:
+            continue
+        if lengths[row] < 8 or lengths[row] != 8 + 2 * _read_int16(data, start):
+            return row
+        digit_count = (lengths[row] - 8) // 2
+        sign = _read_int16(data, start + 4)
+        if sign != 0 and sign != _NUMERIC_NEGATIVE:
+            return row
+        if digit_count == 0:
+            continue
+        # Digits are in base 10,000. `remaining` counts the decimal digits of the result yet to be read.
+        remaining = 4 * (_read_int16(data, start + 2) + 1) + scale
+        first_digit = _read_int16(data, start + 8)
+        leading_zero_count = (first_digit < 10) + (first_digit < 100) + (first_digit < 1000)
+        if remaining - leading_zero_count > _MAX_DECIMAL_DIGITS:
+            return row
+        index = 0
+        while index < digit_count or remaining > 0:
+            carry = _read_int16(data, start + 8 + 2 * index) if index < digit_count else 0
+            used = min(max(remaining, 0), 4)
+            if used < 4:
+                if carry % _POWERS_OF_TEN[4 - used]:
+                    return row
+                carry //= _POWERS_OF_TEN[4 - used]
+            for limb in range(4):
+                carry += np.int64(out[row, limb]) * _POWERS_OF_TEN[used]
+                out[row, limb] = carry & 0xFFFFFFFF
+                carry >>= 32
+            remaining -= 4
+            index += 1
+        if sign == _NUMERIC_NEGATIVE:
+            carry = 1
+            for limb in range(4):
+                carry += np.int64(out[row, limb]) ^ 0xFFFFFFFF
+                out[row, limb] = carry & 0xFFFFFFFF
+                carry >>= 32
+    return -1
+
+
+@_compile
+def split_fields(
+    data: Bytes,
+    starts: Integers,
+    ends: Integers,
+    offsets: Integers,
+    out_starts: Integers,
+    out_lengths: Integers,
+) -> bool:
+    """Split each range of `data` into length-prefixed fields, as in a COPY row or an array.
+
+    A range's fields go to the indexes from `offsets[row]` to `offsets[row + 1]`. Return whether they
+    exactly fill every range.
+    """
+    for row in range(len(starts)):
+        position = starts[row]
+        for index in range(offsets[row], offsets[row + 1]):
+            if position + 4 > ends[row]:
+                return False
+            length = _read_int32(data, position)
+            out_starts[index] = position + 4
+            out_lengths[index] = length
+            position += 4 + max(length, 0)
+        if position != ends[row]:
+            return False
+    return True
+
+
+@_compile
+def split_tuples(
+    data: Bytes,
+    positions: Integers,
+    kinds: Bytes,
+    layout_indexes: Integers,
+    layouts: Integers,
+    key_count: int,
+    starts: Integers,
+    lengths: Integers,
+    is_move: NDArray[np.bool_],
+) -> None:
+    """Locate the fields of pgoutput Insert, Update and Delete messages, whose tuples are at `positions`.
+
+    `layouts[layout_indexes[row], i]` is the output column of a tuple's field `i`, or -1. The first
+    `key_count` output columns are the primary key. `starts` and `lengths` are indexed by column and row,
+    and have `key_count` further columns for the old key.
+    """
+    column_count = len(starts) - key_count
+    for row in range(len(positions)):
+        position = positions[row]
+        layout = layout_indexes[row]
+        has_old_tuple = kinds[row] == _UPDATE and data[position] != _NEW_TUPLE
+        for tuple_index in range(2 if has_old_tuple else 1):
+            field_count = _read_int16(data, position + 1)
+            position += 3
+            for field in range(field_count):
+                marker = data[position]
+                position += 1
+                length = NULL
+                if marker == _BINARY_VALUE or marker == _TEXT_VALUE:  # noqa: SIM109
+                    length = _read_int32(data, position)
+                    position += 4
+                column = layouts[layout, field]
+                if column >= 0 and marker != _UNCHANGED_VALUE:
+                    starts[column, row] = position
+                    lengths[column, row] = length
+                elif column >= 0 and lengths[column, row] < 0:  # Otherwise the old tuple has the value.
+                    lengths[column, row] = UNCHANGED
+                position += max(length, 0)
+            if tuple_index == 0:
+                for column in range(key_count):
+                    starts[column_count + column, row] = starts[column, row]
+                    lengths[column_count + column, row] = lengths[column, row]
+        for column in range(key_count if has_old_tuple else 0):
+            old_column = column_count + column
+            if lengths[column, row] != lengths[old_column, row]:
+                is_move[row] = True
+                break
+            for index in range(lengths[column, row]):
+                if data[starts[column, row] + index] != data[starts[old_column, row] + index]:
+                    is_move[row] = True

@@ -1,0 +1,129 @@
+"""The server settings and grants that capture needs."""
+
+from collections.abc import Sequence
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.schema import TableSchema
+from crossfeed.model.types import quote_identifier
+from crossfeed.sources.postgres.catalog import Catalog
+from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.names import get_object_name, parse_table_name, quote_table_name
+from crossfeed.sources.postgres.publication import build_publication_statement
+from crossfeed.sources.postgres.tables import check_table, get_unsupported_reason
+
+# Amazon RDS grants replication through a role instead of the role attribute.
+_SERVER_QUERY = """
+SELECT current_setting('wal_level'), current_setting('max_replication_slots')::int,
+    current_setting('max_wal_senders')::int,
+    (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> %s),
+    (SELECT bool_or(CASE WHEN rolname = current_user THEN rolsuper OR rolreplication
+                         ELSE pg_has_role(oid, 'USAGE') END)
+     FROM pg_roles WHERE rolname IN (current_user, 'rds_replication'))
+"""
+_PRIVILEGES_QUERY = """
+SELECT has_schema_privilege(relnamespace, 'USAGE'),
+    (SELECT bool_and(has_column_privilege(c.oid, name, 'SELECT')) FROM unnest(%s::text[]) AS name),
+    row_security_active(oid), pg_has_role(relowner, 'USAGE'),
+    has_database_privilege(current_database(), 'CREATE')
+FROM pg_class c WHERE oid = %s
+"""
+
+
+def check_prerequisites(connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]) -> None:
+    """Implement `Source.check_prerequisites`."""
+    _check_server(connection)
+    label, name = connection.context.label, get_object_name(connection.context)
+    if catalog.publication and not catalog.publication.has_required_options:
+        raise ConfigError(
+            f"{label}: publication {name} has options that omit changes or hide partitions",
+            f"Run: DROP PUBLICATION {name}; {build_publication_statement(connection, Catalog(), tables)};",
+        )
+    for table in tables:
+        _check_columns(connection, catalog, table)
+    for table in tables:
+        _check_privileges(connection, catalog, table, tables)
+
+
+def _check_server(connection: Connection) -> None:
+    label, role = connection.context.label, quote_identifier(connection.info.user)
+    [(wal_level, slot_limit, sender_limit, other_slot_count, can_replicate)] = connection.query(
+        _SERVER_QUERY, [get_object_name(connection.context)]
+    )
+    if wal_level != "logical":
+        raise ConfigError(
+            f"{label}: wal_level is {wal_level!r}, and capture needs 'logical'",
+            "Run: ALTER SYSTEM SET wal_level = logical; and restart PostgreSQL.",
+        )
+    if sender_limit == 0:
+        raise ConfigError(
+            f"{label}: max_wal_senders is 0",
+            "Run: ALTER SYSTEM SET max_wal_senders = 10; and restart PostgreSQL.",
+        )
+    if not can_replicate:
+        raise ConfigError(f"{label}: role {role} may not replicate", f"Run: ALTER ROLE {role} REPLICATION;")
+    if other_slot_count >= slot_limit:
+        raise ConfigError(
+            f"{label}: no replication slot is free (max_replication_slots is {slot_limit})",
+            "Drop an unused slot with pg_drop_replication_slot, or run: ALTER SYSTEM SET "
+            f"max_replication_slots = {slot_limit + 4}; and restart PostgreSQL.",
+        )
+
+
+def _check_columns(connection: Connection, catalog: Catalog, table: TableSchema) -> None:
+    catalog_table = check_table(connection, catalog, table.name)
+    prefix = f"{connection.context.label}: table {table.name!r}"
+    hint = "Give the table the same definition on every shard, and restart Crossfeed."
+    if set(catalog_table.key) != set(table.primary_key):
+        raise ConfigError(f"{prefix} has the key {catalog_table.key}, not {table.primary_key}", hint)
+    for column in table.columns:
+        if (catalog_column := catalog_table.columns.get(column.name)) is None:
+            raise ConfigError(f"{prefix} has no column {column.name!r}", hint)
+        if reason := get_unsupported_reason(connection, catalog, catalog_column):
+            raise ConfigError(
+                f"{prefix} has the column {column.name!r}, which cannot be read: {reason}", hint
+            )
+        column_type = catalog.resolve_column_type(catalog_column)
+        if column_type and column_type.sql_type != column.type:
+            raise ConfigError(
+                f"{prefix} has {column.name!r} as {column_type.sql_type}, not {column.type}", hint
+            )
+    if catalog_table.membership and catalog_table.membership.is_filtered:
+        name, quoted_table = get_object_name(connection.context), quote_table_name(table.name)
+        raise ConfigError(
+            f"{prefix} is published with a row filter or a column list",
+            f"Run: ALTER PUBLICATION {name} DROP TABLE {quoted_table}; "
+            f"ALTER PUBLICATION {name} ADD TABLE {quoted_table};",
+        )
+
+
+def _check_privileges(
+    connection: Connection, catalog: Catalog, table: TableSchema, tables: Sequence[TableSchema]
+) -> None:
+    catalog_table = catalog.tables[table.name]
+    role = quote_identifier(connection.info.user)
+    prefix = f"{connection.context.label}: role {role}"
+    [(has_usage, can_select, has_row_security, is_owner, can_create)] = connection.query(
+        _PRIVILEGES_QUERY, [[column.name for column in table.columns], catalog_table.root.oid]
+    )
+    if not has_usage:
+        schema = quote_identifier(parse_table_name(table.name)[0])
+        raise ConfigError(
+            f"{prefix} may not use schema {schema}", f"Run: GRANT USAGE ON SCHEMA {schema} TO {role};"
+        )
+    if not can_select:
+        raise ConfigError(
+            f"{prefix} may not read table {table.name!r}",
+            f"Run: GRANT SELECT ON {quote_table_name(table.name)} TO {role};",
+        )
+    if has_row_security:
+        raise ConfigError(
+            f"{prefix} is subject to row-level security on table {table.name!r}, so backfill would omit rows",
+            f"Run: ALTER ROLE {role} BYPASSRLS;",
+        )
+    can_publish = is_owner and (catalog.publication.is_owned if catalog.publication else can_create)
+    if catalog_table.membership is None and not can_publish:
+        raise ConfigError(
+            f"{prefix} may not publish table {table.name!r}, which takes ownership of the table and "
+            "CREATE on the database",
+            f"Run as the table's owner: {build_publication_statement(connection, catalog, tables)};",
+        )

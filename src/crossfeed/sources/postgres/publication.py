@@ -1,0 +1,63 @@
+"""The publication, which selects the tables whose changes the server sends.
+
+It has no column lists or row filters, because those can fail the application's writes and migrations.
+Partitions are published as themselves, because a publication through the root omits their truncation.
+"""
+
+from collections.abc import Sequence
+
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.postgres.catalog import Catalog
+from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.names import get_object_name, quote_table_name
+from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION
+
+_OTHER_TABLES_QUERY = """
+SELECT prrelid::regclass::text FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+WHERE pubname = %s AND prrelid <> ALL(%s::oid[])
+"""
+
+
+def build_publication_statement(
+    connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]
+) -> str:
+    """Return the SQL that publishes `tables`, which is empty if they are published already."""
+    name = get_object_name(connection.context)
+    table_list = ", ".join(
+        f"ONLY {quote_table_name(table.name)}"
+        for table in tables
+        if not (catalog.publication and catalog.tables[table.name].membership)
+    )
+    if catalog.publication:
+        return table_list and f"ALTER PUBLICATION {name} ADD TABLE {table_list}"
+    statement = f"CREATE PUBLICATION {name}" + (table_list and f" FOR TABLE {table_list}")
+    if connection.info.server_version >= GENERATED_COLUMNS_VERSION:
+        # Without this option, updates fail on a table with a generated column in its replica identity.
+        statement += " WITH (publish_generated_columns = stored)"
+    return statement
+
+
+def update_publication(connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]) -> None:
+    """Publish `tables`, and no others if the role owns the publication."""
+    name = get_object_name(connection.context)
+    if statement := build_publication_statement(connection, catalog, tables):
+        connection.query(statement)
+    if catalog.publication and catalog.publication.is_owned:
+        oids = [catalog.tables[table.name].root.oid for table in tables]
+        for (table_name,) in connection.query(_OTHER_TABLES_QUERY, [name, oids]):
+            connection.query(f"ALTER PUBLICATION {name} DROP TABLE ONLY {table_name}")
+
+
+def drop_publication(connection: Connection) -> None:
+    """Drop the publication, unless another role created it."""
+    name = get_object_name(connection.context)
+    if connection.query(
+        "SELECT 1 FROM pg_publication WHERE pubname = %s AND pg_has_role(pubowner, 'USAGE')", [name]
+    ):
+        connection.query(f"DROP PUBLICATION IF EXISTS {name}")
+
+
+def is_published(connection: Connection, oid: int) -> bool:
+    """Return whether the publication includes the relation `oid` now."""
+    statement = "SELECT 1 FROM pg_get_publication_tables(%s::text) AS published(relid) WHERE relid = %s"
+    return bool(connection.query(statement, [get_object_name(connection.context), oid]))

@@ -1,0 +1,112 @@
+"""The replication connection: reading on a timer, acknowledgements and liveness."""
+
+import contextlib
+import struct
+import threading
+import time
+
+import psycopg
+
+from crossfeed.model.errors import TransientError
+from crossfeed.sources.postgres.connection import (
+    RESPONSE_TIMEOUT_SECONDS,
+    Connection,
+    ConnectionPool,
+    connect,
+)
+from crossfeed.sources.postgres.copy_stream import CopyStream
+from crossfeed.sources.postgres.names import get_object_name
+from crossfeed.sources.postgres.transactions import format_lsn
+
+MAX_BATCH_BYTES = 64 << 20
+_READ_INTERVAL_SECONDS = 0.01
+"""A reader that wakes for each message triples the CPU time that the server spends on sending it."""
+_STATUS_INTERVAL_SECONDS = 1.0
+_BUSY_SENDER_QUERY = """
+SELECT 1 FROM pg_stat_activity WHERE pid = %s AND coalesce(wait_event, '') NOT LIKE 'WalSenderW%%'
+"""
+
+
+def connect_replication(pool: ConnectionPool) -> Connection:
+    """Open a connection that accepts replication commands."""
+    connection = connect(pool.context, pool.cancelled, replication="database", prepare_threshold=None)
+    try:
+        # While the server skips a large transaction, it answers only after half of wal_sender_timeout.
+        connection.query(f"SET lock_timeout = 0; SET wal_sender_timeout = '{RESPONSE_TIMEOUT_SECONDS}s'")
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+class ReplicationStream:
+    """The slot's messages after `start_lsn`.
+
+    A thread sends a status update every second, so the server keeps the connection while the caller is busy.
+    """
+
+    def __init__(self, connection: Connection, pool: ConnectionPool, start_lsn: int) -> None:
+        name = get_object_name(pool.context)
+        connection.start_copy(
+            f"START_REPLICATION SLOT {name} LOGICAL {format_lsn(start_lsn)} "
+            f"(proto_version '1', publication_names '{name}', binary 'true')"
+        )
+        self.messages = CopyStream(connection)
+        self._connection = connection
+        self._pool = pool
+        self._sender_pid = connection.info.backend_pid
+        self._acknowledged_lsn = 0
+        self._lock = threading.Lock()
+        threading.Thread(target=self._send_status_periodically, name="postgres-status", daemon=True).start()
+
+    def receive(self, duration: float) -> None:
+        """Append to `messages` for `duration` seconds, or until they fill `MAX_BATCH_BYTES`."""
+        deadline = time.monotonic() + duration
+        while self.messages.byte_count < MAX_BATCH_BYTES:
+            with self._lock:
+                self._connection.check_deadline(float("inf"))
+                has_more = self.messages.receive()
+            if self.messages.has_ended:
+                raise TransientError(f"{self._pool.context.label}: the server ended the replication stream")
+            remaining = deadline - time.monotonic()
+            if remaining <= 0:
+                self._check_liveness()
+                return
+            if not has_more:
+                time.sleep(min(remaining, _READ_INTERVAL_SECONDS))
+
+    def acknowledge(self, lsn: int) -> None:
+        """Let the server release its log up to `lsn`."""
+        if lsn > self._acknowledged_lsn:
+            self._acknowledged_lsn = lsn
+            self._send_status(is_reply_requested=False)
+
+    def close(self) -> None:
+        with self._lock:
+            self._connection.close()
+
+    def _check_liveness(self) -> None:
+        if time.monotonic() - self.messages.last_receive_time < RESPONSE_TIMEOUT_SECONDS:
+            return
+        # A sender can be silent while it spills a large transaction. A reconnection would repeat that work.
+        with self._pool.acquire() as connection:
+            if not connection.query(_BUSY_SENDER_QUERY, [self._sender_pid], timeout=2):
+                raise TransientError(
+                    f"{self._pool.context.label}: the replication stream has been silent for "
+                    f"{RESPONSE_TIMEOUT_SECONDS} seconds"
+                )
+        self.messages.last_receive_time = time.monotonic()
+
+    def _send_status(self, is_reply_requested: bool) -> None:
+        with self._lock:
+            lsn = self._acknowledged_lsn
+            self._connection.pgconn.put_copy_data(
+                struct.pack(">cQQQq?", b"r", lsn, lsn, lsn, 0, is_reply_requested)
+            )
+            self._connection.pgconn.flush()
+
+    def _send_status_periodically(self) -> None:
+        # `receive` reports a failed connection.
+        with contextlib.suppress(psycopg.Error):
+            while not self._pool.cancelled.wait(_STATUS_INTERVAL_SECONDS):
+                self._send_status(is_reply_requested=True)

@@ -1,0 +1,263 @@
+"""A session: the log of one slot, and the backfill that is tied to its positions."""
+
+import time
+
+import msgspec
+import numpy as np
+
+from crossfeed.model.changes import Changes, concatenate_changes
+from crossfeed.model.errors import DataError
+from crossfeed.model.positions import Checkpoint, LogOffset, Position
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, SourceSession, StateUpdate
+from crossfeed.sources.postgres import backfill, slot
+from crossfeed.sources.postgres.catalog import fetch_catalog
+from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
+from crossfeed.sources.postgres.decoding import RowDecoder
+from crossfeed.sources.postgres.moved_rows import IncompleteRow, MovedRows
+from crossfeed.sources.postgres.pgoutput import Messages
+from crossfeed.sources.postgres.prerequisites import check_prerequisites
+from crossfeed.sources.postgres.publication import is_published, update_publication
+from crossfeed.sources.postgres.replication import MAX_BATCH_BYTES, ReplicationStream, connect_replication
+from crossfeed.sources.postgres.schema_changes import RELOAD_HINT, CapturedSchema, SchemaMonitor
+from crossfeed.sources.postgres.table_log import IndexedMessages, TableLog
+from crossfeed.sources.postgres.transactions import (
+    Snapshot,
+    fetch_head_lsn,
+    format_lsn,
+    wait_for_writers,
+    wait_until_visible,
+)
+
+_FORMAT_VERSION = 1
+
+
+class ResumeToken(msgspec.Struct, frozen=True):
+    """`invisible_xids` committed before the checkpoint, but were not yet visible to queries."""
+
+    format_version: int
+    log_identity: slot.LogIdentity
+    invisible_xids: list[int]
+
+
+class SessionState(msgspec.Struct, frozen=True):
+    """The state snapshot, which is stored only when it changes."""
+
+    format_version: int
+    schema: CapturedSchema
+    incomplete_rows: dict[str, list[IncompleteRow]]
+
+
+class PostgresSession(SourceSession):
+    def __init__(self, context: ShardContext, request: SessionRequest) -> None:
+        self._context = context
+        self._request = request
+        self._pool = ConnectionPool(context)
+        self._generation = request.checkpoint.position.generation if request.checkpoint else 1
+        self._lsn = request.checkpoint.position.offset if request.checkpoint else 0
+        self._checkpoint: Checkpoint | None = None  # None if changes have been returned since the last one.
+        self._is_in_transaction = False
+        self._current_xid = 0
+        self._invisible_xids: list[int] = []
+        self._stored_state = request.state[-1] if request.state else b""
+        self._moved_rows: dict[str, MovedRows] = {}
+        replication = None
+        try:
+            with self._pool.acquire() as connection:
+                state = SessionState(_FORMAT_VERSION, CapturedSchema(), {})
+                if request.checkpoint is None:
+                    self._check_prerequisites(connection)
+                elif self._stored_state:
+                    state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
+                replication = connect_replication(self._pool)
+                self._start_capture(connection, replication, state)
+        except BaseException:
+            self._pool.close()
+            if replication:
+                replication.close()
+            raise
+
+    def read_log(self, duration: float) -> LogBatch:
+        with translate_errors(self._context):
+            buffer = self._stream.messages
+            self._stream.receive(duration)
+            messages = Messages.parse(buffer.data, buffer.offsets)
+            boundary = messages.find_last_boundary(self._is_in_transaction)
+            if boundary is None and buffer.byte_count < MAX_BATCH_BYTES:
+                return LogBatch({}, self._checkpoint)
+            count, lsn = boundary or (len(messages), self._lsn)
+            if boundary and self._checkpoint and lsn <= self._lsn and not self._has_incomplete_rows():
+                buffer.discard(count)
+                return LogBatch({}, self._checkpoint)
+            with self._pool.acquire() as connection:
+                snapshot = self._monitor.check_catalog(connection)
+            if snapshot is None:
+                time.sleep(duration if buffer.byte_count >= MAX_BATCH_BYTES else 0)
+                return LogBatch({}, self._checkpoint)
+            changes = self._decode_changes(messages.get_prefix(count), snapshot)
+            buffer.discard(count)
+            self._is_in_transaction = boundary is None
+            self._lsn = max(self._lsn, lsn)
+            if self._is_in_transaction or self._lsn < self._first_checkpoint_lsn:
+                self._checkpoint = None
+                return LogBatch(changes, None)
+            return self._build_checkpoint_batch(changes)
+
+    def acknowledge(self, checkpoint: Checkpoint) -> None:
+        with translate_errors(self._context):
+            self._stream.acknowledge(checkpoint.position.offset)
+
+    def fetch_head(self) -> LogOffset:
+        with self._pool.acquire() as connection:
+            return (self._generation, fetch_head_lsn(connection))
+
+    def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
+        leaf_oids = [leaf.oid for leaf in self._monitor.schema.catalog.tables[table.name].leaves]
+        with self._pool.acquire() as connection:
+            wait_until_visible(connection, _decode_token(start).invisible_xids)
+            return backfill.plan_chunks(connection, table, leaf_oids, self._request.chunk_row_count)
+
+    def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
+        decoder = RowDecoder(self._context.label, table, self._table_logs[table.name].decoder.column_types)
+        with self._pool.acquire() as connection:
+            rows = backfill.read_rows(connection, decoder, descriptor)
+            return Chunk(rows, (self._generation, fetch_head_lsn(connection)))
+
+    def try_end_backfill(self, table: TableSchema) -> bool:
+        if (moved_rows := self._moved_rows.get(table.name)) is None:
+            return True
+        moved_rows.has_passed_chunks = True
+        if moved_rows.rows:
+            with translate_errors(self._context):
+                moved_rows.hold_snapshot(self._pool, self._invisible_xids)
+        return not moved_rows.rows
+
+    def close(self) -> None:
+        self._pool.close()
+        self._stream.close()
+        for moved_rows in self._moved_rows.values():
+            moved_rows.close()
+
+    def _has_incomplete_rows(self) -> bool:
+        return any(moved_rows.rows for moved_rows in self._moved_rows.values())
+
+    def _check_prerequisites(self, connection: Connection) -> None:
+        tables = self._request.tables
+        check_prerequisites(
+            connection, fetch_catalog(connection, [table.name for table in tables]).catalog, tables
+        )
+
+    def _start_capture(self, connection: Connection, replication: Connection, state: SessionState) -> None:
+        request, stored_columns = self._request, state.schema.columns
+        self._log_identity, end_lsn = slot.identify_log(replication)
+        if request.checkpoint:
+            token = _decode_token(request.checkpoint)
+            self._invisible_xids = token.invisible_xids
+            slot.check_log_identity(
+                self._context.label, token.log_identity, self._lsn, self._log_identity, end_lsn
+            )
+            slot.check_slot(connection, self._lsn)
+        self._monitor = SchemaMonitor(connection, request.tables, state.schema)
+        if request.checkpoint:
+            check_prerequisites(connection, state.schema.catalog, request.tables)
+            slot.release_slot(connection)
+        else:
+            slot.drop_slot(connection)
+        # The slot decodes each change with the catalog of its time, so the publication must exist first.
+        update_publication(connection, state.schema.catalog, request.tables)
+        self._monitor.capture_all_columns(connection)
+        if request.checkpoint is None:
+            self._lsn = slot.create_slot(replication)
+        self._first_checkpoint_lsn = self._lsn
+        if state.schema.columns != stored_columns:
+            # The log lacks what open transactions wrote before their table was published, and older tuples
+            # may lack a new column. So the first checkpoint must come after both.
+            tables = state.schema.catalog.tables
+            new_tables = [table for name, table in tables.items() if name not in stored_columns]
+            wait_for_writers(connection, [leaf.oid for table in new_tables for leaf in table.leaves])
+            self._first_checkpoint_lsn = fetch_head_lsn(connection)
+        self._are_tables_changing = state.schema.columns.keys() != stored_columns.keys()
+        self._table_logs = {
+            table.name: self._create_table_log(table, stored_columns) for table in request.tables
+        }
+        for name in request.backfilling_tables & self._table_logs.keys():
+            self._moved_rows[name] = MovedRows(
+                self._table_logs[name].decoder, state.incomplete_rows.get(name, [])
+            )
+        self._stream = ReplicationStream(replication, self._pool, self._lsn)
+        slot.check_slot(connection, self._lsn)
+
+    def _create_table_log(self, table: TableSchema, stored_columns: dict[str, list[str]]) -> TableLog:
+        catalog = self._monitor.schema.catalog
+        column_types = {
+            name: column_type
+            for name, column in catalog.tables[table.name].columns.items()
+            if (column_type := catalog.resolve_column_type(column))
+        }
+        new_columns = {column.name for column in table.columns} - set(stored_columns.get(table.name, ()))
+        return TableLog(RowDecoder(self._context.label, table, column_types), new_columns)
+
+    def _decode_changes(self, messages: Messages, snapshot: Snapshot) -> dict[str, Changes]:
+        begin_indexes, xids = messages.read_xids()
+        candidates = np.concatenate([np.array(self._invisible_xids, np.int64), snapshot.widen_xids(xids)])
+        self._invisible_xids = candidates[~snapshot.is_visible(candidates)].tolist()
+        xids = np.concatenate([[self._current_xid], xids])
+        self._current_xid = int(xids[-1])
+        indexed, schema = IndexedMessages.build(messages), self._monitor.schema
+        self._check_relations(indexed)
+        changes = {}
+        for name, table_log in self._table_logs.items():
+            leaf_oids = {leaf.oid for leaf in schema.catalog.tables[name].leaves}
+            wire_changes = table_log.extract_changes(
+                indexed, leaf_oids, schema.empty_partitions, schema.catalog.types
+            )
+            if wire_changes is None:
+                continue
+            if moved_rows := self._moved_rows.get(name):
+                moved_rows.track_changes(
+                    wire_changes, xids[np.searchsorted(begin_indexes, wire_changes.message_indexes)]
+                )
+            changes[name] = wire_changes.decode(table_log.decoder)
+        return changes
+
+    def _check_relations(self, indexed: IndexedMessages) -> None:
+        """Detect a partition that was added and removed between two readings of the catalog."""
+        catalog = self._monitor.schema.catalog
+        is_partitioned = any(table.root.kind == "p" for table in catalog.tables.values())
+        if not indexed.relations or not is_partitioned or self._are_tables_changing:
+            return
+        known_oids = {relation.oid for table in catalog.tables.values() for relation in table.relations}
+        for _, relation in indexed.relations:
+            if relation.oid not in known_oids and not self._is_published(relation.oid):
+                raise DataError(
+                    f"{self._context.label}: partition {relation.name} was detached or dropped", RELOAD_HINT
+                )
+
+    def _is_published(self, oid: int) -> bool:
+        with self._pool.acquire() as connection:
+            return is_published(connection, oid)
+
+    def _build_checkpoint_batch(self, changes: dict[str, Changes]) -> LogBatch:
+        schema = self._monitor.schema
+        for name, moved_rows in self._moved_rows.items():
+            if completions := moved_rows.complete_rows(self._lsn, schema.catalog.tables[name]):
+                changes[name] = (
+                    concatenate_changes([changes[name], completions]) if name in changes else completions
+                )
+        self._are_tables_changing = False
+        for table_log in self._table_logs.values():
+            table_log.new_columns = ()
+        token = ResumeToken(_FORMAT_VERSION, self._log_identity, self._invisible_xids)
+        position = Position(self._generation, self._lsn, format_lsn(self._lsn))
+        self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(token))
+        incomplete_rows = {
+            name: list(moved.rows.values()) for name, moved in self._moved_rows.items() if moved.rows
+        }
+        state = msgspec.msgpack.encode(SessionState(_FORMAT_VERSION, schema, incomplete_rows))
+        state_update = None if state == self._stored_state else StateUpdate(state, is_snapshot=True)
+        self._stored_state = state
+        return LogBatch(changes, self._checkpoint, state_update)
+
+
+def _decode_token(checkpoint: Checkpoint) -> ResumeToken:
+    return msgspec.msgpack.decode(checkpoint.resume_token, type=ResumeToken)

@@ -1,0 +1,41 @@
+"""The connector's entry point."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+
+from crossfeed.config.sources import PostgresConfig
+from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.postgres.catalog import fetch_catalog
+from crossfeed.sources.postgres.connection import Connection, ConnectionPool
+from crossfeed.sources.postgres.prerequisites import check_prerequisites
+from crossfeed.sources.postgres.publication import drop_publication
+from crossfeed.sources.postgres.session import PostgresSession
+from crossfeed.sources.postgres.slot import drop_slot
+from crossfeed.sources.postgres.tables import describe_table
+
+
+class PostgresSource(Source[PostgresConfig]):
+    """One PostgreSQL database, captured through a publication and a logical replication slot."""
+
+    def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
+        with self._connect() as connection:
+            return describe_table(connection, name_parts)
+
+    def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
+        with self._connect() as connection:
+            catalog = fetch_catalog(connection, [table.name for table in tables]).catalog
+            check_prerequisites(connection, catalog, tables)
+
+    def open_session(self, request: SessionRequest) -> SourceSession:
+        return PostgresSession(self.context, request)
+
+    def drop(self) -> None:
+        with self._connect() as connection:
+            drop_slot(connection)
+            drop_publication(connection)
+
+    @contextmanager
+    def _connect(self) -> Iterator[Connection]:
+        with closing(ConnectionPool(self.context)) as pool, pool.acquire() as connection:
+            yield connection

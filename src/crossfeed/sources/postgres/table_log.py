@@ -1,0 +1,177 @@
+"""Extraction of one table's changes from the replication stream."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.errors import DataError
+from crossfeed.sources.postgres import kernels
+from crossfeed.sources.postgres.decoding import Fields, RowDecoder
+from crossfeed.sources.postgres.kernels import Integers
+from crossfeed.sources.postgres.pgoutput import DELETE, Messages, Relation
+from crossfeed.sources.postgres.types import CatalogType, resolve_type
+
+
+@dataclass(frozen=True)
+class WireChanges:
+    """`Changes` whose values are still in the wire format, and valid until their messages are discarded.
+
+    Attributes:
+        message_indexes: The index of each change's message.
+        old_keys: Equal to the key in `columns`, except where the operation is `MOVE`.
+    """
+
+    message_indexes: Integers
+    operations: NDArray[np.uint8]
+    columns: dict[str, Fields]
+    old_keys: dict[str, Fields]
+    truncate: bool
+
+    def decode(self, decoder: RowDecoder) -> Changes:
+        masks = {name: fields.lengths == kernels.UNCHANGED for name, fields in self.columns.items()}
+        return Changes(
+            decoder.decode(self.columns),
+            self.operations,
+            {name: mask for name, mask in masks.items() if mask.any()},
+            decoder.decode(self.old_keys) if (self.operations == Operation.MOVE).any() else None,
+            self.truncate,
+        )
+
+
+@dataclass(frozen=True)
+class IndexedMessages:
+    """`messages`, with the parts that are parsed once for all tables."""
+
+    messages: Messages
+    change_indexes: Integers
+    change_oids: Integers
+    relations: list[tuple[int, Relation]]
+    truncations: list[tuple[int, set[int]]]
+
+    @staticmethod
+    def build(messages: Messages) -> "IndexedMessages":
+        relations, truncations = list(messages.read_relations()), list(messages.read_truncations())
+        return IndexedMessages(messages, *messages.read_row_changes(), relations, truncations)
+
+
+class TableLog:
+    """Follows the relations that store one table's rows: the table itself, or its partitions.
+
+    Attributes:
+        new_columns: Columns that need not be captured yet. They are NULL in tuples that predate them.
+    """
+
+    def __init__(self, decoder: RowDecoder, new_columns: Collection[str]) -> None:
+        self.decoder = decoder
+        self.new_columns = new_columns
+        table = decoder.table
+        other_names = [column.name for column in table.columns if column.name not in table.primary_key]
+        self._column_names = [*table.primary_key, *other_names]
+        self._layouts: dict[int, list[int]] = {}
+
+    def extract_changes(
+        self,
+        indexed: IndexedMessages,
+        leaf_oids: set[int],
+        empty_oids: set[int],
+        types: Mapping[int, CatalogType],
+    ) -> WireChanges | None:
+        """Return the changes to the relations `leaf_oids`, if any.
+
+        `empty_oids` are partitions that have had no row in the log so far. This call updates it.
+        """
+        is_selected = np.isin(indexed.change_oids, list(leaf_oids))
+        indexes, oids = indexed.change_indexes[is_selected], indexed.change_oids[is_selected]
+        layouts, layout_indexes = self._assign_layouts(indexed, leaf_oids, indexes, oids, types)
+        first = None
+        for index, truncated_oids in indexed.truncations:
+            if truncated_oids & leaf_oids:
+                first = int(np.searchsorted(indexes, index))
+                self._check_truncation(leaf_oids - truncated_oids - (empty_oids - set(oids[:first].tolist())))
+        if empty_oids:
+            empty_oids -= set(np.unique(oids).tolist())
+        if first is None and not len(indexes):
+            return None
+        return self._split(
+            indexed.messages, indexes[first:], layouts, layout_indexes[first:], first is not None
+        )
+
+    def _check_truncation(self, remaining_oids: set[int]) -> None:
+        if remaining_oids:
+            raise DataError(
+                f"{self.decoder.label}: a partition of table {self.decoder.table.name!r} was truncated, "
+                "and the log does not list the rows that it had"
+            )
+
+    def _assign_layouts(
+        self,
+        indexed: IndexedMessages,
+        leaf_oids: set[int],
+        indexes: Integers,
+        oids: Integers,
+        types: Mapping[int, CatalogType],
+    ) -> tuple[Integers, Integers]:
+        """Return `layouts` and `layout_indexes` for `kernels.split_tuples`."""
+        known_oids = sorted(self._layouts)
+        layouts = [self._layouts[oid] for oid in known_oids]
+        layout_indexes = np.searchsorted(np.array(known_oids, np.int64), oids)
+        for index, relation in indexed.relations:
+            if relation.oid in leaf_oids:
+                self._layouts[relation.oid] = self._build_layout(relation, types)
+                first = np.searchsorted(indexes, index)
+                layout_indexes[first:][oids[first:] == relation.oid] = len(layouts)
+                layouts.append(self._layouts[relation.oid])
+        padded_layouts = np.full((len(layouts), max(map(len, layouts), default=0)), -1, np.int64)
+        for padded_layout, layout in zip(padded_layouts, layouts, strict=True):
+            padded_layout[: len(layout)] = layout
+        return padded_layouts, layout_indexes
+
+    def _build_layout(self, relation: Relation, types: Mapping[int, CatalogType]) -> list[int]:
+        """Return the index in `_column_names` of each of the relation's columns, or -1."""
+        layout = [-1] * len(relation.columns)
+        fields = {column.name: field for field, column in enumerate(relation.columns)}
+        for column_index, name in enumerate(self._column_names):
+            column = relation.columns[fields[name]] if name in fields else None
+            column_type = column and resolve_type(column.type_oid, column.type_modifier, types)
+            if column is None:
+                problem = "was dropped or renamed"
+            elif not (column_type and column_type.has_same_wire_format(self.decoder.column_types[name])):
+                problem = "changed its type"
+            elif name in self.decoder.table.primary_key and not column.is_identity:
+                problem = "is in the key, and no longer in the replica identity"
+            else:
+                layout[fields[name]] = column_index
+                continue
+            if name not in self.new_columns:
+                raise DataError(f"{self.decoder.label}: column {name!r} of table {relation.name} {problem}")
+        return layout
+
+    def _split(
+        self,
+        messages: Messages,
+        indexes: Integers,
+        layouts: Integers,
+        layout_indexes: Integers,
+        truncate: bool,
+    ) -> WireChanges:
+        table, column_count = self.decoder.table, len(self._column_names)
+        key_count = len(table.primary_key)
+        starts = np.zeros((column_count + key_count, len(indexes)), np.int64)
+        lengths = np.full_like(starts, kernels.NULL)
+        is_move = np.zeros(len(indexes), np.bool_)
+        kinds, positions = messages.kinds[indexes], messages.get_tuple_positions(indexes)
+        kernels.split_tuples(
+            messages.data, positions, kinds, layout_indexes, layouts, key_count, starts, lengths, is_move
+        )
+        is_delete = kinds == DELETE
+        lengths[key_count:column_count, is_delete] = kernels.NULL
+        operations = np.full(len(indexes), Operation.UPSERT, np.uint8)
+        operations[is_delete] = Operation.DELETE
+        operations[is_move] = Operation.MOVE
+        fields = [Fields(messages.data, *pair) for pair in zip(starts, lengths, strict=True)]
+        columns = {column.name: fields[self._column_names.index(column.name)] for column in table.columns}
+        old_keys = dict(zip(table.primary_key, fields[column_count:], strict=True))
+        return WireChanges(indexes, operations, columns, old_keys, truncate)

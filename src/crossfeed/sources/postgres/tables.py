@@ -1,0 +1,142 @@
+"""Description of a table for the planner, and the conditions under which it can be captured."""
+
+import difflib
+from collections.abc import Sequence
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.schema import Column, TableDescription, TableSchema
+from crossfeed.sources.postgres.catalog import Catalog, CatalogColumn, CatalogTable, fetch_catalog
+from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.names import DEFAULT_SCHEMA, format_table_name, quote_table_name
+
+GENERATED_COLUMNS_VERSION = 180000
+"""The first server version that can publish stored generated columns."""
+
+_RELATION_KINDS = {"v": "a view", "m": "a materialized view", "f": "a foreign table"}
+_NAMES_QUERY = """
+SELECT nspname, relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND nspname !~ '^pg_' AND nspname <> 'information_schema'
+  AND (lower(nspname COLLATE "C") = lower(%(schema)s COLLATE "C")
+       OR lower(relname COLLATE "C") = lower(%(table)s COLLATE "C"))
+"""
+# Scales the last analyzed row density to the current size, as PostgreSQL's planner does.
+_ROW_COUNT_QUERY = """
+SELECT coalesce(sum(CASE WHEN reltuples > 0 AND relpages > 0
+    THEN reltuples / relpages * pg_relation_size(oid) / current_setting('block_size')::int
+    ELSE pg_relation_size(oid) / (28 + 12 * relnatts) END), 0)::bigint
+FROM pg_class WHERE oid = ANY(%s::oid[])
+"""
+
+
+def describe_table(connection: Connection, name_parts: Sequence[str]) -> TableDescription:
+    """Implement `Source.describe_table`."""
+    name = _resolve_table_name(connection, name_parts)
+    catalog = fetch_catalog(connection, [name]).catalog
+    table = check_table(connection, catalog, name)
+    columns, unsupported_columns = [], {}
+    for column_name, column in table.columns.items():
+        if reason := get_unsupported_reason(connection, catalog, column):
+            unsupported_columns[column_name] = reason
+        elif column_type := catalog.resolve_column_type(column):
+            columns.append(Column(column_name, column_type.sql_type))
+    [(row_count,)] = connection.query(_ROW_COUNT_QUERY, [[leaf.oid for leaf in table.leaves]])
+    schema = TableSchema(connection.context.source_name, name, tuple(columns), table.key)
+    return TableDescription(schema, row_count, unsupported_columns)
+
+
+def get_unsupported_reason(connection: Connection, catalog: Catalog, column: CatalogColumn) -> str | None:
+    """Return why `column` cannot be captured, if it cannot."""
+    if column.generated == "v":
+        return "virtual generated columns are not in PostgreSQL's log"
+    if column.generated and connection.info.server_version < GENERATED_COLUMNS_VERSION:
+        return "generated columns are not in the log before PostgreSQL 18"
+    if column.dimension_count > 1:
+        return "multidimensional arrays are not supported"
+    if catalog.resolve_column_type(column) is None:
+        return f"PostgreSQL type {column.type_name} is not supported"
+    return None
+
+
+def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogTable:
+    """Return the table `name`. Raise `ConfigError` unless it can be published safely and read by key."""
+    prefix = f"{connection.context.label}: table {name!r}"
+    if (table := catalog.tables.get(name)) is None:
+        raise ConfigError(f"{prefix} does not exist", "Correct the table's name in the view's SQL.")
+    for relation in table.leaves:
+        if relation.kind != "r":
+            kind = _RELATION_KINDS.get(relation.kind, "not a table")
+            raise ConfigError(
+                f"{prefix} has no change log, because {relation.name} is {kind}",
+                "Use the underlying tables in the view's SQL.",
+            )
+        if relation.persistence != "p":
+            raise ConfigError(
+                f"{prefix} has no change log, because {relation.name} is unlogged",
+                f"Run: ALTER TABLE {relation.name} SET LOGGED;",
+            )
+    if table.root.kind == "r" and len(table.relations) > 1:
+        raise ConfigError(
+            f"{prefix} has inheritance children, across which its key is not unique",
+            "Use declarative partitioning, or name a child table in the view's SQL.",
+        )
+    if not table.key:
+        raise ConfigError(
+            f"{prefix} has no primary key, or only a deferrable one",
+            f"Run: ALTER TABLE {quote_table_name(name)} ADD PRIMARY KEY (...); or set REPLICA IDENTITY "
+            "USING INDEX to a unique index on NOT NULL columns.",
+        )
+    for column_name in table.key:
+        if reason := get_unsupported_reason(connection, catalog, table.columns[column_name]):
+            raise ConfigError(
+                f"{prefix} has the key column {column_name!r}, which cannot be read: {reason}",
+                "Set REPLICA IDENTITY USING INDEX to a unique index on other NOT NULL columns.",
+            )
+    _check_replica_identity(prefix, table)
+    return table
+
+
+def _check_replica_identity(prefix: str, table: CatalogTable) -> None:
+    has_virtual_column = any(column.generated == "v" for column in table.columns.values())
+    for leaf in table.leaves:
+        if leaf.replica_identity == "f":
+            if not has_virtual_column:
+                continue
+            problem = "is FULL and includes a virtual generated column, so publishing would fail its updates"
+        elif not leaf.identity_key:
+            problem = "is NOTHING or a missing index, so publishing would fail its updates and deletes"
+        elif not set(table.key) <= set(leaf.identity_key):
+            problem = f"does not include the key ({', '.join(table.key)})"
+        else:
+            continue
+        raise ConfigError(
+            f"{prefix} cannot be captured: the replica identity of {leaf.name} {problem}",
+            f"Run: ALTER TABLE {leaf.name} REPLICA IDENTITY DEFAULT;",
+        )
+
+
+def _resolve_table_name(connection: Connection, name_parts: Sequence[str]) -> str:
+    label, written_name = connection.context.label, ".".join(name_parts)
+    if len(name_parts) not in (1, 2):
+        raise ConfigError(
+            f"{label}: {written_name!r} is not a table name", "Write SOURCE.TABLE or SOURCE.SCHEMA.TABLE."
+        )
+    schema, table = (DEFAULT_SCHEMA, *name_parts)[-2:]
+    candidates = connection.query(_NAMES_QUERY, {"schema": schema, "table": table})
+    matches = [
+        pair for pair in candidates if (pair[0].lower(), pair[1].lower()) == (schema.lower(), table.lower())
+    ]
+    if (schema, table) in matches:
+        return format_table_name(schema, table)
+    names = sorted(format_table_name(*pair) for pair in matches)
+    if len(names) == 1:
+        return names[0]
+    if names:
+        raise ConfigError(
+            f"{label}: table name {written_name!r} is ambiguous", f"Write one of: {', '.join(names)}."
+        )
+    similar_tables = difflib.get_close_matches(table, {pair[1] for pair in candidates})
+    names = sorted(format_table_name(*pair) for pair in candidates if pair[1] in similar_tables)
+    raise ConfigError(
+        f"{label}: table {written_name!r} does not exist in database {connection.info.dbname!r}",
+        f"Did you mean {' or '.join(names)}?" if names else "Correct the table's name in the view's SQL.",
+    )
