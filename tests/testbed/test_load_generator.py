@@ -1,7 +1,7 @@
 """The commit record must equal what the stores hold, and each position must equal the store's own log."""
 
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import bson
 import psycopg
@@ -16,6 +16,8 @@ from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.record import parse_position
+from crossfeed.testbed.servers import PostgresServer
+from crossfeed.testbed.stores.postgres import WalCommitReader
 
 RATES = LoadRates(orders=1500, shipments=500, tiers=200, rates=10, fanout_interval_seconds=2)
 DURATION_SECONDS = 3
@@ -234,3 +236,19 @@ def test_same_seed_gives_same_changes_and_failed_writer_is_reported(tmp_path):
 def test_invalid_setting_is_refused(build):
     with pytest.raises(ConfigError):
         build()
+
+
+def test_wal_reader_returns_each_commit_once_when_the_lsn_gains_a_digit(tmp_path):
+    with (
+        PostgresServer(tmp_path, {"wal_init_zero": "off"}) as server,
+        closing(WalCommitReader(server.url)) as reader,
+        psycopg.connect(server.url, autocommit=True) as connection,
+    ):
+        connection.execute("CREATE TABLE items (id int)")
+        reader.read_commits()
+        xids = []
+        for _ in range(16):  # Passes 0/10000000.
+            xids += connection.execute("INSERT INTO items VALUES (1) RETURNING xmin::text::bigint").fetchone()
+            connection.execute("SELECT pg_switch_wal()")
+        commits = reader.read_commits() + reader.read_commits()
+    assert [xid for xid, _ in commits if xid in xids] == xids

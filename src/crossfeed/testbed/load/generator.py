@@ -22,7 +22,7 @@ from crossfeed.testbed.record import CommitRecord
 from crossfeed.testbed.servers.process import GuardedProcess
 from crossfeed.testbed.stores.postgres import WalCommitReader
 
-_CHANGES_PER_WRITER_SECOND = {"orders": 5_000, "shipments": 1_700}
+_CHANGES_PER_WRITER_SECOND = {"orders": 2_500, "shipments": 1_700}
 _WAL_READ_INTERVAL_SECONDS = 1.0
 
 

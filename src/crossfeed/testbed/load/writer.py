@@ -47,6 +47,8 @@ class Writer:
         self._next_sequence = (spec.run_index << _SEQUENCE_BITS_PER_RUN) + 1
         self._report = WriterReport()
         self._start_time = 0.0
+        # The first conversion makes pyarrow import modules, which would delay the schedule.
+        self._table.render_rows(np.zeros(1), np.zeros((1, len(self._table.code_names)))).to_pylist()
 
     def run_schedule(self) -> WriterReport:
         while not self.is_started:

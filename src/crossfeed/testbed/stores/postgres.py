@@ -28,9 +28,9 @@ UPDATE orders SET order_id = input.new_id
 FROM json_to_recordset(%s::json) AS input (old_id bigint, new_id bigint) WHERE orders.order_id = input.old_id
 """
 _READ_COMMITS_SQL = """
-SELECT xid::text::bigint, (end_lsn - '0/0')::bigint, start_lsn::text
+SELECT xid::text::bigint, (end_lsn - '0/0')::bigint AS end_lsn, start_lsn::text
 FROM pg_get_wal_records_info(%s::pg_lsn, pg_current_wal_flush_lsn())
-WHERE resource_manager = 'Transaction' AND record_type = 'COMMIT' ORDER BY start_lsn
+WHERE resource_manager = 'Transaction' AND record_type = 'COMMIT' ORDER BY end_lsn
 """
 
 
@@ -53,6 +53,7 @@ class OrdersWriter(StoreWriter):
     def finish_loading(self) -> None:
         self._connection.execute("ALTER TABLE orders ADD PRIMARY KEY (order_id)")
         self._connection.execute("VACUUM ANALYZE orders")
+        self._connection.execute("CHECKPOINT")  # Otherwise its writes would delay the first commits.
 
     def commit_transaction(self, statements: Sequence[Statement]) -> int:
         if len(statements) == 1:
