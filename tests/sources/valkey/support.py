@@ -1,6 +1,7 @@
 """A Valkey source with a hash table and a string table, and their rows as a plain client reads them."""
 
 import contextlib
+import re
 
 import valkey
 
@@ -66,14 +67,18 @@ def start_replica(url, tables=TABLES, **options):
 
 def fetch_expected_rows(client):
     """Return the rows of `TABLES` in the client's database."""
+    keys = [key for key in client.keys("*") if re.fullmatch(rb"(tier|note):\d+", key)]
+    pipeline = client.pipeline()
+    pipeline.execute_command("SELECT", client.client_info().split(b" db=")[1].split()[0])
+    for key in keys:
+        pipeline.execute_command(*(("HMGET", key, "tier", "points") if b"tier" in key else ("GET", key)))
     rows = {"tiers": {}, "notes": {}}
-    for key in client.keys("*"):
-        prefix, _, suffix = key.partition(b":")
-        if prefix == b"tier" and suffix.isdigit() and client.type(key) == b"hash":
-            tier, points = client.hmget(key, "tier", "points")
-            rows["tiers"][(int(suffix),)] = build_tier_row(int(suffix), tier, points)
-        elif prefix == b"note" and suffix.isdigit() and client.type(key) == b"string":
-            rows["notes"][(int(suffix),)] = {"note_id": int(suffix), "body": client.get(key)}
+    for key, reply in zip(keys, pipeline.execute(raise_on_error=False)[1:], strict=True):
+        row_id = int(key.partition(b":")[2])
+        if isinstance(reply, list):
+            rows["tiers"][(row_id,)] = build_tier_row(row_id, *reply)
+        elif isinstance(reply, bytes):
+            rows["notes"][(row_id,)] = {"note_id": row_id, "body": reply}
     return rows
 
 

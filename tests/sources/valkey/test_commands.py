@@ -34,7 +34,7 @@ MODELLED_COMMANDS = [
     "APPEND note:2 !; APPEND note:3 a; SETRANGE note:2 1 EE; SETRANGE note:1 5 x; SETRANGE note:4 2 y",
     "DEL tier:1 note:1; UNLINK tier:2; DELIFEQ note:2 hello; EXPIRE tier:3 -1",
     "RENAME tier:1 tier:2; RENAMENX note:1 note:5; RENAME tier:3 elsewhere; RENAME note:2 note:2",
-    "COPY tier:1 tier:4; COPY note:1 note:2 REPLACE; COPY tier:3 tier:9 DB 1; MOVE tier:3 1",
+    "COPY note:1 note:2 REPLACE; COPY tier:3 tier:9 DB 1; MOVE tier:3 1",
     "SUNIONSTORE tier:1 set; ZUNIONSTORE note:1 1 sorted; SINTERSTORE note:2 missing; RENAME tier:1 tier:2",
     "DEL tier:1; LPUSH tier:1 tier:2; SADD set tier:2; PUBLISH tier:2 a; HSET note:5 body a",
     "HSET tier:1:history tier old; HSET xtier:1 tier old",
@@ -47,7 +47,7 @@ REREAD_COMMANDS = [
     "HDEL tier:3 tier; HDEL tier:1 tier points; HGETDEL tier:2 FIELDS 1 other",
     "HSETEX tier:3 PXAT 1 FIELDS 1 tier a; HGETEX tier:2 PXAT 1 FIELDS 1 other",
     "RENAME staged tier:1; HINCRBY tier:1 points 1; RENAME tier:1 tier:2; COPY text note:1 REPLACE",
-    "RENAME note:1 tier:1; RENAME tier:3 note:2",
+    "COPY tier:1 tier:4; RENAME note:1 tier:1; RENAME tier:3 note:2",
     "SELECT 1; MOVE tier:7 0; COPY note:7 note:1 DB 0 REPLACE; SELECT 0",
     "SORT set STORE tier:1; SORT missing STORE note:1",
     "GEORADIUS places 13 38 9 km STORE tier:1; GEOSEARCHSTORE note:1 places FROMMEMBER a BYRADIUS 1 km",
@@ -140,6 +140,14 @@ def test_write_to_expired_field_ignores_its_old_value(server, client, command):
         run_commands(client, f"HPEXPIRE tier:1 1 FIELDS 1 points; DEBUG SLEEP 0.01; {command}")
         assert_converges(replica, client)
         assert replica.rows["tiers"][(1,)]["points"] == 1
+
+
+def test_copy_omits_an_expired_field(server, client):
+    run_commands(client, "DEBUG SET-ACTIVE-EXPIRE 0; HSET tier:1 tier gold points 5")
+    with start_replica(server.url) as replica:
+        run_commands(client, "HPEXPIRE tier:1 1 FIELDS 1 points; DEBUG SLEEP 0.01; COPY tier:1 tier:2")
+        replica.catch_up()
+        assert replica.rows["tiers"][(2,)] == {"customer_id": 2, "tier": "gold", "points": None}
 
 
 def test_checkpoint_includes_the_delete_that_a_reread_causes(server, client):

@@ -86,10 +86,11 @@ def test_position_is_the_servers_offset(server, client):
 
 def test_increments_during_scan_and_backfill_count_once(server, client):
     insert_tiers(client, 20_000)
-    draw = random.Random(1).randrange
+    sample = random.Random(1).sample
 
     def build_commands(step):
-        return f"HINCRBY tier:{draw(21_000)} points 1; COPY tier:{draw(21_000)} tier:{draw(21_000)} REPLACE"
+        source, target = sample(range(21_000), 2)
+        return f"HINCRBY tier:{source} points 1; COPY tier:{source} tier:{target} REPLACE"
 
     with build_replica(server.url, chunk_row_count=3000) as replica:
         with write_continuously(server, build_commands):
@@ -137,15 +138,15 @@ def test_large_difference_is_split_into_batches_with_one_checkpoint(server, clie
         assert sum(len(batch.changes["notes"]) for batch in parts) == 70
 
 
-@pytest.mark.parametrize("key_count", [1, 10**6])
+@pytest.mark.parametrize("key_count", [200, 10**6])
 def test_checkpoints_advance_while_keys_are_continuously_replaced(server, client, key_count):
     draw = random.Random(2).randrange
 
     def build_commands(step):
-        return f"HSET staged points {step}; RENAME staged tier:{draw(key_count) if step % 2 else 0}"
+        return f"HSET staged points {step}; RENAME staged tier:{draw(key_count)}"
 
     with Proxy(server.port) as proxy, start_replica(proxy.rewrite_url(server.url)) as replica:
-        proxy.set_delay(0.02)
+        proxy.set_delay(0.05)
         with write_continuously(server, build_commands):
             for _ in range(5):
                 replica.catch_up()

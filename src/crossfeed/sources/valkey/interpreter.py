@@ -145,7 +145,9 @@ class Interpreter:
         for table in self._tables:
             value: Value = UNKNOWN
             if self.selected_database == self._database and table.match(source):
-                value = table.get(source)
+                # COPY omits hash fields that have expired but are not yet deleted, and no HDEL reports that.
+                if deletes_source or not table.layout.is_hash:
+                    value = table.get(source)
                 if deletes_source:
                     table.set(source, None)
             if database == self._database and table.match(target):
