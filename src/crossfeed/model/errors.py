@@ -1,5 +1,7 @@
 """The exception tree. The type of an error says whether a retry can succeed."""
 
+CONFIG_ERROR_EXIT_CODE = 2
+
 
 class CrossfeedError(Exception):
     """An error whose message names its cause, with an optional `hint` that names the fix.

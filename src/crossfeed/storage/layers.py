@@ -4,7 +4,7 @@ A view's state is a list of layers, oldest first. A layer holds a `Delta` of eac
 step writes one layer, and compaction replaces consecutive layers by their net effect.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -48,7 +48,7 @@ class LayerWriter:
         self._pieces: list[Piece] = []
         self._builder = ObjectBuilder(f"{name_prefix}-0")
 
-    def add_tables(self, relation: str, tables: Iterator[pa.Table], *, is_deleted: bool) -> None:
+    def add_tables(self, relation: str, tables: Iterable[pa.Table], *, is_deleted: bool) -> None:
         """Store `tables`, merging small ones and splitting large ones."""
         pending: list[pa.Table] = []
         pending_size = 0

@@ -49,7 +49,7 @@ class Manifest:
     def replace_layers(
         self, store: ObjectStore, name: str, start: int, end: int, merged: Layer
     ) -> "Manifest":
-        """Write the node `name`, in which `merged` replaces `layers[start:end]` with no change of contents."""
+        """Write the node `name`, in which the equivalent `merged` replaces `layers[start:end]`."""
         return self._write_node(store, name, (), (*self.layers[:start], merged, *self.layers[end:]), True)
 
     def _write_node(

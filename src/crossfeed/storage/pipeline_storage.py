@@ -58,7 +58,7 @@ def _open_metadata(config: Config) -> MetadataStore:
 def _open_objects(config: Config, metadata: MetadataStore, record: PipelineRecord) -> PipelineStorage:
     if record.format_version != FORMAT_VERSION:
         raise ConfigError(
-            f"the storage has format version {record.format_version}, and this release reads {FORMAT_VERSION}",
+            f"the storage has format version {record.format_version}; this release reads {FORMAT_VERSION}",
             "Upgrade Crossfeed.",
         )
     url = config.storage.url

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from crossfeed.model.addresses import Address
 from crossfeed.model.plan import Plan
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import Column, TableSchema
@@ -43,6 +44,15 @@ class ShardId(NamedTuple):
 def get_view_key(build: int) -> str:
     """Return the key of a build's `ViewRecord`, which is also the prefix of its objects."""
     return f"{VIEW_RECORD_PREFIX}{build}"
+
+
+class LeaseRecord(msgspec.Struct, frozen=True):
+    """The active process of a role. `epoch` rises with each holder, and `renewal_count` while it lives."""
+
+    epoch: int
+    holder_id: str
+    address: Address | None
+    renewal_count: int = 0
 
 
 class PipelineRecord(msgspec.Struct, frozen=True):
@@ -77,8 +87,11 @@ class ViewDefinition(msgspec.Struct, frozen=True):
 
 
 class Catalog(msgspec.Struct, frozen=True):
+    """The builds of all views, oldest first. `epoch` is the coordinator that owns the record."""
+
     definitions: tuple[ViewDefinition, ...] = ()
     next_build: int = 1
+    epoch: int = 0
 
 
 class Cursor(msgspec.Struct, frozen=True):

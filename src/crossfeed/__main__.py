@@ -1,0 +1,3 @@
+from crossfeed.cli.main import main
+
+main()

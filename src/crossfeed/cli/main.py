@@ -1,0 +1,30 @@
+"""The entry point. Commands import what they need when they run, so that each process starts quickly."""
+
+import os
+import sys
+
+import typer
+
+from crossfeed.cli import pipeline, testbed
+from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
+
+app = typer.Typer(
+    help="Keep joined analytics tables fresh across databases, from their change logs.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+app.command("run")(pipeline.run_pipeline)
+app.command("node")(pipeline.run_node)
+app.command("demo")(testbed.run_demo)
+app.command("benchmark")(testbed.run_benchmark)
+
+
+def main() -> None:
+    # Crossfeed uses no linear algebra, and the library would start a thread per core in every process.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    try:
+        app(prog_name="crossfeed")
+    except CrossfeedError as error:
+        print(f"Error: {error}", file=sys.stderr)
+        sys.exit(CONFIG_ERROR_EXIT_CODE if isinstance(error, ConfigError) else 1)

@@ -1,0 +1,137 @@
+"""The commands that run a pipeline."""
+
+import asyncio
+import logging
+import os
+import signal
+import socket
+from collections.abc import Awaitable
+from enum import StrEnum
+from typing import TYPE_CHECKING, Annotated, NoReturn
+
+import typer
+
+from crossfeed.cli.options import DEFAULT_GATEWAY_ADDRESS, ConfigPath, WorkerCount
+from crossfeed.model.addresses import parse_address
+from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
+
+if TYPE_CHECKING:
+    from crossfeed.cluster.node import Node
+
+_logger = logging.getLogger(__name__)
+
+
+class Role(StrEnum):
+    CAPTURE = "capture"
+    WORKER = "worker"
+    COORDINATOR = "coordinator"
+    COMPACTOR = "compactor"
+    GATEWAY = "gateway"
+
+
+def _configure_logging(process_name: str) -> None:
+    logging.basicConfig(format=f"%(asctime)s %(levelname)s {process_name}[%(process)d] %(message)s")
+    logging.getLogger("crossfeed").setLevel(logging.INFO)
+
+
+def run_pipeline(
+    config_path: ConfigPath,
+    workers: WorkerCount = 2,
+    listen: Annotated[str, typer.Option(metavar="HOST:PORT", help="The address for SQL clients.")] = (
+        DEFAULT_GATEWAY_ADDRESS
+    ),
+) -> None:
+    """Run every role on this machine, and resume from storage."""
+    from crossfeed.cluster.catalog import store_catalog
+    from crossfeed.cluster.network import describe_bind_error
+    from crossfeed.cluster.supervisor import list_node_arguments, supervise
+    from crossfeed.config.loader import load_config
+    from crossfeed.serving.server import check_listen_address
+    from crossfeed.storage.file_lock import acquire_file_lock
+    from crossfeed.storage.pipeline_storage import open_storage
+
+    _configure_logging("supervisor")
+    config, address = load_config(config_path), parse_address(listen)
+    check_listen_address(config.gateway, address.host)
+    acquire_file_lock(config.local_directory / "run.lock", "another `crossfeed run`")
+    try:
+        socket.create_server(address, family=socket.getaddrinfo(*address)[0][0]).close()
+    except OSError as error:
+        raise describe_bind_error(address, error) from None
+    store_catalog(config, open_storage(config))
+    _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
+    raise typer.Exit(supervise(list_node_arguments(config_path, config, workers, address)))
+
+
+def run_node(
+    role: Annotated[Role, typer.Argument(metavar="ROLE", help=f"One of: {', '.join(Role)}.")],
+    config_path: ConfigPath,
+    listen: Annotated[
+        str | None,
+        typer.Option(
+            metavar="HOST:PORT",
+            help=f"For a gateway, the address for SQL clients (default {DEFAULT_GATEWAY_ADDRESS}). For a"
+            " worker or coordinator, the address for other nodes (default: any free port on loopback).",
+        ),
+    ] = None,
+    advertise: Annotated[
+        str | None, typer.Option(metavar="HOST", help="The name by which other nodes reach this one.")
+    ] = None,
+    source: Annotated[str, typer.Option(help="For capture, the source's name.")] = "",
+    shard: Annotated[int, typer.Option(help="For capture, the index into the source's urls.")] = 0,
+    workers: WorkerCount = 2,
+) -> None:
+    """Run one role of a cluster."""
+    # A node has no shutdown work: its recovery path is the same after any exit.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    from crossfeed.cluster.network import Network
+    from crossfeed.cluster.node import Node
+    from crossfeed.cluster.supervisor import exit_with_supervisor
+    from crossfeed.config.loader import load_config
+    from crossfeed.storage.pipeline_storage import open_storage
+
+    exit_with_supervisor()
+    _configure_logging(f"capture:{source}:{shard}" if role is Role.CAPTURE else role)
+    config = load_config(config_path)
+    address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
+    storage = open_storage(config)
+    node = Node(config, storage, Network(config.cluster, storage.pipeline_id), address, advertise)
+    asyncio.run(_exit_on_error(_start_role(role, node, source, shard, workers)))
+
+
+def _start_role(role: Role, node: "Node", source: str, shard: int, range_count: int) -> Awaitable[None]:
+    match role:
+        case Role.CAPTURE:
+            from crossfeed.cluster.capture.role import run_capture
+            from crossfeed.storage.records import ShardId
+
+            return run_capture(node, ShardId(source, shard))
+        case Role.WORKER:
+            from crossfeed.cluster.worker.role import run_worker
+
+            return run_worker(node)
+        case Role.COORDINATOR:
+            from crossfeed.cluster.coordinator.role import run_coordinator
+
+            return run_coordinator(node, range_count)
+        case Role.COMPACTOR:
+            from crossfeed.cluster.compactor import run_compactor
+
+            return run_compactor(node)
+        case Role.GATEWAY:
+            from crossfeed.serving.role import run_gateway
+
+            return run_gateway(node)
+
+
+async def _exit_on_error(role: Awaitable[None]) -> NoReturn:
+    """Run `role`. Exit at once if it fails, since a normal exit would wait for its blocked threads."""
+    exit_code = 1
+    try:
+        await role
+    except CrossfeedError as error:
+        _logger.error("%s", error)
+        exit_code = CONFIG_ERROR_EXIT_CODE if isinstance(error, ConfigError) else 1
+    except Exception:
+        _logger.exception("internal error")
+    os._exit(exit_code)

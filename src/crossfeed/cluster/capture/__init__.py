@@ -1,0 +1,1 @@
+"""The capture role: one source shard's log and backfills, stored as segments."""

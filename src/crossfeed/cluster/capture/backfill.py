@@ -1,0 +1,60 @@
+"""Reading of a session's unfinished backfills, beside its log."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from crossfeed.model.changes import Changes
+from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.positions import LogOffset
+from crossfeed.sources.base import SourceSession
+from crossfeed.storage.encoding import encode_header, read_header
+from crossfeed.storage.object_store import ObjectStore
+from crossfeed.storage.records import Backfill
+from crossfeed.storage.segments import write_segment
+
+
+@dataclass(frozen=True)
+class StoredObject:
+    """The next object of the backfill stream `prefix`. It is durable, but not registered yet.
+
+    It may be registered once the log's durable checkpoint has reached `high_offset`. Otherwise a crash
+    of the source could leave a stored chunk with writes that the log will never contain.
+    """
+
+    prefix: str
+    chunk_count: int
+    row_count: int = 0
+    high_offset: LogOffset = (0, 0)
+
+    def register_in(self, backfill: Backfill) -> Backfill:
+        if backfill.stream.prefix != self.prefix:
+            return backfill
+        return replace(
+            backfill,
+            stream=replace(backfill.stream, next_sequence=backfill.stream.next_sequence + 1),
+            chunk_count=self.chunk_count,
+            row_count=backfill.row_count + self.row_count,
+        )
+
+
+def store_remaining_chunks(
+    session: SourceSession, store: ObjectStore, backfill: Backfill, thread_count: int
+) -> Iterator[StoredObject]:
+    """Plan `backfill` if it is new, then read and store its unregistered chunks. Yields in stream order."""
+    stream, table = backfill.stream, backfill.table
+    if backfill.chunk_count is None:
+        descriptors = session.plan_backfill(table, backfill.start)
+        store.put(stream.get_name(0), encode_header(descriptors))
+        yield StoredObject(stream.prefix, len(descriptors))
+    else:
+        descriptors, _ = read_header(store, stream.get_name(0), list[bytes])
+
+    def store_chunk(index: int) -> StoredObject:
+        chunk = session.read_chunk(table, descriptors[index])
+        write_segment(store, stream.get_name(index + 1), {table.name: Changes.from_rows(chunk.rows)})
+        return StoredObject(stream.prefix, len(descriptors), chunk.rows.num_rows, chunk.high_offset)
+
+    indexes = range(backfill.stored_chunk_count, len(descriptors))
+    yield from map_in_threads(store_chunk, indexes, thread_count, lookahead=4 * thread_count)

@@ -1,0 +1,156 @@
+"""One session of capture, from opening the source's log until an error or a change of the catalog.
+
+Order of durability: a segment is written, then registered by a compare-and-swap, and only then
+acknowledged to the source. A crash at any point resumes at a checkpoint that the source still has, and
+segments written after that checkpoint are never registered. So each change is in the log exactly once.
+"""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from crossfeed.cluster.capture.backfill import StoredObject, store_remaining_chunks
+from crossfeed.cluster.capture.retention import add_backfills, assign_next_writer, release_consumed
+from crossfeed.model.positions import LogOffset
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.base import LogBatch, SessionRequest, Source, StateUpdate
+from crossfeed.storage.encoding import encode_header, read_header
+from crossfeed.storage.object_store import ObjectStore
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, ViewSnapshot
+from crossfeed.storage.segments import Stream, write_segment
+
+_HEAD_PROBE_INTERVAL = 0.5
+
+
+class CaptureSession:
+    """Captures `tables`, and starts the `missing_backfills` at the first checkpoint.
+
+    Attributes:
+        complete_at: A Unix time such that the durable checkpoint includes every commit made before it.
+            It comes from probes of the log's head, so it does not depend on the source's clock.
+    """
+
+    def __init__(
+        self,
+        source: Source,
+        store: ObjectStore,
+        record: OwnedRecord[CaptureRecord],
+        tables: Sequence[TableSchema],
+        missing_backfills: dict[str, list[int]],
+    ) -> None:
+        self.tables = tables
+        self.missing_backfills = missing_backfills
+        self._source = source
+        self._shard_id = ShardId(source.context.source_name, source.context.shard)
+        self._store = store
+        self._record = record
+        self._has_checkpoint = False
+        self._is_closed = threading.Event()
+        self._background_error: Exception | None = None
+        self._head_probes: deque[tuple[float, LogOffset]] = deque(maxlen=10_000)
+        self._stored_objects: deque[StoredObject] = deque()
+
+        # This write fails in a fenced process, before it can take the source's log from its successor.
+        record.write(assign_next_writer(record.value))
+        value = record.value
+        self.complete_at = value.complete_at if value.checkpoint else time.time()
+        self._next_sequence = value.log.next_sequence
+        state_names = map(value.state.get_name, range(value.state.first_sequence, value.state.next_sequence))
+        state = [read_header(store, name, bytes)[0] for name in state_names]
+        backfilling = {item.table.name for item in value.backfills if item.exact_from is None}
+        self._session = source.open_session(
+            SessionRequest(tables, value.checkpoint, state, frozenset(backfilling | missing_backfills.keys()))
+        )
+
+    def capture_batch(self, duration: float, views: ViewSnapshot) -> None:
+        """Read the log for about `duration` seconds, and make all progress durable."""
+        batch = self._session.read_log(duration)
+        if self._background_error:
+            raise self._background_error
+        record = self._store_batch(batch)
+        if batch.checkpoint is None:
+            return
+        if not self._has_checkpoint:
+            record = add_backfills(record, self._shard_id, self.tables, self.missing_backfills)
+        record = self._advance_backfills(record, batch.checkpoint.position.log_offset)
+        record = release_consumed(record, views, self._shard_id)
+        if record != self._record.value:
+            self._record.write(replace(record, complete_at=self.complete_at))
+        self._session.acknowledge(batch.checkpoint)
+        if not self._has_checkpoint:
+            self._has_checkpoint, self.missing_backfills = True, {}
+            self._start_thread(self._probe_head)
+            self._start_thread(lambda: self._run_backfills(record.backfills))
+
+    def close(self) -> None:
+        self._is_closed.set()
+        self._session.close()
+
+    def _store_batch(self, batch: LogBatch) -> CaptureRecord:
+        """Write the batch's objects, and return the record that registers all objects written so far."""
+        record = self._record.value
+        position = batch.checkpoint.position if batch.checkpoint else None
+        while position and self._head_probes and self._head_probes[0][1] <= position.log_offset:
+            self.complete_at = self._head_probes.popleft()[0]
+        ends_transaction = position is not None and self._next_sequence > record.log.next_sequence
+        if batch.changes or ends_transaction:
+            name = record.log.get_name(self._next_sequence)
+            write_segment(self._store, name, batch.changes, position, self.complete_at)
+            self._next_sequence += 1
+        return replace(
+            record,
+            log=replace(record.log, next_sequence=self._next_sequence),
+            state=self._store_state(record.state, batch.state_update) if batch.state_update else record.state,
+            checkpoint=batch.checkpoint,
+        )
+
+    def _store_state(self, stream: Stream, update: StateUpdate) -> Stream:
+        self._store.put(stream.get_name(stream.next_sequence), encode_header(update.data))
+        first_sequence = stream.next_sequence if update.is_snapshot else stream.first_sequence
+        return replace(stream, first_sequence=first_sequence, next_sequence=stream.next_sequence + 1)
+
+    def _advance_backfills(self, record: CaptureRecord, offset: LogOffset) -> CaptureRecord:
+        backfills = list(record.backfills)
+        while self._stored_objects and self._stored_objects[0].high_offset <= offset:
+            stored = self._stored_objects.popleft()
+            backfills = [stored.register_in(item) for item in backfills]
+        scanning = {item.table.name for item in backfills if item.stored_chunk_count != item.chunk_count}
+        for table in self.tables:
+            is_waiting = [item.table.name == table.name and item.exact_from is None for item in backfills]
+            if any(is_waiting) and table.name not in scanning and self._session.try_end_backfill(table):
+                backfills = [
+                    replace(item, exact_from=offset) if waits else item
+                    for item, waits in zip(backfills, is_waiting, strict=True)
+                ]
+        return replace(record, backfills=tuple(backfills))
+
+    def _start_thread(self, function: Callable[[], None]) -> None:
+        def run_and_keep_error() -> None:
+            try:
+                function()
+            except Exception as error:
+                self._background_error = error
+
+        threading.Thread(target=run_and_keep_error, daemon=True).start()
+
+    def _probe_head(self) -> None:
+        while not self._is_closed.is_set():
+            self._head_probes.append((time.time(), self._session.fetch_head()))
+            self._is_closed.wait(_HEAD_PROBE_INTERVAL)
+
+    def _run_backfills(self, backfills: Sequence[Backfill]) -> None:
+        thread_count = self._source.context.config.backfill_parallelism
+        for backfill in backfills:
+            if backfill.stored_chunk_count == backfill.chunk_count:
+                continue
+            for stored in store_remaining_chunks(self._session, self._store, backfill, thread_count):
+                self._stored_objects.append(stored)
+                is_needed = any(item.stream.prefix == stored.prefix for item in self._record.value.backfills)
+                if self._is_closed.is_set():
+                    return
+                if not is_needed:
+                    break

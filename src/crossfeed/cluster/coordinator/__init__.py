@@ -1,0 +1,1 @@
+"""The coordinator role: picks positions, assigns partitions and commits versions."""

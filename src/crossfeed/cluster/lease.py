@@ -1,0 +1,72 @@
+"""Election of the one active process of a role.
+
+A lease only avoids contention. Safety never depends on it: the new holder rewrites the role's records,
+after which every write of the old holder fails.
+"""
+
+import logging
+import secrets
+import threading
+import time
+
+import msgspec
+from msgspec.structs import replace
+
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.storage.metadata_store import ABSENT, MetadataStore
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.records import LeaseRecord
+
+COORDINATOR_LEASE_KEY = "leases/coordinator"
+LEASE_DURATION = 3.0
+_RENEWAL_INTERVAL = 0.5
+_logger = logging.getLogger(__name__)
+
+
+class Lease:
+    """Construction blocks until the lease `key` is free, or has not been renewed for `LEASE_DURATION`."""
+
+    def __init__(self, metadata: MetadataStore, key: str, address: Address | None = None) -> None:
+        self._key = key
+        self._record = self._wait_for_lease(metadata, address)
+        self.epoch = self._record.value.epoch
+        self._has_ended = threading.Event()
+        threading.Thread(target=self._renew_periodically, daemon=True).start()
+
+    def check(self) -> None:
+        """Raise `FencedError` if another process is known to hold the lease."""
+        if self._has_ended.is_set():
+            raise FencedError(f"another process has taken over {self._key}")
+
+    def abandon(self) -> None:
+        self._has_ended.set()
+
+    def _wait_for_lease(self, metadata: MetadataStore, address: Address | None) -> OwnedRecord[LeaseRecord]:
+        seen_revision, seen_at = ABSENT, 0.0
+        while True:
+            try:
+                entry = metadata.get(self._key)
+                if entry and entry.revision != seen_revision:
+                    seen_revision, seen_at = entry.revision, time.monotonic()
+                if entry is None or time.monotonic() - seen_at >= LEASE_DURATION:
+                    epoch = msgspec.msgpack.decode(entry.value, type=LeaseRecord).epoch + 1 if entry else 1
+                    value = LeaseRecord(epoch, secrets.token_hex(8), address)
+                    record = OwnedRecord(metadata, self._key, value, entry.revision if entry else ABSENT)
+                    record.write(value)
+                    return record
+            except FencedError:
+                pass
+            except TransientError as error:
+                _logger.warning("%s", error)
+                # The holder could not renew either, so its time starts again.
+                seen_revision = ABSENT
+            time.sleep(0.2)
+
+    def _renew_periodically(self) -> None:
+        try:
+            while not self._has_ended.wait(_RENEWAL_INTERVAL):
+                value = self._record.value
+                self._record.write(replace(value, renewal_count=value.renewal_count + 1))
+        except FencedError:
+            self._has_ended.set()

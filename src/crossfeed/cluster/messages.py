@@ -1,0 +1,162 @@
+"""The messages between nodes. Each is MessagePack, optionally followed by Arrow data."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from crossfeed.engine.dataflow import Channel, Step
+from crossfeed.model.addresses import Address
+from crossfeed.model.partitions import PartitionRange
+from crossfeed.model.plan import Plan
+from crossfeed.storage.encoding import Extent
+from crossfeed.storage.layers import Layer
+from crossfeed.storage.manifest import ManifestRef
+from crossfeed.storage.records import CaptureRecord, ShardId, ViewRecord, get_view_key
+
+
+class ReplicaId(NamedTuple):
+    """One of the `range_count` partition ranges of a view's build."""
+
+    build: int
+    range_count: int
+    range_index: int
+
+
+class Attempt(NamedTuple):
+    """One try at a commit. It names all objects that the try writes, and later tries compare greater."""
+
+    epoch: int
+    number: int
+
+    def get_object_name(self, build: int, suffix: str) -> str:
+        return f"{get_view_key(build)}/{self.epoch}-{self.number}-{suffix}"
+
+    @staticmethod
+    def parse_object_name(name: str) -> "Attempt":
+        epoch, number, _ = name.rpartition("/")[2].split("-", 2)
+        return Attempt(int(epoch), int(number))
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Done(_Message, frozen=True):
+    """The reply to a request that returns nothing."""
+
+
+class Failure(_Message, frozen=True):
+    """The reply to a request that raised. `unreachable_peer` is a worker that this one could not reach."""
+
+    message: str
+    is_data_error: bool
+    unreachable_peer: Address | None = None
+
+
+class WorkerHello(_Message, frozen=True):
+    """A worker's first message. `replicas` says of each replica that it holds whether it last ran steps."""
+
+    address: Address
+    replicas: list[tuple[ReplicaId, bool]]
+
+
+class CompactorHello(_Message, frozen=True):
+    pass
+
+
+class CaptureReport(_Message, frozen=True):
+    """A capture's durable record with a current `complete_at`, and why it cannot read its source, if so."""
+
+    shard_id: ShardId
+    record: CaptureRecord
+    error: str | None
+
+
+class GatewayReport(_Message, frozen=True):
+    """By build, the oldest manifest sequence number whose objects the gateway may still read."""
+
+    pins: dict[int, int]
+
+
+class ViewReport(_Message, frozen=True):
+    """A committed record with current `complete_at` times, and the backfill's progress or the error."""
+
+    record: ViewRecord
+    message: str
+    is_stopped: bool
+
+
+class SynchronizeReplica(_Message, frozen=True):
+    """Create the replica if necessary, end any step that it is running, and bring it to `head`."""
+
+    replica_id: ReplicaId
+    plan: Plan
+    head: ManifestRef
+
+
+class ReleaseReplica(_Message, frozen=True):
+    replica_id: ReplicaId
+
+
+class RunStep(_Message, frozen=True):
+    """Run one step of an attempt to get from the manifest `base` to `target`.
+
+    Attributes:
+        peers: The worker that runs each range.
+        reads: The segment parts that this range reads and distributes, in log order.
+    """
+
+    replica_id: ReplicaId
+    attempt: Attempt
+    step_index: int
+    base: ManifestRef
+    target: ManifestRef
+    peers: list[Address]
+    step: Step
+    reads: list[tuple[Channel, Extent]]
+
+
+class StepDone(_Message, frozen=True):
+    """The range's durable share of the step's layer."""
+
+    pieces: Layer
+    next_row_id: int
+
+
+class ExchangeData(_Message, frozen=True):
+    """One range's message to `replica_id` in one round. `tables` has the channel and size of each table."""
+
+    replica_id: ReplicaId
+    attempt: Attempt
+    step_index: int
+    round_index: int
+    sender_index: int
+    tables: list[tuple[Channel, int]]
+
+
+class MergeLayers(_Message, frozen=True):
+    layers: tuple[Layer, ...]
+    partitions: PartitionRange
+    name_prefix: str
+
+
+class LayersMerged(_Message, frozen=True):
+    pieces: Layer
+
+
+Message = (
+    Done
+    | Failure
+    | WorkerHello
+    | CompactorHello
+    | CaptureReport
+    | GatewayReport
+    | ViewReport
+    | SynchronizeReplica
+    | ReleaseReplica
+    | RunStep
+    | StepDone
+    | ExchangeData
+    | MergeLayers
+    | LayersMerged
+)

@@ -1,0 +1,113 @@
+"""Listening and connecting, with mutual authentication by the cluster secret and optional TLS."""
+
+import asyncio
+import hmac
+import logging
+import os
+import secrets
+import socket
+import ssl
+
+from crossfeed.cluster.connection import SILENCE_TIMEOUT, Connection, Handler
+from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import ConfigError, TransientError
+
+SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
+
+_NONCE_SIZE = 32
+_STREAM_BUFFER_SIZE = 8 << 20
+_logger = logging.getLogger(__name__)
+
+
+def describe_bind_error(address: Address, error: OSError) -> ConfigError:
+    cause = os.strerror(error.errno) if error.errno and error.errno > 0 else str(error)
+    return ConfigError(f"cannot listen on {address}: {cause}", "Choose another address with --listen.")
+
+
+class Network:
+    """A node's access to the other nodes of the pipeline `pipeline_id`."""
+
+    def __init__(self, config: ClusterConfig, pipeline_id: str) -> None:
+        secret = config.secret.get_secret_value() if config.secret else os.environ.get(SECRET_VARIABLE, "")
+        self._has_secret = bool(secret)
+        self._key = f"{pipeline_id}:{secret}".encode()
+        self._server_tls = self._create_tls_context(config, ssl.PROTOCOL_TLS_SERVER)
+        self._client_tls = self._create_tls_context(config, ssl.PROTOCOL_TLS_CLIENT)
+        self._servers: list[asyncio.Server] = []
+
+    async def listen(self, address: Address, advertised_host: str | None, handler: Handler) -> Address:
+        """Accept connections from now on, and return the address at which other nodes reach this one."""
+        self._check_secret(address)
+
+        async def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            peer_name = str(Address(*writer.get_extra_info("peername")[:2]))
+            try:
+                async with asyncio.timeout(SILENCE_TIMEOUT):
+                    await self._authenticate(reader, writer, b"server", b"client")
+            except (OSError, EOFError) as error:
+                _logger.warning("refused a connection from %s: %r", peer_name, error)
+                writer.transport.abort()
+            else:
+                await Connection(reader, writer, handler, peer_name).closed.wait()
+
+        try:
+            server = await asyncio.start_server(
+                accept_connection, *address, ssl=self._server_tls, limit=_STREAM_BUFFER_SIZE, backlog=2048
+            )
+        except OSError as error:
+            raise describe_bind_error(address, error) from None
+        self._servers.append(server)
+        default_host = socket.gethostname() if address.host in ("0.0.0.0", "::") else address.host
+        return Address(advertised_host or default_host, server.sockets[0].getsockname()[1])
+
+    async def connect(self, address: Address, handler: Handler) -> Connection:
+        self._check_secret(address)
+        writer = None
+        try:
+            async with asyncio.timeout(SILENCE_TIMEOUT):
+                reader, writer = await asyncio.open_connection(
+                    *address, ssl=self._client_tls, limit=_STREAM_BUFFER_SIZE
+                )
+                await self._authenticate(reader, writer, b"client", b"server")
+        except BaseException as error:
+            if writer:
+                writer.transport.abort()
+            if isinstance(error, OSError | EOFError):
+                raise TransientError(f"cannot connect to {address}: {str(error) or 'timeout'}") from error
+            raise
+        return Connection(reader, writer, handler, str(address))
+
+    def _check_secret(self, address: Address) -> None:
+        if not self._has_secret and not address.is_loopback:
+            raise ConfigError(
+                f"{address} is not a loopback address, and no cluster secret is set",
+                f"Set cluster.secret, or the environment variable {SECRET_VARIABLE}, on every node.",
+            )
+
+    async def _authenticate(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, own_side: bytes, peer_side: bytes
+    ) -> None:
+        """Each side proves the secret by an HMAC of both nonces and its side, so no proof is reusable."""
+        nonce = secrets.token_bytes(_NONCE_SIZE)
+        writer.write(nonce)
+        peer_nonce = await reader.readexactly(_NONCE_SIZE)
+        writer.write(hmac.digest(self._key, own_side + nonce + peer_nonce, "sha256"))
+        expected = hmac.digest(self._key, peer_side + peer_nonce + nonce, "sha256")
+        if not hmac.compare_digest(await reader.readexactly(len(expected)), expected):
+            raise PermissionError("the peer has another cluster secret or belongs to another pipeline")
+
+    @staticmethod
+    def _create_tls_context(config: ClusterConfig, protocol: int) -> ssl.SSLContext | None:
+        if config.tls_certificate_file is None:
+            return None
+        context = ssl.SSLContext(protocol)
+        # Nodes are interchangeable, so any certificate of the cluster's authority is accepted.
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        try:
+            context.load_cert_chain(config.tls_certificate_file, config.tls_key_file)
+            context.load_verify_locations(config.tls_ca_file)
+        except OSError as error:
+            raise ConfigError(f"cannot load the TLS files in [cluster]: {error}") from None
+        return context

@@ -1,0 +1,101 @@
+"""What every role starts from, and its connection to the current coordinator."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+
+from crossfeed.cluster.connection import Connection, Handler
+from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY
+from crossfeed.cluster.messages import Message
+from crossfeed.cluster.network import Network
+from crossfeed.config.pipeline import Config
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
+from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import LeaseRecord
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Node:
+    """One process. `listen_address` and `advertised_host` apply to the roles that accept connections."""
+
+    config: Config
+    storage: PipelineStorage
+    network: Network
+    listen_address: Address
+    advertised_host: str | None = None
+
+
+async def wait_for_event(event: asyncio.Event, timeout: float) -> bool:
+    """Wait until `event` is set or `timeout` seconds have passed, and return whether it is set."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout):
+            await event.wait()
+    return event.is_set()
+
+
+async def ignore_message(connection: Connection, message: Message, payload: bytes) -> None:
+    """The handler of a connection on which this node only sends."""
+
+
+class RepeatedErrorLog:
+    """Logs an error when it first occurs or changes, instead of on every retry."""
+
+    def __init__(self, prefix: str) -> None:
+        self._prefix = prefix
+        self.message: str | None = None
+
+    def set_error(self, message: str | None) -> None:
+        if message != self.message:
+            _logger.log(
+                logging.ERROR if message else logging.INFO, "%s: %s", self._prefix, message or "recovered"
+            )
+        self.message = message
+
+
+class CoordinatorLink:
+    """Stays connected to whichever process holds the coordinator's lease."""
+
+    def __init__(self, node: Node, handler: Handler, create_hello: Callable[[], Message | None]) -> None:
+        self._node = node
+        self._handler = handler
+        self._create_hello = create_hello
+        self._connection: Connection | None = None
+
+    def notify(self, message: Message) -> None:
+        """Send `message` if there is a connection."""
+        if self._connection:
+            self._connection.notify(message)
+
+    async def run(self) -> None:
+        connected_epoch = 0
+        while True:
+            try:
+                metadata = self._node.storage.metadata
+                lease = await asyncio.to_thread(read_record, metadata, COORDINATOR_LEASE_KEY, LeaseRecord)
+                if lease and lease.address and (self._connection is None or lease.epoch != connected_epoch):
+                    connected_epoch = lease.epoch
+                    await self._connect(lease.address)
+            except TransientError as error:
+                _logger.debug("no connection to the coordinator: %s", error)
+            if self._connection is None:
+                await asyncio.sleep(0.2)
+            elif await wait_for_event(self._connection.closed, 1.0):
+                self._connection = None
+                await asyncio.sleep(0.1)
+
+    async def _connect(self, address: Address) -> None:
+        if self._connection:
+            self._connection.close()
+            self._connection = None
+        # A paused coordinator accepts connections and never answers. Look for its successor soon.
+        with suppress(TimeoutError):
+            async with asyncio.timeout(1.5):
+                self._connection = await self._node.network.connect(address, self._handler)
+        if hello := self._create_hello():
+            self.notify(hello)

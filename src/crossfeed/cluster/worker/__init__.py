@@ -1,0 +1,1 @@
+"""The worker role: holds partition ranges of views and runs their steps."""

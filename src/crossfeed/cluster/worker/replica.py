@@ -1,0 +1,112 @@
+"""A dataflow, tied to the stored versions of its view."""
+
+from collections import defaultdict
+from collections.abc import Generator, Sequence
+
+from crossfeed.cluster.messages import ReplicaId, RunStep, StepDone
+from crossfeed.engine.dataflow import Channel, Dataflow, Message
+from crossfeed.model.changes import Changes, concatenate_changes
+from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.deltas import Delta
+from crossfeed.model.errors import TransientError
+from crossfeed.model.partitions import split_partitions
+from crossfeed.model.plan import Plan
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter
+from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
+from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
+from crossfeed.storage.segments import read_changes
+
+_READ_THREAD_COUNT = 4
+
+
+class Replica:
+    """One partition range of a view, in memory. For use by one thread at a time.
+
+    The coordinator never announces a commit. The replica keeps an attempt's result as uncommitted, and
+    learns the outcome from the manifest that it is next asked to start from.
+    """
+
+    def __init__(self, replica_id: ReplicaId, plan: Plan, store: ObjectStore) -> None:
+        self._id = replica_id
+        self._plan = plan
+        self._store = store
+        self._ranges = split_partitions(replica_id.range_count)
+        self._columns = {
+            mirror.name: [column.name for column in mirror.table.columns] for mirror in plan.mirrors
+        }
+        self._dataflow = self._create_dataflow()
+        self._head = ManifestRef()
+        self._uncommitted_head: ManifestRef | None = None
+        self.has_run_last_version = False
+
+    def synchronize(self, head: ManifestRef) -> None:
+        """Reach the committed `head`: by commit or rollback, by reading newer layers, or by a full load."""
+        known = {self._head, self._uncommitted_head or self._head}
+        try:
+            if self._head.sequence == 0 and head not in known:
+                raise ObjectNotFoundError("an empty replica starts from the last snapshot")
+            start, layers = read_added_layers(self._store, head, known)
+            if start == self._uncommitted_head:
+                self._dataflow.commit()
+            else:
+                self._dataflow.roll_back()
+            self._head, self._uncommitted_head = start, None
+            if layers:
+                self._apply_layers(layers)
+        except ObjectNotFoundError:
+            self._load_layers(read_manifest(self._store, head).layers)
+        self._head = head
+
+    def run_step(self, request: RunStep) -> Generator[list[Message], list[Message], StepDone]:
+        """Read the inputs, run the dataflow's rounds of exchange, and store the deltas."""
+        if request.step_index == 0:
+            self.synchronize(request.base)
+        elif self._uncommitted_head != request.target:
+            raise TransientError("the replica has missed an earlier step of this version")
+        self._uncommitted_head = None
+        result = yield from self._dataflow.run_step(request.step, self._read_inputs(request))
+
+        name = request.attempt.get_object_name(self._id.build, f"{request.step_index}-{self._id.range_index}")
+        writer = LayerWriter(self._store, name, self._ranges[self._id.range_index])
+        for relation, delta in result.deltas.items():
+            writer.add_tables(relation, [delta.deleted], is_deleted=True)
+            writer.add_tables(relation, [delta.inserted], is_deleted=False)
+        done = StepDone(writer.finish(), result.next_row_id)
+        self._uncommitted_head, self.has_run_last_version = request.target, True
+        return done
+
+    def _create_dataflow(self) -> Dataflow:
+        return Dataflow(self._plan, self._ranges, self._id.range_index)
+
+    def _read_inputs(self, request: RunStep) -> dict[Channel, Changes]:
+        parts = defaultdict(list)
+        extents = [extent for _, extent in request.reads]
+        all_changes = map_in_threads(
+            lambda extent: read_changes(self._store, extent), extents, _READ_THREAD_COUNT
+        )
+        for (channel, _), changes in zip(request.reads, all_changes, strict=True):
+            parts[channel].append(changes.select_columns(self._columns[channel[0]]))
+        return {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}
+
+    def _fold_layers(self, layers: Sequence[Layer], relation_name: str) -> LayerFold:
+        return LayerFold(self._store, layers, relation_name, self._dataflow.get_held_range(relation_name))
+
+    def _load_layers(self, layers: Sequence[Layer]) -> None:
+        self._dataflow = self._create_dataflow()
+        self._head, self._uncommitted_head = ManifestRef(), None
+        try:
+            for name, relation in self._dataflow.relations.items():
+                for rows in self._fold_layers(layers, name).read_all_rows():
+                    relation.load_rows(rows)
+        except BaseException:
+            self._dataflow = self._create_dataflow()
+            raise
+
+    def _apply_layers(self, layers: Sequence[Layer]) -> None:
+        self.has_run_last_version = False
+        for name, relation in self._dataflow.relations.items():
+            fold = self._fold_layers(layers, name)
+            inserted = list(fold.read_inserted())
+            relation.apply_delta(Delta.from_tables(list(fold.read_deleted()), inserted))
+            relation.end_step()
+        self._dataflow.commit()

@@ -1,0 +1,110 @@
+"""The worker process. The event loop moves messages, and each replica computes in a thread of its own."""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Generator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.messages import (
+    ExchangeData,
+    Message,
+    ReleaseReplica,
+    ReplicaId,
+    RunStep,
+    StepDone,
+    SynchronizeReplica,
+    WorkerHello,
+)
+from crossfeed.cluster.node import CoordinatorLink, Node
+from crossfeed.cluster.worker.exchange import Exchange
+from crossfeed.cluster.worker.replica import Replica
+from crossfeed.engine import dataflow
+from crossfeed.model.errors import TransientError
+
+ResultT = TypeVar("ResultT")
+
+
+class _HostedReplica:
+    """A replica and its thread. The thread runs calls in order, even those of a cancelled request."""
+
+    def __init__(self, replica: Replica) -> None:
+        self.replica = replica
+        self._executor = ThreadPoolExecutor(1)
+        self._request_task: asyncio.Task[Any] | None = None
+
+    def supersede_request(self) -> None:
+        """Make the calling request the replica's only one."""
+        if self._request_task:
+            self._request_task.cancel()
+        self._request_task = asyncio.current_task()
+
+    async def call(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
+        return await asyncio.wrap_future(self._executor.submit(function, *arguments))
+
+
+def _advance_step(
+    rounds: Generator[Any, Any, StepDone], received: object
+) -> list[dataflow.Message] | StepDone:
+    try:
+        return rounds.send(received)
+    except StopIteration as stop:
+        return stop.value
+
+
+class _Worker:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._exchange = Exchange(node.network)
+        self._replicas: dict[ReplicaId, _HostedReplica] = {}
+
+    async def run(self) -> None:
+        node = self._node
+        address = await node.network.listen(node.listen_address, node.advertised_host, self._handle_message)
+        self._exchange.own_address = address
+
+        def create_hello() -> WorkerHello:
+            replicas = self._replicas.items()
+            return WorkerHello(address, [(key, item.replica.has_run_last_version) for key, item in replicas])
+
+        await CoordinatorLink(node, self._handle_message, create_hello).run()
+
+    async def _handle_message(
+        self, connection: Connection, message: Message, payload: bytes
+    ) -> Message | None:
+        match message:
+            case ExchangeData():
+                self._exchange.receive_data(message, payload)
+            case RunStep():
+                return await self._run_step(message)
+            case SynchronizeReplica():
+                await self._synchronize_replica(message)
+            case ReleaseReplica() if hosted := self._replicas.pop(message.replica_id, None):
+                hosted.supersede_request()
+                self._exchange.discard_messages(message.replica_id)
+        return None
+
+    async def _synchronize_replica(self, request: SynchronizeReplica) -> None:
+        if request.replica_id not in self._replicas:
+            replica = Replica(request.replica_id, request.plan, self._node.storage.objects)
+            self._replicas[request.replica_id] = _HostedReplica(replica)
+        hosted = self._replicas[request.replica_id]
+        hosted.supersede_request()
+        await hosted.call(hosted.replica.synchronize, request.head)
+
+    async def _run_step(self, request: RunStep) -> StepDone:
+        if not (hosted := self._replicas.get(request.replica_id)):
+            raise TransientError("the worker does not hold the replica")
+        hosted.supersede_request()
+        rounds = hosted.replica.run_step(request)
+        round_indexes = itertools.count()
+        output = await hosted.call(_advance_step, rounds, None)
+        while not isinstance(output, StepDone):
+            received = await self._exchange.run_round(request, next(round_indexes), output)
+            output = await hosted.call(_advance_step, rounds, received)
+        return output
+
+
+async def run_worker(node: Node) -> None:
+    await _Worker(node).run()
