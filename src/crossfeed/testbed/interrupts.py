@@ -5,6 +5,7 @@ import shutil
 import signal
 import tempfile
 import threading
+import time
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,6 +15,7 @@ import psutil
 from crossfeed.testbed.servers.process import is_process_alive
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+_CLEAN_UP_SECONDS = 5  # A repeated signal within this time would only interrupt the orderly clean-up.
 
 
 @contextlib.contextmanager
@@ -23,11 +25,12 @@ def create_command_directory() -> Iterator[Path]:
     The interrupt can arrive between the creation of a resource and its registration, or during a clean-up.
     So on exit this ignores further signals, kills every remaining descendant, and removes the directory.
     """
-    received_signals = []
+    interrupt_times: list[float] = []
 
     def raise_interrupt(signal_number: int, frame: object) -> None:
-        received_signals.append(signal_number)
-        raise KeyboardInterrupt
+        if not interrupt_times or time.monotonic() > interrupt_times[-1] + _CLEAN_UP_SECONDS:
+            interrupt_times.append(time.monotonic())
+            raise KeyboardInterrupt
 
     directory = Path(tempfile.gettempdir()) / f"crossfeed-{uuid.uuid4().hex[:12]}"
     try:
@@ -36,7 +39,7 @@ def create_command_directory() -> Iterator[Path]:
         directory.mkdir(mode=0o700)
         yield directory
     except Exception as error:
-        if received_signals:  # Native libraries replace the KeyboardInterrupt with their own error.
+        if interrupt_times:  # Native libraries replace the KeyboardInterrupt with their own error.
             raise KeyboardInterrupt from error
         raise
     finally:
