@@ -19,10 +19,11 @@ class Database:
         for statement in statements:
             self.client.command(statement, settings={"mutations_sync": 1})
 
-    def create_rates(self, row_count, engine="MergeTree", name="rates"):
+    def create_rates(self, row_count, engine="MergeTree", name="rates", settings="index_granularity = 8192"):
         self.declared_tables[name] = {"primary_key": ["id"]}
         self.execute(
-            f"CREATE TABLE {name} (id Int64, rate Int64, zone Nullable(String)) ENGINE {engine} ORDER BY id",
+            f"CREATE TABLE {name} (id Int64, rate Int64, zone Nullable(String)) ENGINE {engine} ORDER BY id "
+            f"SETTINGS {settings}",
             f"INSERT INTO {name} SELECT number, 0, if(number % 3, 'north', NULL) FROM numbers({row_count})",
         )
 

@@ -20,7 +20,7 @@ def read_operations(replica):
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_every_operation_is_replicated(database, restarts):
-    database.create_rates(1000)
+    database.create_rates(1000, settings="enable_block_number_column = 1, enable_block_offset_column = 1")
     with database.follow(chunk_row_count=300) as replica:
         for statement in [
             "INSERT INTO rates VALUES (-1, 5, 'é'), (-2, 5, NULL)",
@@ -28,6 +28,7 @@ def test_every_operation_is_replicated(database, restarts):
             "ALTER TABLE rates UPDATE zone = '' WHERE id = 3",
             "ALTER TABLE rates UPDATE zone = NULL WHERE id IN (3, 4)",
             "ALTER TABLE rates DELETE WHERE id % 70 = 0",
+            "UPDATE rates SET rate = 9 WHERE id < 20",
             "DELETE FROM rates WHERE id > 5",
             "OPTIMIZE TABLE rates FINAL",
             "TRUNCATE TABLE rates",

@@ -42,12 +42,28 @@ def test_view_is_refused(database):
         ("%2Fsecret", "-wrong-secret", "Authentication failed"),
         ("%2Fsecret", "/secret", "not that of a ClickHouse HTTP interface"),
         ("http://", "tcp://", "not that of a ClickHouse HTTP interface"),
+        ("/test_", "/?secret=", "unknown parameter"),
+        ("/test_", "/?connect_timeout=x", "Invalid value"),
         ("/test_", "/missing_", "Database missing_.* does not exist"),
     ],
 )
 def test_wrong_url(database, old, new, message):
     database.url = database.url.replace(old, new)
     assert_refused(database, message)
+
+
+def test_credentials_and_database_as_url_parameters(server, database):
+    database.create_rates(3)
+    parameters = f"user=testbed&password=testbed%2Fsecret&database={database.client.database}"
+    database.url = f"clickhouse://127.0.0.1:{server.port}/?{parameters}"
+    with database.follow() as replica:
+        database.assert_replicated(replica)
+
+
+def test_https_url_never_falls_back_to_plain_http(database):
+    database.url = database.url.replace("http://", "https://") + "?connect_timeout=2"
+    with pytest.raises(TransientError, match="HTTPS"):
+        database.create_replica()
 
 
 def test_unreachable_server(server, database):

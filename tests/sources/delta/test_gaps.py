@@ -122,3 +122,9 @@ def test_truncated_data_file_is_a_data_error(lake, replica):
     path = Path(lake.url, "rates", lake.read_actions(2, "add")[0]["path"])
     path.write_bytes(path.read_bytes()[:100])
     assert_stopped(replica, DataError, "cannot be decoded")
+
+
+def test_unknown_reader_feature_stops_capture(lake, replica):
+    features = {"readerFeatures": ["futureFeature"], "writerFeatures": ["futureFeature"]}
+    lake.commit_actions([{"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}}])
+    assert_stopped(replica, DataError, "futureFeature")

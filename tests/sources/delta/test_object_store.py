@@ -47,3 +47,17 @@ def test_missing_bucket_and_table(lake):
     lake.url = "s3://missing-bucket/lake"
     with pytest.raises(ConfigError, match="does not exist"):
         lake.create_replica()
+
+
+@pytest.mark.parametrize("options", [{"timeout": "soon"}, {"allow_http": "false"}])
+def test_invalid_option_is_not_retried(lake, options):
+    lake.storage_options |= options
+    with pytest.raises(ConfigError, match="storage_options is invalid"):
+        lake.create_replica()
+
+
+def test_credentials_in_the_url_are_refused_without_being_shown(lake):
+    lake.url = lake.url.replace("s3://", "s3://user:url-secret@")
+    with pytest.raises(ConfigError, match="storage_options") as raised:
+        lake.create_replica()
+    assert "url-secret" not in str(raised.value)

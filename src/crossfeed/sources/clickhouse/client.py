@@ -4,8 +4,8 @@ import os
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import BinaryIO, cast
-from urllib.parse import unquote, urlsplit
+from typing import Any, BinaryIO, cast
+from urllib.parse import parse_qsl, unquote, urlsplit
 
 import clickhouse_connect
 import pyarrow as pa
@@ -31,7 +31,29 @@ _QUERY_SETTINGS = {
     # Strings are arbitrary bytes. They are validated when they are cast to text.
     "output_format_arrow_string_as_string": 0,
 }
-_INTERFACES = {"http": "http", "https": "https", "clickhouse": "http", "clickhouses": "https"}
+_CLIENT_OPTIONS: dict[str, Any] = {
+    "client_name": "crossfeed",
+    "compress": False,
+    "connect_timeout": 10,
+    # While a query runs, the server sends a progress header every 10 seconds.
+    "send_receive_timeout": 15,
+    "query_retries": 0,
+    "autogenerate_session_id": False,
+    "dedicated_pool": True,
+}
+_URL_PARAMETERS = (
+    "user",
+    "password",
+    "database",
+    "secure",
+    "verify",
+    "ca_cert",
+    "client_cert",
+    "client_cert_key",
+    "connect_timeout",
+    "send_receive_timeout",
+)
+_NATIVE_PROTOCOL_PORTS = (9000, 9440)
 _URL_HINT = (
     "Use the HTTP interface: http://USER:PASSWORD@HOST:8123/DATABASE, or https:// with port 8443. "
     "Percent-encode special characters in the password."
@@ -57,28 +79,10 @@ class Client:
     def __init__(self, context: ShardContext[ClickHouseConfig]) -> None:
         self.label = context.label
         self._rate_limiter = context.rate_limiter
-        try:
-            url = urlsplit(context.url)
-            is_valid = url.scheme in _INTERFACES and url.hostname and url.port not in (9000, 9440)
-        except ValueError:
-            is_valid = False
-        if not is_valid or "@" in url.path + url.query + url.fragment:
-            raise ConfigError(f"{self.label}: the URL is not that of a ClickHouse HTTP interface", _URL_HINT)
-        self._password = unquote(url.password or "")
+        options = _parse_url(context.url, self.label)
         self._rate_limiter.acquire()
         with self._translate_errors():
-            self._client = clickhouse_connect.get_client(
-                dsn=context.url,
-                interface=_INTERFACES[url.scheme],
-                client_name="crossfeed",
-                compress=False,
-                connect_timeout=10,
-                # While a query runs, the server sends a progress header every 10 seconds.
-                send_receive_timeout=15,
-                query_retries=0,
-                autogenerate_session_id=False,
-                dedicated_pool=True,
-            )
+            self._client = clickhouse_connect.get_client(**(_CLIENT_OPTIONS | options))
         self._check_settings()
 
     def close(self) -> None:
@@ -123,13 +127,38 @@ class Client:
         try:
             yield
         except (ClickHouseError, HTTPError, OSError) as error:
-            text = str(error)[:1000]
-            message = f"{self.label}: {text.replace(self._password, '***') if self._password else text}"
+            message = f"{self.label}: {str(error)[:1000]}"
             if hint := _HINTS_BY_ERROR_CODE.get(getattr(error, "code", None) or 0):
                 raise ConfigError(message, hint) from None
             if isinstance(error, ProgrammingError):
                 raise ConfigError(message, _URL_HINT) from None
             raise TransientError(message) from None
+
+
+def _parse_url(url: str, label: str) -> dict[str, Any]:
+    """Return the driver's options. Errors quote no part of `url`, which may hold a password anywhere."""
+    try:
+        parts = urlsplit(url)
+        port = parts.port
+        is_valid = parts.scheme in ("http", "https", "clickhouse") and parts.hostname and not parts.fragment
+    except ValueError:
+        is_valid = False
+    if not is_valid or port in _NATIVE_PROTOCOL_PORTS or "@" in parts.path:
+        raise ConfigError(f"{label}: the URL is not that of a ClickHouse HTTP interface", _URL_HINT)
+    parameters = dict(parse_qsl(parts.query, keep_blank_values=True))
+    if not parameters.keys() <= set(_URL_PARAMETERS):
+        raise ConfigError(
+            f"{label}: the URL has an unknown parameter", f"The parameters are: {', '.join(_URL_PARAMETERS)}."
+        )
+    return {
+        "host": parts.hostname,
+        "port": port,
+        "secure": parts.scheme == "https",
+        "username": parameters.pop("user", unquote(parts.username or "default")),
+        "password": unquote(parts.password or ""),
+        "database": unquote(parts.path.strip("/")) or None,
+        **parameters,
+    }
 
 
 def quote_name(name: str) -> str:

@@ -25,6 +25,8 @@ from crossfeed.sources.warehouse import RELOAD_HINT
 _DEFAULT_CLIENT_OPTIONS = {"connect_timeout": "5s", "read_timeout": "5s", "timeout": "5m", "max_retries": "1"}
 _FINGERPRINT_BYTE_COUNT = 512
 _ACCESS_DENIED_PATTERN = re.compile(r"403 Forbidden|401 Unauthorized|Permission denied|necessary privileges")
+_INVALID_OPTION_PATTERN = re.compile(r"Generic Config error|URL scheme is not allowed")
+_UNDECODABLE_LOG_PATTERN = re.compile(r"Kernel error: (Unsupported|Json error)")
 _ANSI_ESCAPE_PATTERN = re.compile(r"\x1b\[[\d;]*m")
 
 
@@ -133,14 +135,21 @@ class TableDirectory:
                     f"{self.label}: access to {self.url} is denied: {text}",
                     "Grant permission to list and read it, or correct the credentials in storage_options.",
                 ) from None
+            if _INVALID_OPTION_PATTERN.search(text):
+                raise ConfigError(
+                    f"{self.label}: storage_options is invalid: {text}",
+                    'Correct the value. An http:// endpoint needs allow_http = "true".',
+                ) from None
+            if _UNDECODABLE_LOG_PATTERN.search(text):
+                raise DataError(f"{self.label} has a log that cannot be decoded: {text}") from None
             raise TransientError(f"{self.label} cannot be read: {text}") from None
 
     def _format_error(self, error: Exception) -> str:
         text = " ".join(_ANSI_ESCAPE_PATTERN.sub("", str(error)).replace("↳", "").split())
         for key, value in self._configured_options.items():
-            if value and re.search("secret|token|password|key", key, re.IGNORECASE):
+            if value and re.search("secret|token|password", key, re.IGNORECASE):
                 text = text.replace(value, "***")
-        return text
+        return text[:500]
 
 
 class _RateLimitedFile:

@@ -1,5 +1,6 @@
 """The entry point of the Delta Lake connector."""
 
+import re
 from collections.abc import Sequence
 
 from deltalake.exceptions import TableNotFoundError
@@ -12,6 +13,8 @@ from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.session import DeltaSession
 from crossfeed.sources.delta.snapshot import Snapshot
 from crossfeed.sources.warehouse import match_name, resolve_primary_key
+
+_URL_PATTERN = re.compile(r"file:///.*|s3a?://[\w.-]+(/[^?@]*)?")
 
 
 class DeltaSource(Source[DeltaConfig]):
@@ -43,6 +46,11 @@ class DeltaSource(Source[DeltaConfig]):
         return DeltaSession(self.context, request)
 
     def _find_directory(self, name: str) -> TableDirectory:
+        if "://" in self.context.url and not _URL_PATTERN.fullmatch(self.context.url):
+            raise ConfigError(
+                f"{self.context.label}: the URL is neither a local path nor s3://BUCKET/PREFIX",
+                "Put credentials and the endpoint in storage_options.",
+            )
         directory = TableDirectory(self.context, name)
         url_hint = "Set urls to the parent of the table directories."
         with directory.translate_errors():

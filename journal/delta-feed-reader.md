@@ -1,0 +1,57 @@
+# Delta Lake: own file reader, and key checks without state
+
+## Problem
+
+The connector needs chunks of one exact version, a feed that decodes like those chunks, idle polls that do
+not grow with the log, and detection of duplicate keys, which Delta Lake allows.
+
+## Reading files
+
+The obvious design calls `DeltaTable.load_cdf` for the feed and `DeltaTable.scan` for backfill. I did not
+build it. Reasoning: `scan` selects by predicate, not by file, so on an unclustered table each chunk would
+scan everything; `to_pyarrow_dataset` exposes files but refuses deletion vectors and column mapping (seen in
+its source). A file reader was therefore needed for backfill. With it, the feed is only a list of files with
+weights, and one decoder serves both paths. The library still replays the log into metadata and file lists,
+and its `scan` is the tests' independent reference.
+
+An earlier prototype on the library polled an idle table in 3.5 ms at 15 versions and 10 ms at 255. Probing
+the next commit file and fingerprinting the current one takes 0.7 to 1.2 ms at both lengths. The fingerprint
+also detects a table that was recreated and is at the same version or a lower one.
+
+The cost is a slower small commit: 78 to 93 ms at 16 versions and 116 to 128 ms at 256, against the
+prototype's 8 and 59 ms with no consolidation or key check. The first version took 149 to 165 ms and 243 to
+289 ms; a profile showed three DuckDB start-ups of about 27 ms each, and two now share a database. Those
+runs were not alternated and the machine was shared.
+
+## Duplicate keys
+
+An append of an existing key looks like any insert in the feed. Options, by reasoning:
+
+| Option | Why not |
+|---|---|
+| Check only within the feed | Misses that append, and later turns the removal of one copy into a delete |
+| Keep all keys as connector state | Memory and stored state grow with the table |
+| **Count added keys in the target version's files** | Chosen: no state, and updates and deletes cost nothing |
+
+Netting all pending commits at once is what lets capture pass a duplicate that was removed again.
+
+Local disk, three columns, two DuckDB threads, one run each on a shared machine:
+
+| Rows | First key check | Backfill | Append, files pruned | Append, none pruned | Overwrite of every row | Peak RSS |
+|---|---|---|---|---|---|---|
+| 1M | 0.24 s | 0.35 s | 0.08 s | 0.18 s | 1.2 s | 724 MB |
+| 10M | 1.5 s | 1.8 s | 0.10 s | 0.52 s | 15.7 s | 993 MB |
+| 20M | 2.3 s | 3.2 s | 0.08 s | 0.78 s | 28.8 s | 1,001 MB |
+
+## One offset for several tables
+
+The sum of versions looked sufficient, but is not (reasoning): a head taken after a commit to table A can be
+matched by a checkpoint that has a commit to B instead. Heads and checkpoints now come from one sequence of
+version vectors, taken under a lock.
+
+## Wrong guesses
+
+- I expected `delta.enableDeletionVectors` to make deltalake 1.8 write vectors. Its delete rewrote the file,
+  so that property tests nothing. The tests write vectors themselves.
+- I expected a disabled feed to lose changes for good. A commit without change files is fully described by
+  its added and removed files, so capture is exact again once the feed is enabled.
