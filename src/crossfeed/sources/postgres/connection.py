@@ -58,7 +58,7 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
         return cursor.fetchall() if cursor.description else []
 
     def query_binary(
-        self, statement: str, parameters: Sequence[bytes], type_oids: Sequence[int]
+        self, statement: str, parameters: Sequence[bytes | None], type_oids: Sequence[int]
     ) -> list[list[bytes | None]]:
         """Run `statement` with parameters and results in the binary wire format."""
         self.context.rate_limiter.acquire()
@@ -109,12 +109,12 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
 
 def connect(context: ShardContext, cancelled: threading.Event, **overrides: Any) -> Connection:
     """Connect to the shard's primary server. `overrides` are libpq parameters."""
-    defaults: dict[str, Any] = {
+    defaults = {
         "connect_timeout": RESPONSE_TIMEOUT_SECONDS,
         "application_name": "crossfeed",
         "target_session_attrs": "primary",
     }
-    parameters = defaults | _parse_url(context) | {"client_encoding": "UTF8"} | overrides
+    parameters: dict[str, Any] = defaults | _parse_url(context) | {"client_encoding": "UTF8"} | overrides
     try:
         connection = Connection.connect(autocommit=True, **parameters)
     except psycopg.Error as error:

@@ -44,15 +44,16 @@ class Fields:
         data = np.frombuffer(bytearray().join(filter(None, values)), np.uint8)
         return Fields(data, _build_offsets(lengths)[:-1], lengths)
 
-    def get_value(self, row: int) -> bytes:
-        return self.data[self.starts[row] : self.starts[row] + self.lengths[row]].tobytes()
+    def get_value(self, row: int) -> bytes | None:
+        start, length = self.starts[row], self.lengths[row]
+        return self.data[start : start + length].tobytes() if length >= 0 else None
 
-    def gather_binary(self, arrow_type: pa.DataType) -> pa.Array:
-        """Copy the values to an array of the large binary or large string type `arrow_type`."""
+    def gather_binary(self) -> pa.Array:
+        """Copy the values to a large binary array."""
         offsets = _build_offsets(self.lengths)
         values = np.empty(offsets[-1], np.uint8)
         kernels.gather_bytes(self.data, self.starts, offsets, values)
-        return _build_array(arrow_type, self.lengths >= 0, offsets, values)
+        return _build_array(pa.large_binary(), self.lengths >= 0, offsets, values)
 
 
 @dataclass(frozen=True)
@@ -96,6 +97,13 @@ def split_fields(data: Bytes, starts: Integers, ends: Integers, offsets: Integer
     )
 
 
+def list_distinct_texts(fields: Fields, column_type: ColumnType) -> list[str]:
+    """Return the distinct values or array elements of a text column that has been decoded successfully."""
+    if column_type.element:
+        return list_distinct_texts(_split_arrays(fields)[0], column_type.element)
+    return _decode_bytes(fields, column_type).drop_null().unique().to_pylist()
+
+
 def _decode_column(fields: Fields, column_type: ColumnType) -> pa.Array:
     return _DECODERS.get(column_type.wire_format, _decode_fixed_width)(fields, column_type)
 
@@ -137,7 +145,7 @@ def _decode_fixed_width(fields: Fields, column_type: ColumnType) -> pa.Array:
 
 
 def _decode_bytes(fields: Fields, column_type: ColumnType) -> pa.Array:
-    return fields.gather_binary(get_arrow_type(column_type.sql_type))
+    return fields.gather_binary().view(get_arrow_type(column_type.sql_type))
 
 
 def _decode_padded_text(fields: Fields, column_type: ColumnType) -> pa.Array:
@@ -185,10 +193,12 @@ def _decode_interval(fields: Fields, column_type: ColumnType) -> pa.Array:
     return _format_with_duckdb(pa.table(parts), expression, column_type)
 
 
-def _decode_array(fields: Fields, column_type: ColumnType) -> pa.Array:
-    """The value is a header, a length and a lower bound per dimension, and length-prefixed elements."""
-    assert column_type.element
-    data, starts, is_valid = fields.data, fields.starts, fields.lengths >= 0
+def _split_arrays(fields: Fields) -> tuple[Fields, Integers]:
+    """Return the arrays' elements, and the offsets at which each array's elements start.
+
+    An array is a header, a length and a lower bound per dimension, and length-prefixed elements.
+    """
+    data, starts = fields.data, fields.starts
     has_elements = fields.lengths >= _ARRAY_HEADER_SIZE + 8
     dimension_counts = read_integers(data, starts, 4, has_elements)
     lower_bounds = read_integers(data, starts + _ARRAY_HEADER_SIZE + 4, 4, has_elements)
@@ -199,8 +209,14 @@ def _decode_array(fields: Fields, column_type: ColumnType) -> pa.Array:
     elements = split_fields(data, np.minimum(starts + _ARRAY_HEADER_SIZE + 8, ends), ends, offsets)
     if elements is None:
         raise _ValueOutOfRangeError(_MALFORMED)
+    return elements, offsets
+
+
+def _decode_array(fields: Fields, column_type: ColumnType) -> pa.Array:
+    assert column_type.element
+    elements, offsets = _split_arrays(fields)
     values = _decode_column(elements, column_type.element)
-    lists = pa.LargeListArray.from_arrays(offsets, values, mask=pa.array(~is_valid))
+    lists = pa.LargeListArray.from_arrays(offsets, values, mask=pa.array(fields.lengths < 0))
     expression = f"list_transform(elements, lambda element: element::{column_type.element.sql_type})"
     return _format_with_duckdb(pa.table({"elements": lists}), expression, column_type)
 

@@ -3,24 +3,26 @@
 The log omits a large value that an update does not change. If the update changes the key, a consumer takes
 the value from the old key's row. During backfill that row may be in no chunk, or may be a later row.
 
-Reading the value by its new key does not converge, because a busy row has moved again by then. Instead:
+Reading the row by its new key does not converge, because a busy row has moved again by then. Instead:
 
-1. While chunks are being read, such a `MOVE` writes NULL, and the value is recorded as missing. The record
-   follows the row through later moves, and ends when the log overwrites the value or deletes the row.
-2. Once the log has passed every chunk, all other values are exact, so no further value goes missing. A
+1. While chunks are being read, the row of each such `MOVE` is recorded as inexact. The record follows the
+   row through later moves, and ends when the log deletes the row or writes all of its columns.
+2. Once the log has passed every chunk, all other rows are exact, so no further row becomes inexact. A
    snapshot is then taken and held. It includes every transaction read so far.
-3. Each record also follows the row's key in that snapshot, by applying only the moves that are visible in
-   it. Row locks make those a prefix of the row's moves. The key is final when the log passes the snapshot.
-4. The values are read from the snapshot, and written to the rows' current keys. No transaction has changed
-   them since step 1, so they are exact.
+3. A change that is visible in the snapshot updates the record's key in that snapshot. Any other change adds
+   its values to the record. Row locks make the visible changes a prefix of the row's changes.
+4. When the log has passed the snapshot, each row is read from the snapshot. With the record's values
+   applied, it is the row at the log's position, and it is emitted as a complete upsert.
 
-The records are stored with each checkpoint. A new session starts again at step 1.
+The log's own changes are not modified, and the upserts have no effect on a consumer that is already exact.
+The records' keys are stored with each checkpoint. A new session starts again at step 1.
 """
 
+import threading
+from collections.abc import Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -28,27 +30,25 @@ import pyarrow.compute as pc
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError
 from crossfeed.model.types import quote_identifier
-from crossfeed.sources.postgres import kernels
 from crossfeed.sources.postgres.catalog import CatalogTable
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder
-from crossfeed.sources.postgres.kernels import Integers
+from crossfeed.sources.postgres.kernels import UNCHANGED, Integers
 from crossfeed.sources.postgres.names import quote_table_name
 from crossfeed.sources.postgres.table_log import WireChanges
-from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn, fetch_snapshot
+from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_snapshot
 
-Key = tuple[bytes, ...]
+Key = tuple[bytes | None, ...]
 """A primary key in the binary wire format."""
+_Row = dict[str, bytes | None]
 
 _KEYS_PER_LOOKUP = 500
 
 
-class IncompleteRow(msgspec.Struct, frozen=True):
-    """The row that now has `key` lacks the values of `columns`."""
-
-    key: Key
-    columns: frozenset[str]
+@dataclass(frozen=True)
+class _Record:
     snapshot_key: Key
+    later_values: _Row = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -59,136 +59,112 @@ class _HeldSnapshot:
 
 
 class MovedRows:
-    """The incomplete rows of one table that is being backfilled."""
+    """The inexact rows of one table that is being backfilled."""
 
-    def __init__(self, decoder: RowDecoder, rows: list[IncompleteRow]) -> None:
-        self.rows = {row.key: row for row in rows}
-        self.has_passed_chunks = False
+    def __init__(self, decoder: RowDecoder, keys: Sequence[Key]) -> None:
         self._decoder = decoder
+        self._records = {key: _Record(key) for key in keys}
+        self._has_passed_chunks = False
         self._held: _HeldSnapshot | None = None
         self._resources = ExitStack()
+        self._lock = threading.Lock()  # Keeps `close` from freeing a connection that is in use.
+
+    def list_keys(self) -> list[Key]:
+        return list(self._records)
 
     def track_changes(self, changes: WireChanges, xids: Integers) -> None:
-        """Update the records, and set newly missing values to NULL in `changes`. `xids` is per change."""
+        """Apply `changes` to the records. `xids` has each change's 32-bit transaction id."""
         if changes.truncate:
-            self.rows.clear()
+            self._records.clear()
+        is_partial = np.any([fields.lengths == UNCHANGED for fields in changes.columns.values()], axis=0)
+        is_partial_move = is_partial & (changes.operations == Operation.MOVE)
+        if not self._records and (self._has_passed_chunks or not is_partial_move.any()):
+            return
         is_visible = np.ones(len(xids), np.bool_)
         if self._held:
             is_visible = self._held.snapshot.is_visible(self._held.snapshot.widen_xids(xids))
-        for index in self._find_relevant_changes(changes):
+        for index in self._find_candidates(changes, is_partial_move):
+            old_key = tuple(fields.get_value(index) for fields in changes.old_keys.values())
+            record = self._records.pop(old_key, None)
             key = tuple(changes.columns[name].get_value(index) for name in changes.old_keys)
-            record = self.rows.pop(
-                tuple(fields.get_value(index) for fields in changes.old_keys.values()), None
-            )
-            missing = {
-                name for name, fields in changes.columns.items() if fields.lengths[index] == kernels.UNCHANGED
-            }
-            if changes.operations[index] == Operation.MOVE and not self.has_passed_chunks:
-                for name in missing:
-                    changes.columns[name].lengths[index] = kernels.NULL
-            else:
-                missing &= record.columns if record else set()
-            if missing:
-                snapshot_key = record.snapshot_key if record and not is_visible[index] else key
-                self.rows[key] = IncompleteRow(key, frozenset(missing), snapshot_key)
+            if record and is_partial[index] and not is_visible[index]:
+                for name, fields in changes.columns.items():
+                    if fields.lengths[index] != UNCHANGED:
+                        record.later_values[name] = fields.get_value(index)
+                self._records[key] = record
+            elif (record and is_partial[index]) or (is_partial_move[index] and not self._has_passed_chunks):
+                self._records[key] = _Record(key)
 
-    def hold_snapshot(self, pool: ConnectionPool, invisible_xids: list[int]) -> None:
-        """Take the snapshot, unless one is held or a transaction that has been read is still invisible."""
-        if self._held:
-            return
-        connection = self._resources.enter_context(pool.acquire())
-        connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-        snapshot = fetch_snapshot(connection)
-        if not snapshot.is_visible(invisible_xids).all():
-            self._release_snapshot(connection)
-            return
-        with pool.acquire() as head_connection:
-            self._held = _HeldSnapshot(connection, snapshot, fetch_head_lsn(head_connection))
-        self.rows = {key: IncompleteRow(key, row.columns, key) for key, row in self.rows.items()}
+    def try_end_backfill(self, pool: ConnectionPool, invisible_xids: list[int]) -> bool:
+        """Return whether all rows are exact. If not, take the snapshot once it includes `invisible_xids`."""
+        self._has_passed_chunks = True
+        if self._records and self._held is None:
+            with self._lock:
+                connection = self._resources.enter_context(pool.acquire())
+                connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+                snapshot = fetch_snapshot(connection)
+                if snapshot.is_visible(invisible_xids).all():
+                    with pool.acquire() as other_connection:
+                        self._held = _HeldSnapshot(connection, snapshot, emit_barrier(other_connection))
+                else:
+                    self._release_snapshot(connection)
+        return not self._records
 
     def complete_rows(self, lsn: int, table: CatalogTable) -> Changes | None:
-        """Return the changes that write the missing values, if the log at `lsn` has passed the snapshot."""
-        if self._held is None or (self.rows and lsn < self._held.high_lsn):
+        """Return the upserts that make the rows exact at `lsn`, if it is past the snapshot."""
+        if self._held is None or (self._records and lsn < self._held.high_lsn):
             return None
-        records, schema = list(self.rows.values()), self._decoder.table
-        values: dict[Key, dict[str, bytes | None]] = {}
-        for start in range(0, len(records), _KEYS_PER_LOOKUP):
-            values |= self._look_up_rows(
-                self._held.connection, table, records[start : start + _KEYS_PER_LOOKUP]
-            )
-        self._release_snapshot(self._held.connection)
-        self.rows = {}
+        records, self._records = list(self._records.values()), {}
+        keys = [record.snapshot_key for record in records]
+        snapshot_rows: dict[Key, _Row] = {}
+        with self._lock:
+            for start in range(0, len(keys), _KEYS_PER_LOOKUP):
+                batch_keys = keys[start : start + _KEYS_PER_LOOKUP]
+                snapshot_rows |= self._look_up_rows(self._held.connection, table, batch_keys)
+            self._release_snapshot(self._held.connection)
         if not records:
             return None
-        if any(record.snapshot_key not in values for record in records):
-            raise DataError(
-                f"{self._decoder.label}: a row in the log of table {schema.name!r} is not in the table"
-            )
-        rows = [
-            values[record.snapshot_key] | dict(zip(schema.primary_key, record.key, strict=True))
-            for record in records
-        ]
+        schema = self._decoder.table
+        if snapshot_rows.keys() != set(keys):
+            raise DataError(f"{self._decoder.label}: table {schema.name!r} lacks a row that its log has")
+        rows = [snapshot_rows[record.snapshot_key] | record.later_values for record in records]
         columns = {
-            column.name: Fields.from_values([row.get(column.name) for row in rows])
-            for column in schema.columns
+            name: Fields.from_values([row[name] for row in rows]) for name in schema.arrow_schema.names
         }
-        unchanged = {
-            name: np.array([name not in record.columns for record in records])
-            for name in columns
-            if name not in schema.primary_key
-        }
-        operations = np.full(len(records), Operation.UPSERT, np.uint8)
-        return Changes(
-            self._decoder.decode(columns), operations, {n: m for n, m in unchanged.items() if m.any()}
-        )
+        return Changes.from_rows(self._decoder.decode(columns))
 
     def close(self) -> None:
         """Return the snapshot's connection to its pool, which must be closed."""
-        self._resources.close()
+        with self._lock:
+            self._resources.close()
 
     def _release_snapshot(self, connection: Connection) -> None:
         connection.query("COMMIT")
         self._held = None
         self._resources.close()
 
-    def _find_relevant_changes(self, changes: WireChanges) -> list[int]:
+    def _find_candidates(self, changes: WireChanges, is_partial_move: np.ndarray) -> list[int]:
         """Return a superset of the indexes of the changes that create or affect a record."""
-        has_unchanged = np.any(
-            [fields.lengths == kernels.UNCHANGED for fields in changes.columns.values()], axis=0
-        )
-        is_partial_move = has_unchanged & (changes.operations == Operation.MOVE)
-        if not self.rows and (self.has_passed_chunks or not is_partial_move.any()):
-            return []
         is_recorded = np.ones(len(is_partial_move), np.bool_)
         for key_index, (name, old_fields) in enumerate(changes.old_keys.items()):
-            recorded = pa.array([key[key_index] for key in self.rows], pa.large_binary())
-            moved = changes.columns[name].gather_binary(pa.large_binary()).filter(is_partial_move)
-            matches = pc.is_in(
-                old_fields.gather_binary(pa.large_binary()), pa.concat_arrays([recorded, moved])
-            )
+            recorded = pa.array([key[key_index] for key in self._records], pa.large_binary())
+            moved = changes.columns[name].gather_binary().filter(is_partial_move)
+            matches = pc.is_in(old_fields.gather_binary(), pa.concat_arrays([recorded, moved]))
             is_recorded &= matches.to_numpy(zero_copy_only=False)
         return np.flatnonzero(is_recorded | is_partial_move).tolist()
 
-    def _look_up_rows(
-        self, connection: Connection, table: CatalogTable, records: list[IncompleteRow]
-    ) -> dict[Key, dict[str, bytes | None]]:
+    def _look_up_rows(self, connection: Connection, table: CatalogTable, keys: list[Key]) -> dict[Key, _Row]:
         schema = self._decoder.table
-        key_count = len(schema.primary_key)
-        missing_names = [
-            c.name for c in schema.columns if any(c.name in record.columns for record in records)
-        ]
-        names = [*schema.primary_key, *missing_names]
+        names, key_count = schema.arrow_schema.names, len(schema.primary_key)
         placeholders = ", ".join(
             "(" + ", ".join(f"${row * key_count + column + 1}" for column in range(key_count)) + ")"
-            for row in range(len(records))
+            for row in range(len(keys))
         )
-        rows = connection.query_binary(
+        results = connection.query_binary(
             f"SELECT {', '.join(map(quote_identifier, names))} FROM {quote_table_name(schema.name)} "
             f"WHERE ({', '.join(map(quote_identifier, schema.primary_key))}) IN (VALUES {placeholders})",
-            [value for record in records for value in record.snapshot_key],
-            [table.columns[name].type_oid for name in schema.primary_key] * len(records),
+            [value for key in keys for value in key],
+            [table.columns[name].type_oid for name in schema.primary_key] * len(keys),
         )
-        return {
-            tuple(value or b"" for value in row[:key_count]): dict(zip(names, row, strict=True))
-            for row in rows
-        }
+        rows = (dict(zip(names, values, strict=True)) for values in results)
+        return {tuple(row[name] for name in schema.primary_key): row for row in rows}

@@ -59,5 +59,5 @@ def drop_publication(connection: Connection) -> None:
 
 def is_published(connection: Connection, oid: int) -> bool:
     """Return whether the publication includes the relation `oid` now."""
-    statement = "SELECT 1 FROM pg_get_publication_tables(%s::text) AS published(relid) WHERE relid = %s"
+    statement = "SELECT 1 FROM pg_get_publication_tables(%s::text) AS relid WHERE relid = %s"
     return bool(connection.query(statement, [get_object_name(connection.context), oid]))

@@ -164,6 +164,10 @@ def _find_harmful_changes(
         relation = new_relations.get(old_relation.oid)
         if relation is None or relation.link_xmin != old_relation.link_xmin:
             yield f"partition {old_relation.name} was detached or dropped"
+        elif relation is not new_table.root and _was_rewritten_alone(
+            old_relation, relation, old_table, new_table
+        ):
+            yield f"partition {relation.name} was rewritten, as by SET UNLOGGED or SET LOGGED"
         else:
             is_rewritten |= _may_be_rewritten(old_relation, relation)
     for relation in new_table.leaves:
@@ -191,6 +195,13 @@ def _find_harmful_changes(
 def _may_be_rewritten(old: CatalogRelation, new: CatalogRelation) -> bool:
     """ALTER TABLE's rewrite replaces the TOAST table. VACUUM FULL, CLUSTER and TRUNCATE keep its OID."""
     return old.file_node != new.file_node and not (old.toast_oid and old.toast_oid == new.toast_oid)
+
+
+def _was_rewritten_alone(
+    old: CatalogRelation, new: CatalogRelation, old_table: CatalogTable, new_table: CatalogTable
+) -> bool:
+    """Return whether ALTER TABLE rewrote a partition although no column of its table changed."""
+    return bool(old.toast_oid) and _may_be_rewritten(old, new) and old_table.columns == new_table.columns
 
 
 def _may_be_retyped(old: CatalogColumn, new: CatalogColumn) -> bool:

@@ -1,6 +1,7 @@
 """A session: the log of one slot, and the backfill that is tied to its positions."""
 
 import time
+from contextlib import ExitStack, closing
 
 import msgspec
 import numpy as np
@@ -11,10 +12,9 @@ from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, SourceSession, StateUpdate
 from crossfeed.sources.postgres import backfill, slot
-from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
 from crossfeed.sources.postgres.decoding import RowDecoder
-from crossfeed.sources.postgres.moved_rows import IncompleteRow, MovedRows
+from crossfeed.sources.postgres.moved_rows import Key, MovedRows
 from crossfeed.sources.postgres.pgoutput import Messages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import is_published, update_publication
@@ -45,7 +45,7 @@ class SessionState(msgspec.Struct, frozen=True):
 
     format_version: int
     schema: CapturedSchema
-    incomplete_rows: dict[str, list[IncompleteRow]]
+    inexact_keys: dict[str, list[Key]]
 
 
 class PostgresSession(SourceSession):
@@ -61,20 +61,12 @@ class PostgresSession(SourceSession):
         self._invisible_xids: list[int] = []
         self._stored_state = request.state[-1] if request.state else b""
         self._moved_rows: dict[str, MovedRows] = {}
-        replication = None
+        self._resources = ExitStack()
         try:
             with self._pool.acquire() as connection:
-                state = SessionState(_FORMAT_VERSION, CapturedSchema(), {})
-                if request.checkpoint is None:
-                    self._check_prerequisites(connection)
-                elif self._stored_state:
-                    state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
-                replication = connect_replication(self._pool)
-                self._start_capture(connection, replication, state)
+                self._start_capture(connection)
         except BaseException:
-            self._pool.close()
-            if replication:
-                replication.close()
+            self.close()
             raise
 
     def read_log(self, duration: float) -> LogBatch:
@@ -86,7 +78,7 @@ class PostgresSession(SourceSession):
             if boundary is None and buffer.byte_count < MAX_BATCH_BYTES:
                 return LogBatch({}, self._checkpoint)
             count, lsn = boundary or (len(messages), self._lsn)
-            if boundary and self._checkpoint and lsn <= self._lsn and not self._has_incomplete_rows():
+            if boundary and self._checkpoint and lsn <= self._lsn:
                 buffer.discard(count)
                 return LogBatch({}, self._checkpoint)
             with self._pool.acquire() as connection:
@@ -124,68 +116,76 @@ class PostgresSession(SourceSession):
             return Chunk(rows, (self._generation, fetch_head_lsn(connection)))
 
     def try_end_backfill(self, table: TableSchema) -> bool:
-        if (moved_rows := self._moved_rows.get(table.name)) is None:
-            return True
-        moved_rows.has_passed_chunks = True
-        if moved_rows.rows:
-            with translate_errors(self._context):
-                moved_rows.hold_snapshot(self._pool, self._invisible_xids)
-        return not moved_rows.rows
+        moved_rows = self._moved_rows.get(table.name)
+        with translate_errors(self._context):
+            return moved_rows is None or moved_rows.try_end_backfill(self._pool, self._invisible_xids)
 
     def close(self) -> None:
         self._pool.close()
-        self._stream.close()
-        for moved_rows in self._moved_rows.values():
-            moved_rows.close()
+        self._resources.close()
 
-    def _has_incomplete_rows(self) -> bool:
-        return any(moved_rows.rows for moved_rows in self._moved_rows.values())
-
-    def _check_prerequisites(self, connection: Connection) -> None:
-        tables = self._request.tables
-        check_prerequisites(
-            connection, fetch_catalog(connection, [table.name for table in tables]).catalog, tables
+    def _start_capture(self, connection: Connection) -> None:
+        request, tables = self._request, self._request.tables
+        state = SessionState(_FORMAT_VERSION, CapturedSchema(), {})
+        if self._stored_state:
+            state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
+        stored_columns = state.schema.columns
+        replication = (
+            self._resume_slot(connection, state)
+            if request.checkpoint
+            else self._create_slot(connection, state)
         )
-
-    def _start_capture(self, connection: Connection, replication: Connection, state: SessionState) -> None:
-        request, stored_columns = self._request, state.schema.columns
-        self._log_identity, end_lsn = slot.identify_log(replication)
-        if request.checkpoint:
-            token = _decode_token(request.checkpoint)
-            self._invisible_xids = token.invisible_xids
-            slot.check_log_identity(
-                self._context.label, token.log_identity, self._lsn, self._log_identity, end_lsn
-            )
-            slot.check_slot(connection, self._lsn)
-        self._monitor = SchemaMonitor(connection, request.tables, state.schema)
-        if request.checkpoint:
-            check_prerequisites(connection, state.schema.catalog, request.tables)
-            slot.release_slot(connection)
-        else:
-            slot.drop_slot(connection)
-        # The slot decodes each change with the catalog of its time, so the publication must exist first.
-        update_publication(connection, state.schema.catalog, request.tables)
-        self._monitor.capture_all_columns(connection)
-        if request.checkpoint is None:
-            self._lsn = slot.create_slot(replication)
         self._first_checkpoint_lsn = self._lsn
         if state.schema.columns != stored_columns:
             # The log lacks what open transactions wrote before their table was published, and older tuples
             # may lack a new column. So the first checkpoint must come after both.
-            tables = state.schema.catalog.tables
-            new_tables = [table for name, table in tables.items() if name not in stored_columns]
+            new_tables = [state.schema.catalog.tables[t.name] for t in tables if t.name not in stored_columns]
             wait_for_writers(connection, [leaf.oid for table in new_tables for leaf in table.leaves])
             self._first_checkpoint_lsn = fetch_head_lsn(connection)
         self._are_tables_changing = state.schema.columns.keys() != stored_columns.keys()
-        self._table_logs = {
-            table.name: self._create_table_log(table, stored_columns) for table in request.tables
-        }
-        for name in request.backfilling_tables & self._table_logs.keys():
+        self._table_logs = {table.name: self._create_table_log(table, stored_columns) for table in tables}
+        for name in sorted(request.backfilling_tables & self._table_logs.keys()):
             self._moved_rows[name] = MovedRows(
-                self._table_logs[name].decoder, state.incomplete_rows.get(name, [])
+                self._table_logs[name].decoder, state.inexact_keys.get(name, [])
             )
+            self._resources.callback(self._moved_rows[name].close)
         self._stream = ReplicationStream(replication, self._pool, self._lsn)
+        self._resources.callback(self._stream.close)
+        # Only now can no other client advance the slot.
         slot.check_slot(connection, self._lsn)
+
+    def _create_slot(self, connection: Connection, state: SessionState) -> Connection:
+        """Start at the log's head. Return the replication connection."""
+        self._monitor = SchemaMonitor(connection, self._request.tables, state.schema)
+        check_prerequisites(connection, state.schema.catalog, self._request.tables)
+        replication = self._resources.enter_context(closing(connect_replication(self._pool)))
+        self._log_identity, _ = slot.identify_log(replication)
+        slot.drop_slot(connection)
+        # The slot decodes each change with the catalog of its time, so the publication must exist first.
+        self._publish_tables(connection)
+        self._lsn = slot.create_slot(replication)
+        return replication
+
+    def _resume_slot(self, connection: Connection, state: SessionState) -> Connection:
+        """Check that the log continues from the checkpoint. Return the replication connection."""
+        assert self._request.checkpoint
+        token = _decode_token(self._request.checkpoint)
+        self._invisible_xids = token.invisible_xids
+        replication = self._resources.enter_context(closing(connect_replication(self._pool)))
+        self._log_identity, end_lsn = slot.identify_log(replication)
+        slot.check_log_identity(
+            self._context.label, token.log_identity, self._lsn, self._log_identity, end_lsn
+        )
+        slot.check_slot(connection, self._lsn)
+        self._monitor = SchemaMonitor(connection, self._request.tables, state.schema)
+        check_prerequisites(connection, state.schema.catalog, self._request.tables)
+        slot.release_slot(connection)
+        self._publish_tables(connection)
+        return replication
+
+    def _publish_tables(self, connection: Connection) -> None:
+        update_publication(connection, self._monitor.schema.catalog, self._request.tables)
+        self._monitor.capture_all_columns(connection)
 
     def _create_table_log(self, table: TableSchema, stored_columns: dict[str, list[str]]) -> TableLog:
         catalog = self._monitor.schema.catalog
@@ -218,6 +218,7 @@ class PostgresSession(SourceSession):
                     wire_changes, xids[np.searchsorted(begin_indexes, wire_changes.message_indexes)]
                 )
             changes[name] = wire_changes.decode(table_log.decoder)
+            table_log.check_enum_labels(wire_changes, schema.catalog)
         return changes
 
     def _check_relations(self, indexed: IndexedMessages) -> None:
@@ -250,10 +251,8 @@ class PostgresSession(SourceSession):
         token = ResumeToken(_FORMAT_VERSION, self._log_identity, self._invisible_xids)
         position = Position(self._generation, self._lsn, format_lsn(self._lsn))
         self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(token))
-        incomplete_rows = {
-            name: list(moved.rows.values()) for name, moved in self._moved_rows.items() if moved.rows
-        }
-        state = msgspec.msgpack.encode(SessionState(_FORMAT_VERSION, schema, incomplete_rows))
+        inexact_keys = {name: moved_rows.list_keys() for name, moved_rows in self._moved_rows.items()}
+        state = msgspec.msgpack.encode(SessionState(_FORMAT_VERSION, schema, inexact_keys))
         state_update = None if state == self._stored_state else StateUpdate(state, is_snapshot=True)
         self._stored_state = state
         return LogBatch(changes, self._checkpoint, state_update)

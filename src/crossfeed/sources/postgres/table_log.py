@@ -9,10 +9,11 @@ from numpy.typing import NDArray
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError
 from crossfeed.sources.postgres import kernels
-from crossfeed.sources.postgres.decoding import Fields, RowDecoder
+from crossfeed.sources.postgres.catalog import Catalog
+from crossfeed.sources.postgres.decoding import Fields, RowDecoder, list_distinct_texts
 from crossfeed.sources.postgres.kernels import Integers
 from crossfeed.sources.postgres.pgoutput import DELETE, Messages, Relation
-from crossfeed.sources.postgres.types import CatalogType, resolve_type
+from crossfeed.sources.postgres.types import CatalogType, get_enum_labels, resolve_type
 
 
 @dataclass(frozen=True)
@@ -98,6 +99,20 @@ class TableLog:
         return self._split(
             indexed.messages, indexes[first:], layouts, layout_indexes[first:], first is not None
         )
+
+    def check_enum_labels(self, changes: WireChanges, catalog: Catalog) -> None:
+        """Detect an enum value that was added, used and renamed between two readings of the `catalog`."""
+        table_name = self.decoder.table.name
+        for name, fields in changes.columns.items():
+            labels = get_enum_labels(catalog.tables[table_name].columns[name].type_oid, catalog.types)
+            if not labels or name in self.new_columns:
+                continue
+            texts = list_distinct_texts(fields, self.decoder.column_types[name])
+            if renamed := set(texts) - set(labels.values()):
+                raise DataError(
+                    f"{self.decoder.label}: enum value {min(renamed)!r} of column {name!r} of table "
+                    f"{table_name!r} was renamed"
+                )
 
     def _check_truncation(self, remaining_oids: set[int]) -> None:
         if remaining_oids:

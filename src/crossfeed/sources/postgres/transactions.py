@@ -17,9 +17,9 @@ from crossfeed.sources.postgres.kernels import Integers
 
 # The log offers only flushed records, and an idle server may not flush its last ones for a long time. The
 # commit of an empty logical message flushes them.
-_HEAD_QUERY = """
-SELECT CASE WHEN inserted <= pg_current_wal_flush_lsn() THEN inserted
-            ELSE pg_logical_emit_message(true, 'crossfeed', '') END::text
+_BARRIER = "pg_logical_emit_message(true, 'crossfeed', '')"
+_HEAD_QUERY = f"""
+SELECT CASE WHEN inserted <= pg_current_wal_flush_lsn() THEN inserted ELSE {_BARRIER} END::text
 FROM pg_current_wal_insert_lsn() AS inserted
 """
 _WRITERS_QUERY = """
@@ -44,6 +44,11 @@ def format_lsn(lsn: int) -> str:
 def fetch_head_lsn(connection: Connection) -> int:
     """Return an LSN that the log will reach promptly, at or past every commit that is visible now."""
     return parse_lsn(connection.query(_HEAD_QUERY)[0][0])
+
+
+def emit_barrier(connection: Connection) -> int:
+    """Like `fetch_head_lsn`, but the result is also past every LSN that the log has reached."""
+    return parse_lsn(connection.query(f"SELECT {_BARRIER}::text")[0][0])
 
 
 @dataclass(frozen=True)

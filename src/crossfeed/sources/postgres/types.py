@@ -74,7 +74,12 @@ def resolve_type(oid: int, modifier: int, types: Mapping[int, CatalogType]) -> C
     if catalog_type.kind == "e" or (catalog_type.kind, catalog_type.name) == ("b", "citext"):
         return _TEXT
     element = resolve_type(catalog_type.element_oid, modifier, types)
-    return ColumnType(normalize_type(f"{element.sql_type}[]"), "array", element) if element else None
+    if element is None:
+        return None
+    if element.sql_type == "JSON":
+        # The text form of DuckDB's JSON[] does not distinguish NULL from JSON's null.
+        element = ColumnType("VARCHAR", element.wire_format)
+    return ColumnType(normalize_type(f"{element.sql_type}[]"), "array", element)
 
 
 def get_enum_labels(oid: int, types: Mapping[int, CatalogType]) -> dict[int, str]:

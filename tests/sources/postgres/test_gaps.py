@@ -1,0 +1,182 @@
+import shutil
+import subprocess
+
+import pytest
+
+from crossfeed.model.errors import LogGapError, TransientError
+from crossfeed.testbed.proxy import Proxy
+from crossfeed.testbed.servers import PostgresServer
+from crossfeed.testbed.servers.binaries import get_executable
+from tests.sources.postgres.database import FAST_SETTINGS, Database, create_postgres_source, wait_until
+
+
+@pytest.fixture
+def primary(tmp_path):
+    with PostgresServer(tmp_path / "primary", FAST_SETTINGS) as server, Database(server.url) as database:
+        database.create_orders()
+        database.server = server
+        yield database
+
+
+@pytest.fixture
+def standby(primary, tmp_path):
+    primary.execute("SELECT pg_create_physical_replication_slot('standby')")
+    settings = {"primary_conninfo": primary.url, "primary_slot_name": "standby", "hot_standby_feedback": "on"}
+    server = PostgresServer(tmp_path / "standby", FAST_SETTINGS | settings)
+    options = ["-d", primary.url, "-D", server.data_directory, "--checkpoint=fast", "--no-sync"]
+    subprocess.run([get_executable("pg_basebackup"), *options], check=True)
+    (server.data_directory / "standby.signal").touch()
+    with server, Database(server.url) as database:
+        yield database
+
+
+def stop_session(database, replica):
+    replica.session.close()
+    wait_until(
+        lambda: not database.fetch_value("SELECT bool_or(active) FROM pg_replication_slots WHERE plugin > ''")
+    )
+
+
+def wait_for_replay(primary, standby):
+    lsn = primary.fetch_value("SELECT pg_current_wal_flush_lsn()")
+    wait_until(lambda: standby.fetch_value("SELECT pg_last_wal_replay_lsn() >= %s", [lsn]))
+
+
+def synchronize_slot(primary, standby, replica):
+    def is_synchronized():
+        primary.execute("SELECT pg_log_standby_snapshot()")
+        wait_for_replay(primary, standby)
+        standby.execute("SELECT pg_sync_replication_slots()")
+        return standby.fetch_value("SELECT bool_or(synced AND NOT temporary) FROM pg_replication_slots")
+
+    replica.read_until(is_synchronized)
+
+
+@pytest.mark.parametrize(
+    ("statements", "cause"),
+    [
+        (["SELECT pg_drop_replication_slot(%s)"], "does not exist"),
+        (
+            [
+                "SELECT pg_drop_replication_slot(%s)",
+                "SELECT pg_create_logical_replication_slot(%s, 'pgoutput')",
+            ],
+            "past the checkpoint",
+        ),
+        (["SELECT pg_replication_slot_advance(%s, pg_current_wal_lsn())"], "past the checkpoint"),
+    ],
+)
+def test_dropped_recreated_or_advanced_slot_is_a_gap(orders, statements, cause):
+    with orders.replicate("orders") as replica:
+        stop_session(orders, replica)
+        orders.execute("DELETE FROM orders")
+        for statement in statements:
+            orders.execute(statement, [orders.object_name])
+        with pytest.raises(LogGapError, match=cause):
+            replica.reopen()
+
+
+def test_slot_past_its_wal_limit_is_a_gap(primary):
+    primary.execute("ALTER SYSTEM SET max_slot_wal_keep_size = 0")
+    primary.execute("SELECT pg_reload_conf()")
+    with primary.replicate("orders") as replica:
+        stop_session(primary, replica)
+        for _ in range(3):
+            primary.execute("UPDATE orders SET amount = 0; SELECT pg_switch_wal()")
+            primary.execute("CHECKPOINT")
+        with pytest.raises(LogGapError, match="is lost"):
+            replica.reopen()
+
+
+def test_other_cluster_with_the_same_slot_name_is_a_gap(orders, primary):
+    with primary.replicate("orders"), orders.replicate("orders") as replica:
+        replica.source = primary.source
+        with pytest.raises(LogGapError, match="system identifier"):
+            replica.reopen()
+
+
+def test_failover_to_a_synchronized_standby_has_no_gap(primary, standby):
+    with primary.replicate("orders") as replica:
+        synchronize_slot(primary, standby, replica)
+        primary.execute("UPDATE orders SET amount = amount + 1")
+        primary.assert_replicated(replica)
+        primary.execute("DELETE FROM orders WHERE id > 50")
+        wait_for_replay(primary, standby)
+        primary.server.kill()
+        replica.source = standby.source
+        with pytest.raises(TransientError, match="hot standby"):
+            replica.reopen()
+        standby.execute("SELECT pg_promote()")
+        standby.execute("INSERT INTO orders VALUES (1000, 0, 'after promotion')")
+        for _ in range(2):
+            replica.reopen()
+            standby.assert_replicated(replica)
+
+
+def test_failover_that_loses_captured_commits_is_a_gap(primary, standby):
+    with primary.replicate("orders") as replica:
+        synchronize_slot(primary, standby, replica)
+        standby.execute("SELECT pg_promote()")
+        primary.execute("DELETE FROM orders")
+        primary.assert_replicated(replica)
+        standby.execute("INSERT INTO orders SELECT generate_series(101, 5000)")
+        replica.source = standby.source
+        with pytest.raises(LogGapError, match="diverged"):
+            replica.reopen()
+
+
+def test_slot_recreated_after_failover_is_a_gap(primary, standby):
+    with primary.replicate("orders") as replica:
+        stop_session(primary, replica)
+        primary.execute("DELETE FROM orders")
+        wait_for_replay(primary, standby)
+        standby.execute("SELECT pg_promote()")
+        standby.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [standby.object_name])
+        replica.source = standby.source
+        with pytest.raises(LogGapError, match="past the checkpoint"):
+            replica.reopen()
+
+
+def test_server_restored_from_an_older_copy_is_a_gap(primary, tmp_path):
+    with primary.replicate("orders") as replica:
+        replica.session.close()
+        primary.server.stop()
+        restored = PostgresServer(tmp_path / "restored", FAST_SETTINGS)
+        shutil.copytree(primary.server.data_directory, restored.data_directory)
+        primary.server.start()
+        with Database(primary.url) as database:
+            database.execute("UPDATE orders SET amount = 0")
+            replica.reopen()
+            database.assert_replicated(replica)
+        with restored, pytest.raises(LogGapError, match="diverged"):
+            replica.source = create_postgres_source(restored.url)
+            replica.reopen()
+
+
+@pytest.mark.parametrize("method", ["stop", "kill"])
+def test_server_restart_is_transient(primary, method):
+    with primary.replicate("orders") as replica:
+        primary.execute("DELETE FROM orders WHERE id > 50")
+        if method == "stop":
+            primary.assert_replicated(replica)
+        getattr(primary.server, method)()
+        with pytest.raises(TransientError):
+            replica.read_until(lambda: False)
+        primary.server.start()
+        replica.reopen()
+        with Database(primary.url) as database:
+            database.assert_replicated(replica)
+
+
+@pytest.mark.parametrize("mode", ["reset", "blackhole"])
+def test_network_failure_is_transient(orders, server, mode):
+    with Proxy(server.port) as proxy:
+        source = create_postgres_source(proxy.rewrite_url(orders.url))
+        with orders.replicate("orders", source=source) as replica:
+            proxy.cut(mode)
+            orders.execute("DELETE FROM orders WHERE id > 50")
+            with pytest.raises(TransientError):
+                replica.read_until(lambda: False)
+            proxy.restore()
+            replica.reopen()
+            orders.assert_replicated(replica)

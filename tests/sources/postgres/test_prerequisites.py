@@ -1,0 +1,207 @@
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
+from crossfeed.sources.base import SessionRequest
+from crossfeed.sources.postgres.names import get_object_name
+from crossfeed.testbed.servers import PostgresServer
+from crossfeed.testbed.servers.binaries import get_executable
+from crossfeed.testbed.servers.ports import PortReservation
+from tests.sources.postgres.database import FAST_SETTINGS, Database, create_postgres_source
+
+
+def assert_refused(database, source, table, cause):
+    """Check that both entry points refuse `table` and change nothing. Return the hint."""
+    count_objects = (
+        "SELECT (SELECT count(*) FROM pg_replication_slots), (SELECT count(*) FROM pg_publication)"
+    )
+    counts = database.execute(count_objects).fetchone()
+    with pytest.raises(ConfigError, match=cause):
+        source.open_session(SessionRequest([table]))
+    with pytest.raises(ConfigError, match=cause) as raised:
+        source.check_prerequisites([table])
+    assert database.execute(count_objects).fetchone() == counts
+    return raised.value.hint
+
+
+def test_table_names_match_in_any_case_and_exact_matches_win(database):
+    database.execute("""
+        CREATE SCHEMA billing; CREATE TABLE billing."Invoices" (id int PRIMARY KEY);
+        CREATE TABLE "Orders" (id int PRIMARY KEY); CREATE TABLE orders (id int PRIMARY KEY)""")
+    assert database.describe("BILLING.invoices").name == "billing.Invoices"
+    assert database.describe("Orders").name == "Orders"
+    assert database.describe("public.orders").name == "orders"
+    with pytest.raises(ConfigError, match="ambiguous"):
+        database.describe("ORDERS")
+    with pytest.raises(ConfigError, match=r"(?s)does not exist.*Did you mean billing\.Invoices"):
+        database.describe("invoices")
+
+
+def test_row_count_is_estimated_with_and_without_statistics(orders):
+    assert 30 <= orders.source.describe_table(["orders"]).estimated_row_count <= 300
+    orders.execute("ANALYZE orders")
+    assert orders.source.describe_table(["orders"]).estimated_row_count == 100
+
+
+@pytest.mark.parametrize(
+    ("statement", "cause"),
+    [
+        ("ALTER TABLE orders DROP CONSTRAINT orders_pkey", "no primary key"),
+        ("ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (id) DEFERRABLE", "deferrable"),
+        ("ALTER TABLE orders REPLICA IDENTITY NOTHING", "would fail its updates"),
+        (
+            "CREATE UNIQUE INDEX identity ON orders (id);"
+            "ALTER TABLE orders REPLICA IDENTITY USING INDEX identity; DROP INDEX identity",
+            "would fail its updates",
+        ),
+        (
+            "ALTER TABLE orders REPLICA IDENTITY FULL, ADD twice int GENERATED ALWAYS AS (id * 2) VIRTUAL",
+            "would fail its updates",
+        ),
+        ("ALTER TABLE orders SET UNLOGGED", "unlogged"),
+        ("CREATE TABLE child () INHERITS (orders)", "inheritance"),
+        ("ALTER TABLE orders RENAME TO base; CREATE VIEW orders AS SELECT * FROM base", "is a view"),
+        ("DROP TABLE orders; CREATE TABLE orders (id inet PRIMARY KEY, amount int)", "inet is not supported"),
+    ],
+)
+def test_unsuitable_table_is_refused_and_stays_writable(orders, statement, cause):
+    table = orders.describe("orders")
+    orders.execute(statement)
+    with pytest.raises(ConfigError, match=cause):
+        orders.describe("orders")
+    assert_refused(orders, orders.source, table, cause)
+    orders.execute("UPDATE orders SET amount = 0")
+
+
+def test_publication_keeps_a_full_identity_table_with_a_stored_column_writable(orders):
+    orders.execute(
+        "ALTER TABLE orders REPLICA IDENTITY FULL, ADD twice int GENERATED ALWAYS AS (id * 2) STORED"
+    )
+    with orders.replicate("orders") as replica:
+        orders.execute("UPDATE orders SET id = -id")
+        orders.assert_replicated(replica)
+
+
+def test_each_missing_grant_is_reported_with_the_statement_that_fixes_it(database):
+    database.execute("""
+        CREATE ROLE "Reader" LOGIN; CREATE SCHEMA sales; CREATE TABLE sales.deals (id int PRIMARY KEY);
+        ALTER TABLE sales.deals ENABLE ROW LEVEL SECURITY; INSERT INTO sales.deals VALUES (1), (2)""")
+    source = create_postgres_source(database.url.replace("postgres@", "Reader@"))
+    table = source.describe_table(["sales", "deals"]).schema
+    for cause in ["may not replicate", "may not use schema", "may not read", "row-level", "may not publish"]:
+        database.execute(assert_refused(database, source, table, cause).split(": ", 1)[1])
+    with database.replicate(table, source=source, chunk_row_count=1) as replica:
+        database.execute("INSERT INTO sales.deals VALUES (3)")
+        replica.session, predecessor = None, replica.session
+        replica.reopen()
+        predecessor.close()
+        database.assert_replicated(replica)
+    source.drop()
+    assert database.fetch_value("SELECT count(*) FROM pg_replication_slots") == 0
+
+
+def test_member_of_the_owning_role_creates_its_own_publication(orders):
+    orders.execute(f"""
+        CREATE ROLE application; ALTER TABLE orders OWNER TO application;
+        CREATE ROLE capture LOGIN REPLICATION IN ROLE application;
+        GRANT CREATE ON DATABASE {orders.connection.info.dbname} TO capture""")
+    source = create_postgres_source(orders.url.replace("postgres@", "capture@"))
+    with orders.replicate("orders", source=source) as replica:
+        orders.execute("DELETE FROM orders WHERE id = 1")
+        orders.assert_replicated(replica)
+
+
+@pytest.mark.parametrize(
+    ("clause", "cause"),
+    [
+        ("WHERE (id > 5) WITH (publish_generated_columns = stored)", "row filter"),
+        ("WITH (publish = 'insert')", "omit changes"),
+    ],
+)
+def test_existing_publication_that_omits_changes_is_refused(orders, clause, cause):
+    orders.execute(f"CREATE PUBLICATION {orders.object_name} FOR TABLE orders {clause}")
+    table = orders.describe("orders")
+    orders.execute(assert_refused(orders, orders.source, table, cause).removeprefix("Run: "))
+    orders.source.check_prerequisites([table])
+
+
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        ({"wal_level": "replica"}, "wal_level is 'replica'"),
+        ({"max_replication_slots": 0}, "no replication slot"),
+    ],
+)
+def test_wrong_server_setting_is_reported(tmp_path, settings, cause):
+    with PostgresServer(tmp_path, FAST_SETTINGS | settings) as server, Database(server.url) as database:
+        database.create_orders()
+        assert "ALTER SYSTEM SET" in assert_refused(
+            database, database.source, database.describe("orders"), cause
+        )
+
+
+def test_tls_and_password_authentication(tmp_path):
+    server = PostgresServer(tmp_path, FAST_SETTINGS)
+    with server, Database(server.url) as database:
+        database.execute("ALTER ROLE postgres PASSWORD 's3cr@t/x'")
+    data_directory = server.data_directory
+    subject = ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]
+    key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", "server.key"]
+    command = [
+        get_executable("postgres").with_name("openssl"),
+        "req",
+        "-x509",
+        *subject,
+        *key,
+        "-out",
+        "server.crt",
+    ]
+    subprocess.run(command, cwd=data_directory, check=True, capture_output=True)
+    certificate = shutil.copy(data_directory / "server.crt", tmp_path)
+    (data_directory / "pg_hba.conf").write_text("hostssl all all 127.0.0.1/32 scram-sha-256\n")
+    server.settings["ssl"] = "on"
+    url = server.url.replace("postgres@", "postgres:s3cr%40t%2Fx@")
+    with server, Database(f"{url}?sslmode=verify-full&sslrootcert={certificate}") as database:
+        database.create_orders()
+        with database.replicate("orders") as replica:
+            database.execute("UPDATE orders SET note = repeat(note, 10000)")
+            database.assert_replicated(replica)
+        with database.replicate("orders") as replica:
+            database.assert_replicated(replica)
+        for wrong_url, cause in [
+            (url.replace("s3cr", "s3cr3t"), "password authentication failed"),
+            (server.url, "no password supplied"),
+            (f"{url}?sslmode=disable", "pg_hba.conf"),
+            (f"{url}_missing", "does not exist"),
+        ]:
+            with pytest.raises(ConfigError, match=cause) as raised:
+                create_postgres_source(wrong_url).describe_table(["orders"])
+            assert "s3cr" not in str(raised.value)
+
+
+def test_unreachable_server_is_reported_with_its_address():
+    reservation = PortReservation()
+    source = create_postgres_source(f"postgresql://user:hunter2@127.0.0.1:{reservation.port}/erp")
+    with pytest.raises(TransientError, match=f"source 'erp': cannot connect.*{reservation.port}") as raised:
+        source.describe_table(["orders"])
+    assert "hunter2" not in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    "password", ["hunter@hunter", "hunter/hunter", "12/hunter", "hunter%zz", "hunter hunter"]
+)
+def test_malformed_url_is_refused_without_its_password(server, password):
+    source = create_postgres_source(server.url.replace("postgres@", f"postgres:{password}@"))
+    with pytest.raises(CrossfeedError, match="percent-encode") as raised:
+        source.describe_table(["orders"])
+    assert "hunter" not in str(raised.value)
+
+
+def test_any_source_name_gives_a_valid_and_distinct_slot_name():
+    source_names = ["erp", "ERP", "my-erp", "x" * 100, "x" * 101]
+    names = {get_object_name(create_postgres_source("unused", name).context) for name in source_names}
+    assert len(names) == len(source_names)
+    assert all(re.fullmatch(r"[a-z0-9_]{1,63}", name) for name in names)

@@ -1,0 +1,164 @@
+import pytest
+
+from crossfeed.model.errors import DataError
+from tests.sources.postgres.database import wait_until
+
+INSERT_ROW = "INSERT INTO parts (id) VALUES (15)"
+CREATE_PARTITION = "CREATE TABLE parts_2 PARTITION OF parts FOR VALUES FROM (20) TO (30)"
+ATTACH_PARTITION = "ALTER TABLE parts ATTACH PARTITION spare FOR VALUES FROM (20) TO (30)"
+RENAME_ENUM_VALUE = "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'"
+REWRITE_COLUMN = "ALTER TABLE orders ALTER amount TYPE int USING amount + 1"
+
+
+@pytest.fixture
+def replica(database):
+    """A replica of a table without a TOAST table, a partitioned table, and all columns but `unused`."""
+    database.execute("""
+        CREATE TYPE mood AS ENUM ('sad', 'glad');
+        CREATE TABLE orders (id int PRIMARY KEY, unused int, amount int, code varchar(5), mood mood);
+        INSERT INTO orders VALUES (1, 1, 1, 'a', 'sad'), (2, 2, 2, 'b', 'glad');
+        ALTER TABLE orders ADD COLUMN added int DEFAULT 7;
+        CREATE TABLE parts (id int PRIMARY KEY, name text) PARTITION BY RANGE (id);
+        CREATE TABLE parts_0 PARTITION OF parts FOR VALUES FROM (0) TO (10);
+        CREATE TABLE parts_1 PARTITION OF parts FOR VALUES FROM (10) TO (20);
+        INSERT INTO parts VALUES (1, 'a'), (11, 'b');
+        CREATE TABLE spare (LIKE parts INCLUDING ALL)""")
+    orders = database.describe("orders").select_columns(["amount", "code", "mood", "added"])
+    with database.replicate(orders, "parts") as replica:
+        yield replica
+
+
+HARMLESS_CHANGES = [
+    "ALTER TABLE orders ADD COLUMN other int DEFAULT 1",
+    "ALTER TABLE orders ADD COLUMN volatile float DEFAULT random()",
+    "ALTER TABLE orders ALTER unused TYPE bigint",
+    "ALTER TABLE orders DROP COLUMN unused",
+    "ALTER TABLE orders ALTER amount SET DEFAULT 3, ALTER amount SET NOT NULL",
+    "ALTER TABLE orders ALTER code TYPE text",
+    "ALTER TABLE orders REPLICA IDENTITY FULL",
+    "ALTER TYPE mood ADD VALUE 'calm'",
+    "CREATE INDEX ON orders (amount)",
+    "REINDEX TABLE CONCURRENTLY orders",
+    "VACUUM (FULL, FREEZE, ANALYZE)",
+    "CLUSTER orders USING orders_pkey",
+    "ALTER TABLE parts_1 RENAME TO renamed",
+    f"{CREATE_PARTITION}; INSERT INTO parts VALUES (21, 'c')",
+    "ALTER TABLE parts ATTACH PARTITION spare FOR VALUES FROM (30) TO (40)",
+    "TRUNCATE parts; CREATE TABLE parts_4 PARTITION OF parts FOR VALUES FROM (40) TO (50)",
+]
+
+
+def test_unrelated_ddl_has_no_effect(database, replica):
+    for key, statement in enumerate(HARMLESS_CHANGES, start=10):
+        database.execute("UPDATE orders SET amount = amount + 1 WHERE id = 1")
+        database.execute(statement)
+        database.execute(f"INSERT INTO orders (id, amount, mood) VALUES ({key}, 0, 'sad')")
+        database.assert_replicated(replica)
+
+
+def test_vacuum_full_is_not_mistaken_for_a_rewrite_between_sessions(database, replica):
+    replica.session.close()
+    database.execute("ALTER TABLE parts ALTER name SET NOT NULL")
+    database.execute("VACUUM FULL parts, orders")
+    replica.reopen()
+    database.assert_replicated(replica)
+
+
+HARMFUL_CHANGES = [
+    (REWRITE_COLUMN, "column 'amount' was altered and the table rewritten"),
+    ("ALTER TABLE orders ALTER added TYPE int USING 0", "column 'added' was altered"),
+    ("ALTER TABLE parts ALTER name TYPE text USING 'x'", "column 'name' was altered"),
+    ("ALTER TABLE orders ALTER amount TYPE bigint", "column 'amount' changed from integer to bigint"),
+    ("ALTER TABLE orders DROP amount, ADD amount int DEFAULT 9", "column 'amount' was dropped"),
+    ("ALTER TABLE orders RENAME amount TO total", "column 'amount' was dropped or renamed"),
+    (RENAME_ENUM_VALUE, "enum value 'sad'"),
+    ("DROP TABLE orders", "it was dropped"),
+    ("DROP TABLE parts; ALTER TABLE spare RENAME TO parts", "another table has its name"),
+    ("ALTER TABLE orders DROP CONSTRAINT orders_pkey", "its key changed"),
+    ("CREATE TABLE child () INHERITS (orders)", "child now inherits"),
+    (f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}", "spare was attached with rows"),
+    (
+        "DROP TABLE spare; CREATE TABLE spare (LIKE parts);"
+        f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}",
+        "spare was attached with rows",
+    ),
+    (
+        "ALTER TABLE parts DETACH PARTITION parts_0; DELETE FROM parts_0;"
+        "ALTER TABLE parts ATTACH PARTITION parts_0 FOR VALUES FROM (0) TO (10)",
+        "parts_0 was detached",
+    ),
+    (f"{CREATE_PARTITION}; INSERT INTO parts VALUES (21); DROP TABLE parts_2", "parts_2 was detached"),
+    ("TRUNCATE parts_0", "a partition of table 'parts' was truncated"),
+    ("ALTER TABLE parts_0 SET UNLOGGED", "parts_0 was rewritten"),
+    (
+        "ALTER TABLE parts_0 SET UNLOGGED; DELETE FROM parts_0; ALTER TABLE parts_0 SET LOGGED",
+        "was rewritten",
+    ),
+    (CREATE_PARTITION.replace("TABLE", "UNLOGGED TABLE"), "parts_2 is unlogged"),
+    (
+        "ALTER PUBLICATION {name} DROP TABLE orders; DELETE FROM orders;"
+        "ALTER PUBLICATION {name} ADD TABLE orders",
+        "removed from its publication",
+    ),
+    (
+        "ALTER PUBLICATION {name} SET (publish = 'insert'); DELETE FROM orders;"
+        "ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')",
+        "publication was dropped or altered",
+    ),
+    ("DROP PUBLICATION {name}; DELETE FROM orders", "publication was dropped"),
+]
+
+
+@pytest.mark.parametrize(("statement", "cause"), HARMFUL_CHANGES)
+def test_change_without_row_events_stops_before_the_next_checkpoint(database, replica, statement, cause):
+    lsn_before_change = replica.session.fetch_head()
+    database.execute(statement.format(name=database.object_name))
+    with pytest.raises(DataError, match=cause):
+        replica.catch_up()
+    assert replica.checkpoint.position.log_offset <= lsn_before_change
+    with pytest.raises(DataError, match=cause):
+        replica.reopen()
+        replica.catch_up()
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [REWRITE_COLUMN, f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}", RENAME_ENUM_VALUE],
+)
+def test_no_checkpoint_passes_ddl_whose_commit_is_not_yet_visible(database, replica, statement):
+    with database.hold_commit_invisible(statement):
+        head = replica.session.fetch_head()
+        sent = "SELECT sent_lsn - '0/0' >= %s FROM pg_stat_replication"
+        wait_until(lambda: database.fetch_value(sent, [head[1]]))
+        replica.read_batch(0.2)
+        assert replica.checkpoint.position.log_offset < head
+    with pytest.raises(DataError):
+        replica.catch_up()
+
+
+def test_enum_value_that_is_added_and_renamed_between_sessions_is_detected(database, replica):
+    replica.session.close()
+    database.execute("ALTER TYPE mood ADD VALUE 'clam'")
+    database.execute("UPDATE orders SET mood = 'clam'; ALTER TYPE mood RENAME VALUE 'clam' TO 'calm'")
+    replica.reopen()
+    with pytest.raises(DataError, match="enum value 'clam'"):
+        replica.catch_up()
+
+
+def test_rolled_back_ddl_only_delays_the_checkpoint(database, replica):
+    with database.connect() as connection:
+        connection.execute(f"BEGIN; SAVEPOINT s; {REWRITE_COLUMN}")
+        database.execute(INSERT_ROW)
+        replica.read_batch()
+        connection.execute("ROLLBACK")
+    database.assert_replicated(replica)
+
+
+def test_open_transactions_do_not_delay_the_checkpoint(database, replica):
+    with database.connect() as connection:
+        connection.execute(
+            "BEGIN; LOCK orders; ALTER TABLE orders DROP unused; DELETE FROM parts WHERE id = 1"
+        )
+        database.execute(INSERT_ROW)
+        replica.catch_up()
+    assert set(replica.rows["parts"]) == {(1,), (11,), (15,)}
