@@ -7,7 +7,7 @@ from crossfeed.model.schema import Column, TableDescription, TableSchema
 from crossfeed.planner.planner import plan_view
 
 
-def build_table(qualified_name, definitions, row_count, key_length=1, **options):
+def build_table(qualified_name, definitions, row_count=0, key_length=1, **options):
     """Describe a table whose primary key is the first `key_length` of `definitions` ("name TYPE; ...")."""
     source, name = qualified_name.split(".", 1)
     columns = tuple(Column(*definition.strip().split(" ", 1)) for definition in definitions.split(";"))

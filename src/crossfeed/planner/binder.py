@@ -121,7 +121,8 @@ class Binder:
                     )
             else:
                 values.append(bind_expression(item, scope, self._sandbox))
-                scope.aliases[item["alias"].lower()] = values[-1]
+                if item["alias"]:
+                    scope.aliases[item["alias"].lower()] = values[-1]
         return values
 
     def _bind_tables(self, node: Node, common_tables: Mapping[str, _CommonTable]) -> _Join | _Table:
@@ -132,7 +133,7 @@ class Binder:
         if self._relation_count > MAX_RELATION_COUNT:
             raise ConfigError(f"the SQL reads more than {MAX_RELATION_COUNT} tables, views and subqueries")
         if node["type"] == "SUBQUERY":
-            query = self._bind_select(node["subquery"]["node"], common_tables)
+            query = self._bind_subquery(node["subquery"]["node"], common_tables)
             return self._inline_query(query, node, f"unnamed_subquery{self._relation_count}")
         path = get_name_path(node)
         if len(path) > 1:
@@ -141,6 +142,15 @@ class Binder:
             query = self._bind_select(table.definition["query_node"], table.visible_tables)
             return self._inline_query(query, node, path[0], table.definition["aliases"])
         return self._inline_query(self.bind_view(find_view_name(path[0], self._queries)), node, path[0])
+
+    def _bind_subquery(self, select: Node, common_tables: Mapping[str, _CommonTable]) -> Query:
+        try:
+            return self._bind_select(select, common_tables)
+        except ConfigError as error:
+            if not error.message.startswith("Binder Error: Referenced"):
+                raise
+            hint = "A subquery in FROM cannot refer to a table outside it: LATERAL joins are not supported."
+            raise ConfigError(error.message, hint) from None
 
     def _bind_source_table(self, node: Node, path: list[str]) -> _Table:
         table_name = ".".join(path)
@@ -192,15 +202,16 @@ class Binder:
             columns.append(ScopeColumn((alias.lower(),), column.name, replace(value, is_collated=False)))
         return _Table(query.block, Scope(tuple(columns)), stub)
 
-    def _bind_joins(self, tables: _Join | _Table) -> tuple[Block, Scope]:
+    def _bind_joins(self, tables: _Join | _Table, outer: Scope | None = None) -> tuple[Block, Scope]:
         if isinstance(tables, _Table):
             return tables.block, Scope(tables.scope.columns)
-        left, left_scope = self._bind_joins(tables.left)
-        right, right_scope = self._bind_joins(tables.right)
+        left, left_scope = self._bind_joins(tables.left, outer)
+        right_outer = Scope(left_scope.columns, outer) if tables.node["is_implicit"] else None
+        right, right_scope = self._bind_joins(tables.right, right_outer)
         product = Block(left.scans + right.scans, left.steps + right.steps)
 
         using_names = _get_using_names(tables.node, left_scope, right_scope)
-        scope = Scope(left_scope.columns + right_scope.columns)
+        scope = Scope(left_scope.columns + right_scope.columns, outer)
         predicates = self._bind_condition(tables.node["condition"], scope, product) + tuple(
             self._build_equality(
                 _get_using_value(left_scope, name), _get_using_value(right_scope, name), product

@@ -21,7 +21,6 @@ from crossfeed.planner.syntax import (
 )
 
 _FUNCTION_SCHEMAS = {"main", "system", "pg_catalog"}
-_FIELD_NAMING_FUNCTIONS = {"struct_pack", "struct_insert", "struct_update", "union_value"}
 
 _TOTAL_OPERATORS = {
     "CONJUNCTION_AND",
@@ -44,6 +43,7 @@ def bind_expression(node: Node, scope: Scope, sandbox: Sandbox) -> Scalar:
     resolved = binder.resolve_columns(node, frozenset())
     if operand := binder.get_operand(resolved):
         return operand
+    binder.check_time_zone_conversions(resolved)
     sql = sandbox.format_expression(resolved)
     pieces = [binder.operands.get(piece, piece) for piece in re.split(f"({binder.prefix}[0-9]+)", sql)]
     # DuckDB prints these classes as a call or inside parentheses, so they can be the operand of anything.
@@ -67,6 +67,7 @@ class _ExpressionBinder:
         self._scope = scope
         self._sandbox = sandbox
         self.operands: dict[str, Scalar] = {}
+        self._placeholders: dict[Scalar, str] = {}
         # No string literal or identifier of the expression contains the prefix.
         self.prefix = "operand_"
         text = json.dumps(root)
@@ -88,6 +89,10 @@ class _ExpressionBinder:
             return self._resolve_reference(value["column_names"], lambda_parameters)
         if value.get("class") == "FUNCTION":
             value = _normalize_call(value)
+        elif value.get("class") == "COLLATE":
+            # The engine defines an expression as a macro, and a macro's parameter has no type to collate.
+            cast = self._sandbox.parse_query("SELECT CAST(NULL AS VARCHAR)")["select_list"][0]
+            value = value | {"child": cast | {"child": value["child"]}}
         elif value.get("syntax_type") == "LAMBDA_KEYWORD":
             references = [node for node in iterate_nodes(value["lhs"]) if node["type"] == "COLUMN_REF"]
             lambda_parameters |= {node["column_names"][0].lower() for node in references}
@@ -109,7 +114,7 @@ class _ExpressionBinder:
         for name in field_names:
             untyped = compose_scalar("", "(", operand, f").{quote_identifier(name)}", is_fallible=True)
             operand = compose_scalar(infer_type(untyped, self._sandbox), untyped)
-        placeholder = f"{self.prefix}{len(self.operands)}"
+        placeholder = self._placeholders.setdefault(operand, f"{self.prefix}{len(self._placeholders)}")
         self.operands[placeholder] = operand
         return build_column_reference(placeholder)
 
@@ -139,17 +144,29 @@ class _ExpressionBinder:
 
     def _has_total_casts(self, operands: list[Node]) -> bool:
         """Return whether every value of the non-constant `operands` fits the common type of all."""
-        columns = [Column(name, operand.type) for name, operand in self.operands.items()]
         every_operand = {"class": "OPERATOR", "type": "OPERATOR_COALESCE", "children": operands}
-        nodes = [every_operand, *(operand for operand in operands if not self._is_constant(operand))]
+        types = self._find_types([every_operand, *(node for node in operands if not self._is_constant(node))])
+        return bool(types) and all(is_total_conversion(sql_type, types[0]) for sql_type in types[1:])
+
+    def check_time_zone_conversions(self, root: Node) -> None:
+        """Refuse `AT TIME ZONE` of a TIMETZ, which has no date and so uses the zone's offset of today."""
+        for node in iterate_nodes(root):
+            if node.get("function_name") == "timezone" and self._find_types([node]) == [
+                "TIME WITH TIME ZONE"
+            ]:
+                raise build_refusal("AT TIME ZONE of a time of day, which depends on the current date,")
+
+    def _find_types(self, nodes: list[Node]) -> list[str]:
+        """Return the types of the resolved `nodes`, or an empty list if DuckDB cannot bind all of them."""
+        source = build_empty_query([Column(name, operand.type) for name, operand in self.operands.items()])
         select_list = ", ".join(self._sandbox.format_expression(node) for node in nodes)
         try:
-            common, *others = self._sandbox.describe_query(
-                f"SELECT {select_list} FROM ({build_empty_query(columns)})"
-            )
+            return [
+                column.type
+                for column in self._sandbox.describe_query(f"SELECT {select_list} FROM ({source})")
+            ]
         except ConfigError:
-            return False
-        return all(is_total_conversion(other.type, common.type) for other in others)
+            return []
 
 
 def is_total_conversion(source_type: str, common_type: str) -> bool:
@@ -170,10 +187,6 @@ def _normalize_call(call: Node) -> Node:
     if qualifier and qualifier[0].lower() not in _FUNCTION_SCHEMAS:
         arguments = [{"name": "", "expression": build_column_reference(*qualifier)}, *arguments]
         call = call | {"schema": "", "catalog": "", "qualified_name": {"path": [name]}}
-    if name.lower() in _FIELD_NAMING_FUNCTIONS:
-        first_field = 1 if name.lower() in ("struct_insert", "struct_update") else 0
-        arguments = arguments[:first_field] + [
-            argument | {"name": argument["name"] or argument["expression"].get("column_names", [""])[-1]}
-            for argument in arguments[first_field:]
-        ]
+    if name.lower() == "struct_pack":
+        arguments = [a | {"name": a["name"] or a["expression"]["column_names"][-1]} for a in arguments]
     return call | {"arguments": arguments}

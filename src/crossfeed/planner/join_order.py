@@ -61,9 +61,10 @@ class _JoinOrderer:
                 break
         if self._steps or len(self._pipelines) > 1:
             raise build_refusal(
-                f"a cross join, or a join with no equality between its sides ({self._describe_unjoined()})",
+                f"a cross join or a join with no equality (the join of {self._find_unjoined_scan().label})",
                 "Join on left_expression = right_expression, combined with other conditions by AND. "
-                "Lists, structs, TIMETZ and collated text cannot be join keys.",
+                "IS NOT DISTINCT FROM and OR are not equalities, and lists, structs, TIMETZ and collated "
+                "text cannot be join keys.",
             )
         return self._pipelines[0]
 
@@ -81,20 +82,12 @@ class _JoinOrderer:
     def _is_safe_filter(self, predicate: Predicate) -> bool:
         if not predicate.condition.is_fallible:
             return True
-        variables = set(predicate.condition.variables)
-        (scan, *other_scans) = predicate.scope
-        own_variables = set(scan.variables.values())
-        earlier_steps = self._steps[: self._steps.index(predicate)]
-        return (
-            not other_scans
-            and variables <= own_variables
-            and not any(isinstance(step, LeftJoin) or step.scope == predicate.scope for step in earlier_steps)
-            and not any(
-                isinstance(step, Predicate)
-                and step.scope == predicate.scope
-                and not step.condition.is_fallible
-                for step in self._steps
-            )
+        index = self._steps.index(predicate)
+        return len(predicate.scope) == 1 and not any(
+            isinstance(step, Predicate)
+            and step.scope == predicate.scope
+            and (other_index < index or not step.condition.is_fallible)
+            for other_index, step in enumerate(self._steps)
         )
 
     def _apply_filter(self, predicate: Predicate) -> bool:
@@ -149,13 +142,11 @@ class _JoinOrderer:
                 if pairs:
                     yield _Candidate("left", left, right, pairs, conditions, [join])
 
-    def _describe_unjoined(self) -> str:
-        scans: list[Scan] = [
-            s for step in self._steps if isinstance(step, LeftJoin) for s in step.right.scans
-        ]
+    def _find_unjoined_scan(self) -> Scan:
+        scans = [s for step in self._steps if isinstance(step, LeftJoin) for s in step.right.scans]
         if len(self._pipelines) > 1:
             scans = [s for s in self._scans if s.primary_key[0] not in self._pipelines[0].input_indexes]
-        return f"at {scans[0].label}"
+        return scans[0]
 
 
 def _plan_right_side(join: LeftJoin) -> tuple[Pipeline, list[Predicate]]:

@@ -5,7 +5,7 @@ the partition of all the rows that it matches. A `Pipeline` tracks its partition
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from typing import Literal
 
 from crossfeed.planner.logical import Scan
@@ -61,7 +61,7 @@ class Pipeline:
     identity: frozenset[Variable] | None
     is_identity_unique: bool
     joins: tuple[PipelineJoin, ...] = ()
-    filters: tuple[Scalar, ...] = field(default=())
+    filters: tuple[Scalar, ...] = ()
 
     @staticmethod
     def from_scan(scan: Scan) -> "Pipeline":
@@ -119,7 +119,8 @@ def join_pipelines(
     probe_pairs = _choose_probe_pairs(left, right, pairs)
     left_keys = [pair.left for pair in pairs]
     if must_repartition or probe_pairs is None:
-        left, left_keys = _finish_stage(left, left_keys, partition_indexes, can_replicate=False)
+        new_indexes = partition_indexes if must_repartition else None
+        left, left_keys = _finish_stage(left, left_keys, new_indexes, can_replicate=False)
         probe_pairs = list(range(len(pairs)))
 
     right_keys = [pair.right for pair in pairs]
@@ -134,9 +135,8 @@ def join_pipelines(
 
     residuals = [pair.condition for index, pair in enumerate(pairs) if index not in probe_pairs]
     conditions = [*right.filters, *residuals, *conditions]
-    # An inner join needs its residual equalities as its own condition only to keep `is_unique` true.
-    join_conditions = conditions if kind == "left" else [c for c in residuals if not c.is_fallible]
-    filters = [condition for condition in conditions if condition not in join_conditions]
+    # `is_unique` must hold for the join itself, so residual equalities cannot wait for the stage's filter.
+    join_conditions, filters = (conditions, []) if kind == "left" or residuals else ([], conditions)
     join_condition = conjoin_scalars(join_conditions)
     if join_condition is not None and join_condition.is_fallible:
         join_condition = guard_scalar(conjoin_scalars(left.filters), join_condition)

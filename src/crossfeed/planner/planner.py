@@ -1,5 +1,6 @@
 """Plans a view: parse and check, bind and inline, order the joins, emit the stages."""
 
+import re
 from collections.abc import Mapping
 from contextlib import closing
 
@@ -9,8 +10,11 @@ from crossfeed.planner.emit import emit_plan
 from crossfeed.planner.join_order import order_joins
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import Sandbox
-from crossfeed.planner.scalar import cast_scalar
-from crossfeed.planner.syntax import name_view_in_errors
+from crossfeed.planner.scalar import Scalar, cast_scalar
+from crossfeed.planner.syntax import build_refusal, name_view_in_errors
+
+# The text form of these types omits the type of the value, so it cannot be cast back.
+_UNTAGGED_TEXT_PATTERN = re.compile(r"\b(UNION\(|VARIANT\b)")
 
 
 def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: DescribeTable) -> Plan:
@@ -22,7 +26,15 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
     with closing(Sandbox()) as sandbox:
         queries = parse_views(view_name, view_sql, sandbox)
         query = Binder(queries, describe_table, sandbox).bind_view(view_name)
-    # A stored column cannot have the type of a bare NULL. DuckDB's CREATE TABLE AS also makes it INTEGER.
-    outputs = [(n, cast_scalar(v, "INTEGER") if v.type == NULL_TYPE else v) for n, v in query.outputs]
     with name_view_in_errors(view_name):
+        outputs = [(name, _make_storable(name, value)) for name, value in query.outputs]
         return emit_plan(order_joins(query.block), outputs)
+
+
+def _make_storable(column_name: str, value: Scalar) -> Scalar:
+    if _UNTAGGED_TEXT_PATTERN.search(value.type):
+        raise build_refusal(
+            f'the type {value.type} of the column "{column_name}"', "Cast it to another type."
+        )
+    # DuckDB's CREATE TABLE AS also stores a bare NULL as an INTEGER.
+    return cast_scalar(value, "INTEGER") if value.type == NULL_TYPE else value

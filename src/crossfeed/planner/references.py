@@ -99,14 +99,16 @@ def _normalize_sql(sql: str, query: Node) -> str:
 
 
 def _find_case_sensitive_names(query: Node) -> set[str]:
-    """Return the names in `query` that become column or field names, or that a source looks up."""
+    """Return the names in `query` of tables, columns and fields, whose case can change a result."""
     names: set[str] = set()
     for node in iterate_nodes(query):
         names.add(node.get("alias", ""))
-        names.update(node.get("column_name_alias", ()))
+        names.update(node.get("column_names", ()), node.get("column_name_alias", ()))
         names.update(entry["value"] for entry in node.get("rename_list", ()))
         if node["type"] == "BASE_TABLE":
             names.update(get_name_path(node))
+        elif node["type"] == "STRUCT_EXTRACT":
+            names.add(node["children"][1]["literal"]["text"])
         elif node["type"] == "SELECT_NODE":
             names.update(
                 name for cte in get_common_table_expressions(node).values() for name in cte["aliases"]

@@ -6,7 +6,9 @@ from functools import cache
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.planner.sandbox import Sandbox
-from crossfeed.planner.syntax import Node, build_refusal, iterate_nodes
+from crossfeed.planner.syntax import Node, build_refusal, iterate_children, iterate_nodes
+
+MAX_EXPANDED_NODE_COUNT = 50_000
 
 _QUERY_HINT = "Apply it in the queries that read the view."
 _CONSTRUCTS_BY_TYPE = {
@@ -67,12 +69,39 @@ def check_query(query: Node) -> None:
     for node in nodes:
         if construct := _find_unsupported_construct(node):
             raise build_refusal(construct)
+        if node["type"] == "SELECT_NODE":
+            _check_expanded_size(node)
 
 
 def check_unresolved_name(name: str) -> None:
     """Raise `ConfigError` if `name`, which is not a column, is a keyword such as `current_date`."""
     if _depends_on_context(name.lower()):
         raise _build_nondeterminism_error(name)
+
+
+def _check_expanded_size(select: Node) -> None:
+    """Refuse a `SELECT` that DuckDB's binder would take exponential time to expand.
+
+    It copies an alias's expression to each use, and a macro's argument to each use of the parameter.
+    """
+    alias_sizes: dict[str, int] = {}
+
+    def measure_size(node: Node) -> int:
+        if node["type"] == "COLUMN_REF":
+            return max(alias_sizes.get(name.lower(), 1) for name in node["column_names"])
+        sizes = [measure_size(child) for child in iterate_children(node)]
+        is_macro = node.get("function_name", "").lower() in _load_function_catalog().macro_definitions
+        return 1 + sum(sizes) * (2 if is_macro else 1)
+
+    for expression in filter(None, [select["from_table"], *select["select_list"], select["where_clause"]]):
+        size = measure_size(expression)
+        if size > MAX_EXPANDED_NODE_COUNT:
+            raise ConfigError(
+                f"a clause has more than {MAX_EXPANDED_NODE_COUNT:,} operators and operands after its "
+                "aliases and macros are substituted"
+            )
+        if "class" in expression:
+            alias_sizes[expression["alias"].lower()] = size
 
 
 def _find_unsupported_construct(node: Node) -> str | None:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from crossfeed.model.errors import ConfigError
 
-MAX_EXPRESSION_LENGTH = 1_000_000
+MAX_EXPRESSION_LENGTH = 250_000
 
 
 @dataclass(frozen=True, eq=False)

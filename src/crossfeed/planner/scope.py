@@ -30,7 +30,8 @@ class ScopeColumn:
 
     def matches_qualifier(self, names: Sequence[str]) -> bool:
         qualifier = tuple(name.lower() for name in names)
-        return qualifier in (self.qualifier[-len(qualifier) :], (self.qualifier[0], self.qualifier[-1]))
+        omits_schema = len(self.qualifier) == 3 and qualifier == self.qualifier[::2]
+        return omits_schema or qualifier == self.qualifier[-len(qualifier) :]
 
     def matches_name(self, names: Sequence[str]) -> bool:
         if names[-1].lower() != self.name.lower():
@@ -40,9 +41,16 @@ class ScopeColumn:
 
 @dataclass(frozen=True)
 class Scope:
-    """The `columns` of a `FROM` clause, and the select list's `aliases` by lowercase name."""
+    """The names that an expression can use, in order of precedence.
+
+    Attributes:
+        columns: The columns of the `FROM` clause, or of the join whose condition this is.
+        outer: In `FROM a, b JOIN c ON condition`, the scope of `a`.
+        aliases: The aliases of the select list, by lowercase name.
+    """
 
     columns: tuple[ScopeColumn, ...]
+    outer: "Scope | None" = None
     aliases: dict[str, Scalar] = field(default_factory=dict)
 
     def find_column(self, names: Sequence[str]) -> ScopeColumn | None:
@@ -58,6 +66,8 @@ class Scope:
         for length in range(len(names), 0, -1):
             if column := self.find_column(names[:length]):
                 return column.get_scalar(), names[length:]
+        if self.outer is not None:
+            return self.outer.resolve_name(names)
         if len(names) > 1 and names[0].lower() == "alias":
             names = names[1:]
         return (self.aliases[names[0].lower()], names[1:]) if names[0].lower() in self.aliases else None

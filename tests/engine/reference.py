@@ -1,0 +1,45 @@
+"""The from-scratch result of view SQL in DuckDB, for comparison with the engine's."""
+
+from collections import Counter
+
+import duckdb
+
+from crossfeed.model.schema import Column
+from crossfeed.model.types import get_carried_type, quote_identifier
+
+
+class ReferenceDatabase:
+    def __init__(self):
+        self._connection = duckdb.connect(config={"threads": 1})
+        self._connection.execute("SET TimeZone = 'UTC'")
+
+    def store_table(self, schema, rows):
+        """Replace the source table of `schema` by `rows`, which have carried types."""
+        columns = [
+            f"CAST({quote_identifier(column.name)} AS {column.type}) AS {quote_identifier(column.name)}"
+            for column in schema.columns
+            if not column.name.startswith("__crossfeed_")
+        ]
+        self._connection.register("carried_rows", rows)
+        self._connection.execute(
+            f"CREATE SCHEMA IF NOT EXISTS {schema.source};"
+            f"CREATE OR REPLACE TABLE {schema.source}.{schema.name} AS "
+            f"SELECT {', '.join(columns)} FROM carried_rows"
+        )
+
+    def create_view(self, name, sql):
+        self._connection.execute(f"CREATE OR REPLACE VIEW {name} AS {sql}")
+
+    def assert_view_equals(self, name, cluster):
+        """Assert that the view in the `LocalCluster` has DuckDB's column names, types and rows."""
+        relation = self._connection.sql(f"FROM {name}")
+        columns = tuple(Column(n, str(t)) for n, t in zip(relation.columns, relation.types, strict=True))
+        assert cluster.plan.columns == columns
+        casts = ", ".join(f"CAST({quote_identifier(c.name)} AS {get_carried_type(c.type)})" for c in columns)
+        assert _count_rows(cluster.read_view()) == _count_rows(relation.project(casts).to_arrow_table())
+
+
+def _count_rows(table):
+    # `str` distinguishes -0.0 from 0.0, and makes NaN equal to itself.
+    columns = [[None if value is None else str(value) for value in column.to_pylist()] for column in table]
+    return Counter(zip(*columns, strict=True))

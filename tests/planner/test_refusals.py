@@ -1,0 +1,140 @@
+"""SQL that cannot be maintained is refused with the names of the view and the construct."""
+
+import pytest
+
+from crossfeed.model.errors import ConfigError
+from tests.planner.catalog import build_table, plan_sql
+
+TWO_TABLES = "SELECT tier FROM crm.tiers t {} warehouse.rates r {}"
+EQUALITY = "ON t.customer_id = r.carrier_id"
+
+REFUSALS = [
+    ("SELECT count(*) FROM crm.tiers", "aggregate function count()"),
+    ("SELECT geomean(rate) FROM warehouse.rates", "aggregate function avg()"),
+    ("SELECT tier FROM crm.tiers GROUP BY tier", "GROUP BY"),
+    ("SELECT tier FROM crm.tiers GROUP BY ALL", "GROUP BY"),
+    ("SELECT 1 FROM crm.tiers HAVING true", "HAVING"),
+    ("SELECT DISTINCT tier FROM crm.tiers", "DISTINCT"),
+    ("SELECT * FROM (SELECT DISTINCT ON (tier) * FROM crm.tiers)", "DISTINCT"),
+    ("SELECT row_number() OVER () FROM crm.tiers", "window function"),
+    ("SELECT tier FROM crm.tiers ORDER BY tier", "ORDER BY"),
+    ("WITH t AS (FROM crm.tiers LIMIT 1) FROM t", "LIMIT"),
+    ("FROM crm.tiers UNION ALL FROM crm.tiers", "UNION"),
+    ("FROM crm.tiers EXCEPT FROM crm.tiers", "EXCEPT"),
+    ("WITH RECURSIVE r AS (FROM crm.tiers UNION FROM r) FROM r", "WITH RECURSIVE"),
+    ("SELECT (SELECT rate FROM warehouse.rates) FROM crm.tiers", "subquery in an expression"),
+    ("FROM crm.tiers WHERE customer_id IN (SELECT order_id FROM erp.orders)", "subquery in an expression"),
+    ("FROM crm.tiers t JOIN LATERAL (FROM erp.orders o WHERE o.status = t.tier) ON true", "LATERAL"),
+    (TWO_TABLES.format("RIGHT JOIN", EQUALITY), "RIGHT JOIN"),
+    (TWO_TABLES.format("FULL OUTER JOIN", EQUALITY), "FULL JOIN"),
+    (TWO_TABLES.format("SEMI JOIN", EQUALITY), "SEMI JOIN"),
+    (TWO_TABLES.format("ANTI JOIN", EQUALITY), "ANTI JOIN"),
+    (TWO_TABLES.format("ASOF JOIN", "ON t.customer_id >= r.carrier_id"), "ASOF JOIN"),
+    (TWO_TABLES.format("POSITIONAL JOIN", ""), "POSITIONAL JOIN"),
+    (TWO_TABLES.format("CROSS JOIN", ""), "CROSS JOIN"),
+    (TWO_TABLES.format(",", ""), "no equality (the join of r)"),
+    (TWO_TABLES.format("JOIN", "ON t.customer_id < r.carrier_id"), "no equality (the join of r)"),
+    (TWO_TABLES.format("LEFT JOIN", f"{EQUALITY} OR r.rate > 0"), "no equality (the join of r)"),
+    (TWO_TABLES.format("LEFT JOIN", "ON r.carrier_id = 1"), "no equality"),
+    (TWO_TABLES.format("JOIN", "ON t.customer_id IS NOT DISTINCT FROM r.carrier_id"), "IS NOT DISTINCT FROM"),
+    ("SELECT a.order_id FROM erp.billing.invoices a JOIN erp.billing.invoices b USING (tags)", "lists"),
+    ("SELECT a.name FROM erp.sites a JOIN erp.sites b USING (opens)", "TIMETZ"),
+    ("SELECT city FROM tms.shipments JOIN crm.tiers ON city COLLATE nocase = tier", "collated"),
+    ("SELECT * FROM (SELECT tier COLLATE nocase AS tier FROM crm.tiers)", "COLLATE"),
+    ("FROM range(3)", "table function"),
+    ("FROM read_csv('orders.csv')", "table function"),
+    ("FROM 'orders.csv'", "not a view or a common table expression"),
+    ("FROM (VALUES (1))", "VALUES"),
+    ("SELECT 1", "SELECT without FROM"),
+    ("SELECT unnest(tags) FROM erp.billing.invoices", "UNNEST"),
+    ("SELECT regexp_split_to_table(tier, ',') FROM crm.tiers", "UNNEST"),
+    ("FROM crm.tiers USING SAMPLE 5", "USING SAMPLE"),
+    ("FROM crm.tiers AT (VERSION => 1)", "time travel"),
+    ("SELECT COLUMNS('t.*') FROM crm.tiers", "COLUMNS"),
+    ("SELECT $1 FROM crm.tiers", "parameter"),
+    ("SELECT random() FROM crm.tiers", "random()"),
+    ("SELECT list_transform([1], lambda x: uuid()) FROM crm.tiers", "uuid()"),
+    ("FROM erp.orders WHERE created_at > NOW()", "now()"),
+    ("FROM erp.orders WHERE created_at > current_date", "function current_date"),
+    ("FROM erp.orders WHERE created_at > ago(INTERVAL 1 DAY)", "function current_timestamp"),
+    ("SELECT age(created_at) FROM erp.orders", "age()"),
+    ("SELECT opens AT TIME ZONE 'Europe/Oslo' FROM erp.sites", "depends on the current date"),
+    ("SELECT current_setting('threads') FROM crm.tiers", "current_setting()"),
+    ("SELECT getenv('HOME') FROM crm.tiers", "getenv()"),
+    ("SELECT tier::VARIANT AS v FROM crm.tiers", 'the type VARIANT of the column "v"'),
+    ("SELECT rowid FROM crm.tiers", "rowid"),
+    ("SELECT t FROM crm.tiers t", "Whole-row references"),
+    ("SELECT tier, customer_id AS TIER FROM crm.tiers", 'duplicate output column name "tier"'),
+    ("SELECT teir FROM crm.tiers", 'Referenced column "teir" not found'),
+    ("SELECT order_id FROM erp.orders o JOIN tms.shipments s ON o.order_id = s.order_id", "Ambiguous"),
+    ("SELECT __crossfeed_key FROM erp.sites", 'Referenced column "__crossfeed_key" not found'),
+    ("SELECT outline FROM erp.sites", "the type polygon has no DuckDB equivalent"),
+    ("SELECT * FROM erp.sites", 'the column "outline" of erp.sites cannot be read'),
+    ("FROM erp.missing", "the table erp.missing does not exist"),
+    ("FROM orders", "SOURCE.orders"),
+    ("FROM report", "cycle: report -> report"),
+    ("SELEC 1", "syntax error"),
+    ("-- only a comment", "must be one SELECT statement, but has 0"),
+    ("FROM crm.tiers; FROM crm.tiers", "must be one SELECT statement, but has 2"),
+    ("DROP TABLE crm.tiers", "a statement other than a plain SELECT"),
+]
+
+
+@pytest.mark.parametrize(("sql", "expected_text"), REFUSALS)
+def test_refusal_names_the_view_and_the_construct(sql, expected_text):
+    with pytest.raises(ConfigError) as error:
+        plan_sql(sql)
+    assert error.value.message.startswith('view "report": ')
+    assert expected_text in str(error.value)
+
+
+def test_refusal_names_the_inner_view():
+    with pytest.raises(ConfigError, match='view "report": view "inner_view": DISTINCT'):
+        plan_sql("FROM inner_view", inner_view="SELECT DISTINCT tier FROM crm.tiers")
+
+
+def test_cycle_through_other_views_is_refused():
+    with pytest.raises(ConfigError, match="cycle: a -> b -> a"):
+        plan_sql("FROM a", a="FROM b", b="FROM a")
+
+
+def test_columns_that_differ_only_in_case_block_only_their_own_use():
+    tables = [build_table("db.t", "id BIGINT; total INTEGER; Total INTEGER", 1)]
+    assert [column.name for column in plan_sql("SELECT id FROM db.t", tables).columns] == ["id"]
+    with pytest.raises(ConfigError, match="differ only in case"):
+        plan_sql("SELECT total FROM db.t", tables)
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_text"),
+    [
+        pytest.param(f"SELECT '{'x' * 100_000}' FROM crm.tiers", "the limit is 100,000", id="length"),
+        pytest.param(f"SELECT customer_id{' + 1' * 200} FROM crm.tiers", "nested more than", id="operators"),
+        pytest.param(f"SELECT customer_id{' + 1' * 900} FROM crm.tiers", "nested more than", id="recursion"),
+        pytest.param(f"{'FROM (' * 100}FROM crm.tiers{')' * 100}", "nested more than", id="subqueries"),
+        pytest.param(
+            f"SELECT 1 AS c0, {', '.join(f'c{i} + c{i} AS c{i + 1}' for i in range(60))} FROM crm.tiers",
+            "are substituted",
+            id="doubling aliases",
+        ),
+        pytest.param(
+            f"SELECT {'nullif(' * 40}tier{', tier)' * 40} FROM crm.tiers",
+            "are substituted",
+            id="doubling macros",
+        ),
+        pytest.param(
+            f"{'SELECT tier || tier AS tier FROM (' * 40}FROM crm.tiers{')' * 40}",
+            "are substituted",
+            id="doubling subqueries",
+        ),
+    ],
+)
+def test_sql_past_a_limit_is_refused(sql, expected_text):
+    with pytest.raises(ConfigError, match=expected_text):
+        plan_sql(sql)
+
+
+def test_doubling_views_are_refused():
+    views = {f"v{i}": f"SELECT a.* FROM v{i + 1} a JOIN v{i + 1} b USING (tier)" for i in range(30)}
+    with pytest.raises(ConfigError, match="more than 256 tables, views and subqueries"):
+        plan_sql("FROM v0", v30="FROM crm.tiers", **views)
