@@ -1,0 +1,81 @@
+import asyncio
+import subprocess
+
+import pyarrow as pa
+import pytest
+
+from crossfeed.cluster.messages import CompactorHello, Done, StepDone
+from crossfeed.cluster.network import SECRET_VARIABLE, Network
+from crossfeed.cluster.node import ignore_message
+from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import ConfigError, DataError, TransientError
+from crossfeed.testbed.proxy import Proxy
+
+LOOPBACK = Address("127.0.0.1", 0)
+SECRET = "0123456789abcdef"
+
+
+async def reply_with_payload_size(connection, message, payload):
+    if not payload:
+        raise DataError("the payload is empty")
+    return StepDone((), len(payload))
+
+
+async def send_payload(server, client, size):
+    address = await server.listen(LOOPBACK, None, reply_with_payload_size)
+    connection = await client.connect(address, ignore_message)
+    return (await connection.request(CompactorHello(), StepDone, [pa.py_buffer(bytes(size))])).next_row_id
+
+
+def create_network(secret=SECRET, pipeline_id="pipeline", **settings):
+    return Network(ClusterConfig(secret=secret, **settings), pipeline_id)
+
+
+def create_certificate(directory, name):
+    certificate, key = directory / f"{name}.crt", directory / f"{name}.key"
+    options = ["-newkey", "rsa:2048", "-nodes", "-subj", f"/CN={name}", "-keyout", key, "-out", certificate]
+    subprocess.run(["openssl", "req", "-x509", *options], check=True, capture_output=True)
+    return {"tls_certificate_file": certificate, "tls_key_file": key, "tls_ca_file": certificate}
+
+
+def test_large_payload_arrives_whole():
+    assert asyncio.run(send_payload(create_network(), create_network(), 50_000_000)) == 50_000_000
+
+
+def test_handler_error_keeps_its_type():
+    with pytest.raises(DataError, match="the payload is empty"):
+        asyncio.run(send_payload(create_network(), create_network(), 0))
+
+
+@pytest.mark.parametrize("difference", [{"secret": "fedcba9876543210"}, {"pipeline_id": "another"}])
+def test_node_of_another_cluster_is_refused(difference):
+    with pytest.raises(TransientError, match="another cluster secret"):
+        asyncio.run(send_payload(create_network(), create_network(**difference), 1))
+
+
+def test_tls_accepts_only_the_cluster_authority(tmp_path):
+    trusted, other = create_certificate(tmp_path, "trusted"), create_certificate(tmp_path, "other")
+    assert asyncio.run(send_payload(create_network(**trusted), create_network(**trusted), 10**6)) == 10**6
+    for settings in (other | {"tls_ca_file": trusted["tls_ca_file"]}, {}):
+        with pytest.raises(TransientError):
+            asyncio.run(send_payload(create_network(**trusted), create_network(**settings), 1))
+
+
+def test_listening_off_loopback_needs_a_secret(monkeypatch):
+    monkeypatch.delenv(SECRET_VARIABLE, raising=False)
+    with pytest.raises(ConfigError, match="no cluster secret"):
+        asyncio.run(create_network(secret=None).listen(Address("0.0.0.0", 0), None, ignore_message))
+
+
+def test_request_fails_when_the_peer_falls_silent():
+    async def request_through_blackhole():
+        address = await create_network().listen(LOOPBACK, None, ignore_message)
+        with Proxy(address.port) as proxy:
+            connection = await create_network().connect(address._replace(port=proxy.port), ignore_message)
+            await connection.request(CompactorHello(), Done)
+            proxy.cut("blackhole")
+            await connection.request(CompactorHello(), Done)
+
+    with pytest.raises(TransientError, match="was lost"):
+        asyncio.run(request_through_blackhole())

@@ -1,0 +1,156 @@
+"""One suite for both object stores, and one for both metadata stores."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pytest
+
+from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.storage.encoding import ObjectBuilder, encode_header, read_header, read_table
+from crossfeed.storage.etcd import EtcdMetadataStore
+from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
+from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
+from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.s3 import S3ObjectStore
+from crossfeed.testbed.proxy import Proxy
+from crossfeed.testbed.servers import EtcdCluster, MinioServer
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with MinioServer(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def etcd(tmp_path_factory):
+    with EtcdCluster(tmp_path_factory.mktemp("etcd"), 3) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["directory", "s3"])
+def objects(request, tmp_path):
+    if request.param == "directory":
+        return LocalObjectStore(tmp_path)
+    server = request.getfixturevalue("minio")
+    return S3ObjectStore(f"{server.url}/{tmp_path.name}", server.options)
+
+
+@pytest.fixture(params=["sqlite", "etcd"])
+def metadata(request, tmp_path):
+    if request.param == "sqlite":
+        return SqliteMetadataStore(tmp_path / "metadata")
+    return EtcdMetadataStore(request.getfixturevalue("etcd").urls, tmp_path.name)
+
+
+def test_objects_are_read_listed_and_deleted(objects):
+    for name in ("views/1/a", "views/1/b", "views/10/a"):
+        objects.put(name, name.encode())
+    assert objects.get("views/1/b") == b"views/1/b"
+    assert objects.get("views/1/b", 6, 100) == b"1/b"
+    assert sorted(objects.list_names("views/1")) == ["views/1/a", "views/1/b"]
+    objects.delete(["views/1/a", "views/1/absent"])
+    assert sorted(objects.list_names("views")) == ["views/1/b", "views/10/a"]
+    with pytest.raises(ObjectNotFoundError):
+        objects.get("views/1/a")
+
+
+def test_header_larger_than_the_first_read_is_complete(objects):
+    value = list(range(50_000))
+    objects.put("header", encode_header(value))
+    assert read_header(objects, "header", list[int])[0] == value
+
+
+@pytest.mark.parametrize(
+    "damage", [lambda data: data[:-1] + b"\x01", lambda data: data[:-9], lambda data: b""]
+)
+def test_corrupt_object_is_never_decoded(tmp_path, damage):
+    store, builder = LocalObjectStore(tmp_path), ObjectBuilder("table")
+    extent = builder.add_table(pa.table({"a": [1, 2, 3]}))
+    builder.write(store)
+    store.put("header", encode_header(["value"] * 5))
+    for name in ("table", "header"):
+        store.put(name, damage(store.get(name)))
+    with pytest.raises(TransientError, match="table is corrupt"):
+        read_table(store, extent)
+    with pytest.raises(TransientError, match="header is corrupt"):
+        read_header(store, "header", list[str])
+
+
+@pytest.mark.parametrize("mode", ["blackhole", "reset"])
+def test_failed_endpoint_is_bypassed(minio, mode):
+    with Proxy(minio.port) as first, Proxy(minio.port) as second:
+        endpoints = [proxy.rewrite_url(minio.endpoint) for proxy in (first, second)]
+        store = S3ObjectStore(f"{minio.url}/{mode}", {**minio.options, "endpoint": endpoints})
+        for name, proxy in (("a", first), ("b", second)):
+            proxy.cut(mode)
+            store.put(name, b"data")
+            assert store.get(name) == b"data"
+            proxy.restore()
+
+
+def test_each_revision_has_one_winner(metadata):
+    revision = ABSENT
+    with ThreadPoolExecutor(8) as executor:
+        for _ in range(10):
+            attempts = [
+                executor.submit(metadata.compare_and_swap, "key", revision, b"%d" % i) for i in range(8)
+            ]
+            [(winner, revision)] = [(i, item.result()) for i, item in enumerate(attempts) if item.result()]
+            assert metadata.get("key") == (b"%d" % winner, revision)
+
+
+def test_recreated_key_does_not_reuse_a_revision(metadata):
+    revision = metadata.compare_and_swap("key", ABSENT, b"old")
+    metadata.delete("key")
+    assert metadata.compare_and_swap("key", revision, b"late") is None
+    metadata.compare_and_swap("key", ABSENT, b"new")
+    assert metadata.compare_and_swap("key", revision, b"late") is None
+
+
+def test_prefix_read_returns_only_that_prefix(metadata):
+    for key in ("views/a", "views/é", "viewsx", "other"):
+        metadata.compare_and_swap(key, ABSENT, b"1")
+    assert sorted(metadata.get_prefix("views/")) == ["views/a", "views/é"]
+
+
+def test_new_owner_fences_the_old_one(metadata):
+    old = OwnedRecord.acquire(metadata, "key", int, lambda stored: 1)
+    OwnedRecord.acquire(metadata, "key", int, lambda stored: stored + 1)
+    with pytest.raises(FencedError):
+        old.write(10)
+    assert read_record(metadata, "key", int) == 2
+
+
+def test_write_whose_reply_is_lost_is_settled_by_reading(tmp_path):
+    class LosesFirstReply(SqliteMetadataStore):
+        loses_reply = False
+
+        def compare_and_swap(self, *arguments):
+            revision = super().compare_and_swap(*arguments)
+            if self.loses_reply:
+                self.loses_reply = False
+                raise TransientError("timeout")
+            return revision
+
+    metadata = LosesFirstReply(tmp_path / "metadata")
+    record = OwnedRecord.acquire(metadata, "key", int, lambda stored: 1)
+    metadata.loses_reply = True
+    record.write(2)
+    record.write(3)
+    assert read_record(metadata, "key", int) == 3
+
+
+def test_writes_continue_while_each_etcd_member_is_paused(etcd):
+    metadata = EtcdMetadataStore(etcd.urls, "paused")
+    record = OwnedRecord.acquire(metadata, "key", int, lambda stored: 0)
+    for member in etcd.members:
+        os.kill(member.pid, signal.SIGSTOP)
+        try:
+            record.write(record.value + 1)
+        finally:
+            os.kill(member.pid, signal.SIGCONT)
+    record.write(record.value + 1)
+    assert read_record(metadata, "key", int) == 4
