@@ -7,6 +7,7 @@ import typer
 from crossfeed.cli.testbed import parse_cpu_list
 from crossfeed.testbed.benchmark.clients import PositionPoller
 from crossfeed.testbed.benchmark.lag import Latencies, Observation, SourceLag, compute_lags
+from crossfeed.testbed.benchmark.report import Verdict
 from crossfeed.testbed.freight.tables import TABLES
 from crossfeed.testbed.record import CommitRecord, annotate_rows
 
@@ -64,3 +65,17 @@ def test_cpu_list_accepts_ranges_and_spaces():
 def test_invalid_cpu_list_is_refused(text):
     with pytest.raises(typer.BadParameter):
         parse_cpu_list(text)
+
+
+@pytest.mark.parametrize(
+    "failure", [{"mismatches": ["row"]}, {"position_regressions": ["erp"]}, {"unseen_commit_count": 1}]
+)
+def test_each_kind_of_failure_fails_the_run(failure):
+    passed = {
+        "sampled_version_count": 3,
+        "mismatches": [],
+        "position_regressions": [],
+        "unseen_commit_count": 0,
+    }
+    assert Verdict(**passed).is_passed
+    assert not Verdict(**passed | failure).is_passed
