@@ -3,10 +3,11 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+import duckdb
 import msgspec
 import numpy as np
 
-from crossfeed.testbed.freight.tables import TABLES
+from crossfeed.testbed.freight.tables import TABLES, FreightTable
 from crossfeed.testbed.oracle import SourceShard
 from crossfeed.testbed.record import CommitRecord
 
@@ -16,6 +17,16 @@ class Observation(NamedTuple):
 
     position: int
     seen_at: float
+
+
+class Commits(NamedTuple):
+    """One source's commits as parallel arrays, in the order of their Unix `times`."""
+
+    source: str
+    shards: np.ndarray
+    positions: np.ndarray
+    times: np.ndarray
+    is_fanout: np.ndarray
 
 
 class Latencies(msgspec.Struct, frozen=True):
@@ -38,33 +49,45 @@ def summarize_latencies(seconds: Sequence[float] | np.ndarray) -> Latencies:
     return Latencies(len(seconds), *percentiles.tolist())
 
 
+def read_commits(connection: duckdb.DuckDBPyConnection, table: FreightTable, start_time: float) -> Commits:
+    """Return the commits to `table` since `start_time`. `connection` is from `CommitRecord.connect`."""
+    columns = connection.execute(
+        f"SELECT DISTINCT _shard, _position, _committed_at, _is_fanout FROM history.{table.name} "
+        "WHERE _sequence > 0 AND _committed_at >= ? ORDER BY _committed_at",
+        [start_time],
+    ).fetchnumpy()
+    return Commits(table.source, *map(np.asarray, columns.values()))
+
+
+def find_seen_times(
+    commits: Commits, observations: Mapping[SourceShard, Sequence[Observation]]
+) -> np.ndarray:
+    """Return when each commit was first seen, or infinity. Each shard's `observations` are ascending."""
+    seen_times = np.full(len(commits.shards), np.inf)
+    for shard in np.unique(commits.shards).tolist():
+        seen, is_in_shard = observations.get((commits.source, shard), []), commits.shards == shard
+        indexes = np.searchsorted([item.position for item in seen], commits.positions[is_in_shard])
+        seen_times[is_in_shard] = np.take([*(item.seen_at for item in seen), np.inf], indexes)
+    return seen_times
+
+
 def compute_lags(
     record: CommitRecord,
     observations: Mapping[SourceShard, Sequence[Observation]],
     start_time: float,
     end_time: float,
 ) -> dict[str, SourceLag]:
-    """Return, by source, the lag of the commits since `start_time`. An unseen commit lags until `end_time`.
-
-    Each shard's `observations` are in ascending order.
-    """
+    """Return, by source, the lag of the commits since `start_time`. Unseen ones lag until `end_time`."""
     lags = {}
     with record.connect() as connection:
         for table in TABLES.values():
-            commits = connection.execute(
-                f"SELECT DISTINCT _shard, _position, _committed_at, _is_fanout FROM history.{table.name} "
-                "WHERE _sequence > 0 AND _committed_at >= ? ORDER BY _committed_at",
-                [start_time],
-            ).fetchnumpy()
-            shards, positions, commit_times, is_fanout = map(np.asarray, commits.values())
-            seen_times = np.full(len(shards), np.inf)
-            for shard in np.unique(shards).tolist():
-                seen = observations.get((table.source, shard), [])
-                indexes = np.searchsorted([item.position for item in seen], positions[shards == shard])
-                seen_times[shards == shard] = np.take([*(item.seen_at for item in seen), np.inf], indexes)
+            commits = read_commits(connection, table, start_time)
+            seen_times = find_seen_times(commits, observations)
             # A version can be served before the writer has read its commit's acknowledgment.
-            seconds = np.maximum(0, np.minimum(seen_times, end_time) - commit_times)
+            seconds = np.maximum(0, np.minimum(seen_times, end_time) - commits.times)
             lags[table.source] = SourceLag(
-                summarize_latencies(seconds), int(np.isinf(seen_times).sum()), seconds[is_fanout].tolist()
+                summarize_latencies(seconds),
+                int(np.isinf(seen_times).sum()),
+                seconds[commits.is_fanout].tolist(),
             )
     return lags

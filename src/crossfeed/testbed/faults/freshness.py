@@ -1,0 +1,134 @@
+"""The promises about time: the lag of each commit, and what `lag_seconds` and `status` say about it."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from crossfeed.testbed.benchmark.lag import Commits, Observation, find_seen_times
+from crossfeed.testbed.faults.history import MAX_LAG_SECONDS, Fault, Read, Violation
+from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT
+from crossfeed.testbed.oracle import SourceShard
+
+STALE_DETECTION_SECONDS = 30.0
+"""How long after a source becomes unreachable its views must be stale: half of the promised lag."""
+
+_LAG_TOLERANCE_SECONDS = 1.0
+
+
+class FaultLag(msgspec.Struct, frozen=True):
+    """The largest lag during a fault, over the views and sources that `limit_seconds` applies to."""
+
+    name: str
+    duration_seconds: float
+    max_seconds: float
+    limit_seconds: float | None
+
+
+def measure_lags(
+    reads: Sequence[Read], faults: Sequence[Fault], commits: Mapping[str, Commits]
+) -> tuple[list[FaultLag], list[Violation]]:
+    """Return the lag of each fault and then of the time between faults, and the limits that were exceeded.
+
+    A commit belongs to the faults with the loosest limit among those during which it waited to be seen.
+    A commit from before a view's first version lags from that version on.
+    """
+    periods = [*faults, Fault("no fault", 0, 0)]
+    maxima = [0.0] * len(periods)
+    violations = []
+    for view_name, observations in _collect_observations(reads).items():
+        sources = {source for source, _ in observations}
+        published_at = min(items[0].seen_at for items in observations.values())
+        for source in sorted(sources):
+            starts = np.maximum(commits[source].times, published_at)
+            ends = np.minimum(find_seen_times(commits[source], observations), reads[-1].completed_at)
+            lags, limits = ends - starts, np.zeros(len(starts))
+            masks = [(starts <= fault.ended_at) & (ends >= fault.started_at) for fault in faults]
+            masks.append(~np.any([np.zeros(len(starts), bool), *masks], axis=0))
+            exemptions = [p.unreachable_source in sources or p.delayed_source == source for p in periods]
+            period_limits = [
+                math.inf if is_exempt else period.max_lag_seconds or math.inf
+                for period, is_exempt in zip(periods, exemptions, strict=True)
+            ]
+            for mask, limit in zip(masks, period_limits, strict=True):
+                limits[mask] = np.maximum(limits[mask], limit)
+            for index, period in enumerate(periods):
+                if exemptions[index]:
+                    continue
+                mask = masks[index] & (limits == period_limits[index])
+                maxima[index] = max(maxima[index], float(lags[mask].max(initial=0)))
+                if excess := lags[mask & (lags > limits)].max(initial=0):
+                    message = f"{period.name}: {view_name} trailed {source} by {excess:.1f} s"
+                    violations.append(Violation("freshness", message))
+    return [
+        FaultLag(period.name, period.ended_at - period.started_at, maximum, period.max_lag_seconds)
+        for period, maximum in zip(periods, maxima, strict=True)
+    ], violations
+
+
+def check_reported_lags(
+    reads: Sequence[Read], commits: Mapping[str, Commits], clock_skew_seconds: float
+) -> Iterator[Violation]:
+    indexes = {
+        (source, shard): _index_commit_times(source_commits, shard)
+        for source, source_commits in commits.items()
+        for shard in np.unique(source_commits.shards).tolist()
+    }
+    for read in reads:
+        for row in read.rows:
+            if row.source_shard not in indexes:
+                continue
+            positions, oldest_times = indexes[row.source_shard]
+            true_lag = read.invoked_at - oldest_times[positions.searchsorted(row.position, "right")]
+            is_understated = true_lag > row.lag_seconds + _LAG_TOLERANCE_SECONDS + clock_skew_seconds
+            if is_understated or (row.status == "fresh" and true_lag > MAX_LAG_SECONDS):
+                yield Violation.from_read("true_lag", read, f"{row} lacks a commit {true_lag:.1f} s old")
+
+
+def check_statuses(reads: Sequence[Read], faults: Sequence[Fault]) -> Iterator[Violation]:
+    """Check each fault of a source from `STALE_DETECTION_SECONDS` on. No other fault may overlap it."""
+    for fault in faults:
+        start_time = fault.started_at + STALE_DETECTION_SECONDS
+        if not (fault.unreachable_source or fault.delayed_source) or start_time >= fault.ended_at:
+            continue
+        selected = [r for r in reads if r.invoked_at >= start_time and r.completed_at <= fault.ended_at]
+        if not any(read.contents for read in selected):
+            yield Violation("staleness", f"{fault.name}: no query of a view was answered")
+        stopped_versions: dict[str, int] = {}
+        for read in selected:
+            for message in _find_status_errors(read, fault, stopped_versions):
+                yield Violation.from_read("staleness", read, f"{fault.name}: {message}")
+
+
+def _find_status_errors(read: Read, fault: Fault, stopped_versions: dict[str, int]) -> Iterator[str]:
+    for view_name, rows in read.group_rows_by_view().items():
+        cut_rows = [row for row in rows if row.source == fault.unreachable_source]
+        if not cut_rows:
+            yield from (f"{row} must not be stale" for row in rows if row.status == "stale")
+            continue
+        yield from (f"{row} must be stale" for row in cut_rows if row.status != "stale")
+        if rows[0].version != (version := stopped_versions.setdefault(view_name, rows[0].version)):
+            yield f"{view_name} advanced from version {version} to {rows[0].version}"
+        contents, source = read.contents, cut_rows[0].source
+        if contents and contents.view_name == view_name and source not in " ".join(contents.warnings):
+            yield f"the warnings {contents.warnings} do not name {source}"
+
+
+def _collect_observations(reads: Sequence[Read]) -> dict[str, dict[SourceShard, list[Observation]]]:
+    """Return, by view, when the failover client first saw each position."""
+    views: dict[str, dict[SourceShard, list[Observation]]] = defaultdict(lambda: defaultdict(list))
+    for read in reads:
+        for row in read.rows if read.client == FAILOVER_CLIENT else ():
+            observations = views[row.view_name][row.source_shard]
+            if not observations or row.position > observations[-1].position:
+                observations.append(Observation(row.position, read.completed_at))
+    return views
+
+
+def _index_commit_times(commits: Commits, shard: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the shard's sorted positions, and for each index the oldest commit time from there on."""
+    positions, times = commits.positions[commits.shards == shard], commits.times[commits.shards == shard]
+    order = positions.argsort()
+    return positions[order], np.minimum.accumulate(np.append(times[order], np.inf)[::-1])[::-1]

@@ -1,0 +1,92 @@
+"""What clients saw and which faults were injected. All times are Unix times of the load generator's host."""
+
+import time
+from typing import Self
+
+import msgspec
+
+from crossfeed.testbed.oracle import SourceShard
+
+MAX_LAG_SECONDS = 60.0
+
+
+class PositionRow(msgspec.Struct, frozen=True):
+    """A row of `crossfeed.positions`, with `position` as `parse_position` returns it."""
+
+    view_name: str
+    version: int
+    source: str
+    shard: int
+    generation: int
+    position: int
+    lag_seconds: float
+    status: str
+
+    @property
+    def source_shard(self) -> SourceShard:
+        return (self.source, self.shard)
+
+
+class Contents(msgspec.Struct, frozen=True):
+    """A view's checksum, and the version that the same transaction read after it."""
+
+    view_name: str
+    version: int
+    row_count: int
+    checksum: str
+    warnings: list[str]
+
+
+class Read(msgspec.Struct, frozen=True):
+    """One transaction of one client. It read `rows` first, then `contents` if it is a sample."""
+
+    client: str
+    gateway_index: int
+    invoked_at: float
+    completed_at: float
+    rows: list[PositionRow] = []
+    contents: Contents | None = None
+    error: str | None = None
+
+    def group_rows_by_view(self) -> dict[str, list[PositionRow]]:
+        groups: dict[str, list[PositionRow]] = {}
+        for row in self.rows:
+            groups.setdefault(row.view_name, []).append(row)
+        return groups
+
+
+class Fault(msgspec.Struct, frozen=True):
+    """A fault, from its injection until its repair.
+
+    Attributes:
+        max_lag_seconds: The limit for each commit that was waiting to be served at some time during the
+            fault. None if no limit is promised, as without a quorum of etcd.
+        unreachable_source: Views that read this source must be stale, and have no lag limit.
+        delayed_source: This source must be reported as lagging, and has no lag limit.
+    """
+
+    name: str
+    started_at: float
+    ended_at: float
+    max_lag_seconds: float | None = MAX_LAG_SECONDS
+    unreachable_source: str | None = None
+    delayed_source: str | None = None
+
+
+class History(msgspec.Struct):
+    """Can be saved with `msgspec.json`, and checked elsewhere."""
+
+    reads: list[Read] = []
+    faults: list[Fault] = []
+
+
+class Violation(msgspec.Struct, frozen=True):
+    """`promise` is one of the names in `crossfeed.testbed.faults.checker`."""
+
+    promise: str
+    message: str
+
+    @classmethod
+    def from_read(cls, promise: str, read: Read, message: str) -> Self:
+        clock_time = time.strftime("%H:%M:%S", time.localtime(read.invoked_at))
+        return cls(promise, f"{clock_time}, {read.client} on gateway {read.gateway_index}: {message}")
