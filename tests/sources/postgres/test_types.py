@@ -101,7 +101,7 @@ def test_log_and_backfill_decode_every_type_to_the_expected_value(database):
             for index, (postgres_type, sql_type, _) in enumerate(CASES):
                 actual = connection.sql(f"SELECT c{index}::VARCHAR FROM decoded ORDER BY id").fetchall()
                 expected = [
-                    connection.execute(f"SELECT ?::VARCHAR::{sql_type}::VARCHAR", [text]).fetchone()
+                    connection.execute(f"SELECT ?::VARCHAR::{sql_type}::VARCHAR", [text]).fetchall()[0]
                     for _, text in columns[index][:row_count]
                 ]
                 assert actual == expected, postgres_type
@@ -124,7 +124,7 @@ def test_random_numerics_are_exact(database):
                 copy.write_row(row)
 
     for rows in read_both_paths(database, insert_rows):
-        assert [tuple(row.values()) for row in rows.to_pylist()] == expected
+        assert [tuple(row.values()) for row in rows.sort_by("id").to_pylist()] == expected
 
 
 @pytest.mark.parametrize(
