@@ -30,6 +30,10 @@ def _compute_digest(value: object) -> str:
     return hashlib.sha256(json.dumps(value, sort_keys=True).encode()).hexdigest()[:32]
 
 
+def compute_sql_digest(config: Config, view_name: str) -> str:
+    return _compute_digest(find_references(view_name, config.view_sql).canonical_sql)
+
+
 def compute_table_digests(config: Config, plan: Plan) -> tuple[str, ...]:
     """Return, for each mirror, a digest of the configuration that decides its rows. URLs are not in it."""
     digests = []
@@ -112,7 +116,7 @@ def reconcile_catalog(config: Config, pipeline_id: str, stored: ViewSnapshot) ->
     kept: list[ViewDefinition] = []
     added: list[ViewDefinition] = []
     for name in config.views:
-        sql_digest = _compute_digest(find_references(name, config.view_sql).canonical_sql)
+        sql_digest = compute_sql_digest(config, name)
         builds = [
             replace(item, is_frozen=True)
             if item.table_digests != compute_table_digests(config, item.plan)
