@@ -13,8 +13,8 @@ A chunked scan of a live table is a snapshot of no position. It becomes exact li
 Changes are blind writes. At a position P at or past every `high_offset`, a value written in
 `(start, P]` ends as its last write, and any other value was constant while its chunk was read. So the
 table is exact from there on. A `MOVE` with `unchanged` columns is the exception, because it reads the old
-key's row, which may be missing or newer. A connector must fill in those columns while the table is being
-backfilled, and delay `SourceSession.try_end_backfill` until the values that it filled in are exact.
+key's row, which may be missing or newer. While the table is being backfilled, a connector must follow such
+a change with an upsert of the complete row, and delay `SourceSession.try_end_backfill` until that is exact.
 
 Errors
 ------
@@ -73,8 +73,8 @@ class LogBatch:
 class Chunk:
     """Complete rows with `TableSchema.arrow_schema`, none of which reflects a commit after `high_offset`.
 
-    The log must reach `high_offset` even if the source stays idle. The caller stores the chunk only once
-    it has stored a checkpoint at or past that offset.
+    The log must reach `high_offset` even if the source stays idle. The caller keeps the chunk only if
+    the same session stores a checkpoint at or past that offset.
     """
 
     rows: pa.Table
