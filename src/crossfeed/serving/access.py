@@ -22,7 +22,7 @@ Node = dict[str, Any]
 
 _TABLE_FUNCTIONS = {
     *("generate_series", "json_each", "json_tree", "range", "unnest"),
-    *("pg_get_keywords", "pg_partition_ancestors", "pg_timezone_names"),
+    *("pg_get_keywords", "pg_timezone_names"),
 }
 # These bind SQL text, read DuckDB's catalog, or have side effects.
 _DENIED_FUNCTIONS = {"json_serialize_plan", "get_block_size", "write_log", "nextval", "currval", "setval"}

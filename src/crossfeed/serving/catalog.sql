@@ -7,7 +7,7 @@
 
 -- The crossfeed schema ----------------------------------------------------------------------------------
 
-CREATE MACRO get_view_statuses() AS from_json(getvariable('status')::VARCHAR, '[{
+CREATE MACRO get_view_statuses() AS from_json(coalesce(getvariable('status'), '[]'), '[{
     "name": "VARCHAR", "version": "BIGINT", "message": "VARCHAR", "is_published": "BOOLEAN", "now": "DOUBLE",
     "shards": [{
         "source": "VARCHAR", "shard": "INTEGER", "generation": "BIGINT", "position": "VARCHAR",
@@ -48,7 +48,7 @@ CREATE TYPE regnamespace AS BIGINT;
 CREATE TYPE regproc AS BIGINT;
 CREATE TYPE regtype AS BIGINT;
 
-CREATE MACRO get_settings() AS from_json(getvariable('settings')::VARCHAR, '"MAP(VARCHAR, VARCHAR)"');
+CREATE MACRO get_settings() AS from_json(coalesce(getvariable('settings'), '{}'), '"MAP(VARCHAR, VARCHAR)"');
 CREATE MACRO current_setting(name, missing_ok := false) AS CASE
     WHEN missing_ok OR map_contains(get_settings(), lower(name)) THEN get_settings()[lower(name)]
     ELSE error('unrecognized configuration parameter "' || name || '"') END;
@@ -74,7 +74,7 @@ CREATE MACRO array_lower(list, dimension) AS if(len(list) > 0, 1, NULL);
 
 -- pg_catalog --------------------------------------------------------------------------------------------
 
-CREATE MACRO get_relations() AS from_json(getvariable('relations')::VARCHAR, '[{
+CREATE MACRO get_relations() AS from_json(coalesce(getvariable('relations'), '[]'), '[{
     "oid": "BIGINT", "schema": "VARCHAR", "name": "VARCHAR",
     "attributes": [{"name": "VARCHAR", "number": "SMALLINT", "type": "BIGINT", "modifier": "INTEGER"}]
 }]');
@@ -82,7 +82,7 @@ CREATE MACRO to_regnamespace(name) AS
     MAP {'pg_catalog': 11, 'public': 2200, 'information_schema': 13000, 'crossfeed': 13001}[name]::BIGINT;
 CREATE MACRO to_regproc(name) AS NULL::BIGINT;
 CREATE MACRO to_regclass(relation_name) AS coalesce(
-    try_cast(relation_name AS BIGINT),
+    try_cast(trim(relation_name) AS BIGINT),
     [r.oid FOR r IN get_relations() IF replace(relation_name, '"', '') IN (r.name, r.schema || '.' || r.name)][1],
     MAP {'pg_type': 1247, 'pg_class': 1259, 'pg_namespace': 2615}[replace(relation_name, 'pg_catalog.', '')]
 );
@@ -154,7 +154,7 @@ FROM (SELECT unnest(map_entries(get_settings())) AS s);
 
 CREATE MACRO pg_get_keywords() AS TABLE
 SELECT keyword_name AS word, if(keyword_category = 'reserved', 'R', 'U') AS catcode FROM duckdb_keywords();
-CREATE MACRO pg_partition_ancestors(relation) AS TABLE SELECT NULL::BIGINT AS relid WHERE false;
+CREATE MACRO pg_partition_ancestors(relation) AS NULL::BIGINT;
 
 CREATE TABLE pg_am (oid BIGINT, amname TEXT, amtype TEXT);
 CREATE TABLE pg_attrdef (oid BIGINT, adrelid BIGINT, adnum SMALLINT, adbin TEXT);
@@ -164,7 +164,7 @@ CREATE TABLE pg_constraint (
     oid BIGINT, conname TEXT, connamespace BIGINT, contype TEXT, condeferrable BOOL, condeferred BOOL,
     convalidated BOOL, conrelid BIGINT, contypid BIGINT, conindid BIGINT, conparentid BIGINT, confrelid BIGINT,
     confupdtype TEXT, confdeltype TEXT, confmatchtype TEXT, conislocal BOOL, connoinherit BOOL,
-    conkey SMALLINT[], confkey SMALLINT[], conbin TEXT
+    coninhcount SMALLINT, conkey SMALLINT[], confkey SMALLINT[], conbin TEXT
 );
 CREATE TABLE pg_depend (
     classid BIGINT, objid BIGINT, objsubid INT, refclassid BIGINT, refobjid BIGINT, refobjsubid INT, deptype TEXT
@@ -184,7 +184,7 @@ CREATE TABLE pg_inherits (inhrelid BIGINT, inhparent BIGINT, inhseqno INT, inhde
 CREATE TABLE pg_matviews (schemaname TEXT, matviewname TEXT, matviewowner TEXT, definition TEXT);
 CREATE TABLE pg_opclass (oid BIGINT, opcmethod BIGINT, opcname TEXT, opcnamespace BIGINT, opcdefault BOOL);
 CREATE TABLE pg_policy (
-    oid BIGINT, polname TEXT, polrelid BIGINT, polcmd TEXT, polpermissive BOOL, polroles TEXT, polqual TEXT,
+    oid BIGINT, polname TEXT, polrelid BIGINT, polcmd TEXT, polpermissive BOOL, polroles BIGINT[], polqual TEXT,
     polwithcheck TEXT
 );
 CREATE TABLE pg_proc (

@@ -9,6 +9,7 @@ statuses within an epoch, only advance, so a later reader never sees an earlier 
 
 The database file is a cache. It has no write-ahead log and is never reopened. A maintenance thread writes
 checkpoints and compacts tables, and excludes the writer with `_write_lock` where it must.
+`set_status` needs only `_status_lock`, so it waits for neither.
 """
 
 import itertools
@@ -68,7 +69,8 @@ class QueryDatabase:
         self.query_limits = get_query_limits(self._instance, config)
         self._writer = self.open_cursor()
         self._writer.execute(f"CREATE TABLE {_EPOCH_TABLE} AS SELECT 0::BIGINT AS epoch")
-        self._write_lock = threading.RLock()
+        self._write_lock = threading.Lock()
+        self._status_lock = threading.Lock()
         self._epoch = 0
         self._views_by_epoch: dict[int, ViewStates] = {0: {}}
         self._table_ids = itertools.count()
@@ -84,18 +86,20 @@ class QueryDatabase:
 
     def set_status(self, status: ViewStatus) -> None:
         """Declare a view, or update the status of one whose rows have not changed."""
-        with self._write_lock:
-            state = replace(self._get_state(status), status=status)
+        self._check_name(status.name)
+        with self._status_lock:
+            state = ViewState(status, self._get_table(status.name))
             self._views_by_epoch[self._epoch] = {**self.get_latest_views(), status.name: state}
 
     def replace_view(
         self, status: ViewStatus, columns: Sequence[Column], key_count: int, batches: Iterable[pa.Table]
     ) -> None:
         """Load a whole view and swap it in atomically."""
+        self._check_name(status.name)
         table = StoredTable(next(self._table_ids), tuple(columns), key_count)
         with self._write_lock:
-            old_table = self._get_state(status).table
-            with self._write_view(status.name, ViewState(status, table)):
+            old_table = self._get_table(status.name)
+            with self._write_view(status.name, table, status):
                 table.create(self._writer)
                 for rows in table.coalesce_batches(batches):
                     table.insert_rows(self._writer, rows)
@@ -107,12 +111,12 @@ class QueryDatabase:
     def apply_delta(self, status: ViewStatus, deleted_keys: pa.Table, batches: Iterable[pa.Table]) -> None:
         """Atomically delete `deleted_keys`, insert `batches` and set `status`."""
         with self._write_lock:
-            table = self._get_state(status).table
+            table = self._get_table(status.name)
             if table is None:
                 raise ValueError(f"apply_delta was called for view {status.name!r} before replace_view")
             is_compacting = self._compaction is not None and self._compaction.source is table
             changed_keys = [table.copy_key_columns(deleted_keys)]
-            with self._write_view(status.name, ViewState(status, table)):
+            with self._write_view(status.name, table, status):
                 table.delete_keys(self._writer, changed_keys[0])
                 self._unflushed_bytes += deleted_keys.num_rows * _BYTES_PER_DELETE
                 for rows in table.coalesce_batches(batches):
@@ -162,20 +166,22 @@ class QueryDatabase:
                 return views
             cursor.rollback()
 
-    def _get_state(self, status: ViewStatus) -> ViewState:
-        views = self._views_by_epoch[self._epoch]
-        if status.name in views:
-            return views[status.name]
-        for name in views:
-            if fold_case(name) == fold_case(status.name):
+    def _check_name(self, view_name: str) -> None:
+        for name in self.get_latest_views():
+            if name != view_name and fold_case(name) == fold_case(view_name):
                 raise ConfigError(
-                    f"the view names {name!r} and {status.name!r} differ only in case", "rename one of them"
+                    f"the view names {name!r} and {view_name!r} differ only in case", "rename one of them"
                 )
-        return ViewState(status)
 
     @contextmanager
-    def _write_view(self, name: str, state: ViewState | None) -> Iterator[None]:
-        """Run the body in a transaction that commits the next epoch, in which view `name` has `state`."""
+    def _write_view(
+        self, name: str, table: StoredTable | None, status: ViewStatus | None = None
+    ) -> Iterator[None]:
+        """Run the body in a transaction that commits the next epoch. The caller holds `_write_lock`.
+
+        In that epoch the view `name` has `table`, or is absent if that is None. `status` defaults to the
+        view's status at the commit.
+        """
         self._writer.begin()
         try:
             yield
@@ -191,15 +197,16 @@ class QueryDatabase:
             if isinstance(error, duckdb.ConversionException):
                 raise DataError(f"a value of view {name!r} does not fit its type: {error}") from error
             raise
-        views = dict(self._views_by_epoch[self._epoch])
-        if state:
-            views[name] = state
-        else:
-            views.pop(name, None)
-        self._views_by_epoch[epoch] = views
-        self._writer.commit()
-        self._epoch = epoch
-        self._views_by_epoch.pop(epoch - 2, None)
+        with self._status_lock:
+            views = dict(self.get_latest_views())
+            if table:
+                views[name] = ViewState(status or views[name].status, table)
+            else:
+                views.pop(name, None)
+            self._views_by_epoch[epoch] = views
+            self._writer.commit()
+            self._epoch = epoch
+            self._views_by_epoch.pop(epoch - 2, None)
 
     def _get_table(self, name: str) -> StoredTable | None:
         state = self.get_latest_views().get(name)
@@ -242,9 +249,7 @@ class QueryDatabase:
                     self._write_checkpoint()
             with self._write_lock:
                 if self._get_table(name) is source:
-                    with self._write_view(
-                        name, replace(self.get_latest_views()[name], table=compaction.target)
-                    ):
+                    with self._write_view(name, compaction.target):
                         compaction.catch_up(self._writer)
                         compaction.target.expose_as(self._writer, name)
                         source.drop(self._writer)

@@ -14,8 +14,8 @@ _LOOKAHEAD = 8
 # asyncpg looks up array types with a recursive query over domains, ranges and composite types.
 _ASYNCPG_TYPE_QUERY = """
     SELECT t.oid, 'pg_catalog' AS ns, t.typname AS name, t.typtype AS kind, NULL::BIGINT AS basetype,
-        t.typelem AS elemtype, e.typdelim AS elemdelim, NULL::BIGINT AS range_subtype,
-        NULL::BIGINT[] AS attrtypoids, NULL::VARCHAR[] AS attrnames, 0 AS depth, NULL AS basetype_name,
+        t.typelem AS elemtype, encode(e.typdelim) AS elemdelim, NULL::BIGINT AS range_subtype,
+        NULL::VARCHAR[] AS attrtypoids, NULL::VARCHAR[] AS attrnames, 0 AS depth, NULL AS basetype_name,
         e.typname AS elemtype_name, NULL AS range_subtype_name
     FROM pg_type t LEFT JOIN pg_type e ON e.oid = t.typelem
     WHERE list_contains($1::oid[], t.oid)
@@ -71,7 +71,7 @@ def _rewrite_expressions(tokens: list[Token]) -> Iterator[Token]:
     while index < len(tokens):
         token = tokens[index]
         text, length = token.text, 1
-        match keywords[index : index + 5]:
+        match keywords[index : index + 6]:
             case ["operator", "(", *_] if ")" in keywords[index : index + _LOOKAHEAD]:
                 length = keywords.index(")", index) + 1 - index
                 text = " " + "".join(keywords[index + 2 : index + length - 1]) + " "
@@ -82,17 +82,24 @@ def _rewrite_expressions(tokens: list[Token]) -> Iterator[Token]:
             case [name, following, *_] if name in _WIDENED_TYPES and following != "(":
                 if keywords[index - 1] == "::" or (keywords[index - 1] == "as" and following in (")", "[")):
                     text = _WIDENED_TYPES[name]
-            case ["=", "any", "(", _, ")"] if _is_array_literal(tokens[index + 3]):
+            case ["=", "any", "(", _, ")", _] if _is_array_literal(tokens[index + 3]):
                 # Unlike a list's elements, those of IN take the type of the left operand.
                 elements = _format_elements(tokens[index + 3])
                 text, length = (f" IN ({elements})" if elements else "= ANY([])"), 5
+            case ["<", ">", "all", "(", _, ")"] | ["!", "=", "all", "(", _, ")"] if _is_array_literal(
+                tokens[index + 4]
+            ):
+                elements = _format_elements(tokens[index + 4])
+                text, length = (f" NOT IN ({elements})" if elements else "<> ALL([])"), 6
             case [_, "::", type_name, *_] if token.kind is TokenKind.STRING and (
                 type_name in _OBJECT_IDENTIFIER_TYPES
             ):
                 text, length = f" to_{type_name}({token.text})", 3
-            case [_, "::", _, "[", "]"] if _is_array_literal(token):
-                text = f"[{_format_elements(token)}]"
-            case [_, ")", *_] if _is_array_literal(token) and keywords[index - 2] in ("any", "all"):
+            case ["cast", "(", _, "as", type_name, ")"] if type_name in _OBJECT_IDENTIFIER_TYPES and (
+                tokens[index + 2].kind is TokenKind.STRING
+            ):
+                text, length = f"to_{type_name}({tokens[index + 2].text}", 5
+            case [_, "::", _, "[", "]", _] if _is_array_literal(token):
                 text = f"[{_format_elements(token)}]"
         yield token._replace(text=text)
         index += length

@@ -6,6 +6,7 @@ Only Arrow and NumPy kernels touch the rows.
 """
 
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -24,17 +25,23 @@ _FLOAT_TEXT = (
     "CASE WHEN isnan({0}) THEN 'NaN' WHEN isinf({0}) THEN if({0} > 0, 'Infinity', '-Infinity') "
     "WHEN suffix({0}::VARCHAR, '.0') THEN ({0}::VARCHAR)[:-3] ELSE {0}::VARCHAR END"
 )
+# Arrow's interval counts nanoseconds, which overflow silently at 292 years' worth of hours.
+_INTERVAL_FIELDS = (
+    "CASE WHEN {0} IS NOT NULL THEN struct_pack(months := year({0}) * 12 + month({0}), days := day({0}), "
+    "microseconds := hour({0}) * 3600000000 + minute({0}) * 60000000 + microsecond({0})) END"
+)
 _TEXT_EXPRESSIONS = {
     pg_types.BOOL: "CASE WHEN {0} THEN 't' WHEN NOT {0} THEN 'f' END",
     pg_types.BYTEA: "'\\x' || lower(hex({0}))",
     pg_types.FLOAT4: _FLOAT_TEXT,
     pg_types.FLOAT8: _FLOAT_TEXT,
-    pg_types.INTERVAL: "{0}",
+    pg_types.INTERVAL: _INTERVAL_FIELDS,
     pg_types.JSON: "to_json({0})::VARCHAR",
 }
 _BINARY_EXPRESSIONS = {
     pg_types.BOOL: "{0}::TINYINT",
     pg_types.NUMERIC: "{0}::VARCHAR",
+    pg_types.INTERVAL: _INTERVAL_FIELDS,
     pg_types.UUID: "unhex(replace({0}::VARCHAR, '-', ''))",
     pg_types.JSON: "to_json({0})::VARCHAR",
 }
@@ -55,7 +62,6 @@ _EPOCH_OFFSETS = {
     pg_types.TIMESTAMP: EPOCH_MICROSECONDS,
     pg_types.TIMESTAMPTZ: EPOCH_MICROSECONDS,
 }
-_ARROW_INTERVAL = np.dtype([("months", "i4"), ("days", "i4"), ("nanoseconds", "i8")])
 
 
 class CopyFormat(NamedTuple):
@@ -100,7 +106,11 @@ def encode_copy_rows(columns: Sequence[pa.Array], copy_format: CopyFormat) -> pa
     """Return a CopyData message per row."""
     if copy_format.name == "binary":
         return encode_data_rows(columns, b"d")
-    escape = _escape_csv if copy_format.name == "csv" else _escape_copy_text
+    escape = (
+        partial(_escape_csv, is_only_column=len(columns) == 1)
+        if copy_format.name == "csv"
+        else _escape_copy_text
+    )
     fields = [escape(column, copy_format).fill_null(copy_format.null.encode()) for column in columns]
     lines = pc.binary_join_element_wise(*fields, pa.scalar(copy_format.delimiter.encode(), _BYTES))
     return _frame_messages(b"d", _concatenate(lines, b"\n"))
@@ -133,16 +143,11 @@ def _replace_where_present(values: pa.Array, pattern: str, replacement: str) -> 
 
 def _format_intervals(values: pa.Array) -> pa.Array:
     """Format in PostgreSQL's default style, such as `-1 years -2 mons +3 days -00:00:01.5`."""
-    fields = _view_values(values, _ARROW_INTERVAL)
-    months = np.fmod(fields["months"], 12)
-    microseconds = fields["nanoseconds"] // 1000
+    total_months, days, microseconds = _get_interval_fields(values)
+    months = np.fmod(total_months, 12)
     follows_negative = np.zeros(len(values), bool)
     parts = []
-    for count, unit in (
-        ((fields["months"] - months) // 12, " year"),
-        (months, " mon"),
-        (fields["days"], " day"),
-    ):
+    for count, unit in ((total_months - months) // 12, " year"), (months, " mon"), (days, " day"):
         sign = pc.if_else(follows_negative & (count > 0), "+", "")
         part = _concatenate(sign, _format_integers(count), unit.encode(), pc.if_else(count == 1, " ", "s "))
         parts.append(pc.if_else(count != 0, part, None))
@@ -158,9 +163,13 @@ def _format_intervals(values: pa.Array) -> pa.Array:
         pc.if_else(fraction != 0, ".", ""),
         pc.ascii_rtrim(_format_integers(fraction, 6), "0"),
     )
-    has_time = (microseconds != 0) | ((fields["months"] == 0) & (fields["days"] == 0))
+    has_time = (microseconds != 0) | ((total_months == 0) & (days == 0))
     text = _concatenate(*parts, pc.if_else(has_time, time, None))
     return pc.ascii_rtrim(text.cast(pa.large_string()), " ")
+
+
+def _get_interval_fields(values: pa.Array) -> list[np.ndarray]:
+    return [field.fill_null(0).to_numpy() for field in values.flatten()]
 
 
 def _format_integers(values: np.ndarray, width: int = 1) -> pa.Array:
@@ -171,9 +180,8 @@ def _encode_binary(values: pa.Array, pg_type: PgType) -> pa.Array:
     if pg_type is pg_types.NUMERIC:
         return _encode_binary_numerics(values)
     if pg_type is pg_types.INTERVAL:
-        fields = _view_values(values, _ARROW_INTERVAL)
-        microseconds = _pack(fields["nanoseconds"] // 1000, "i8")
-        return _concatenate(microseconds, _pack(fields["days"], "i4"), _pack(fields["months"], "i4"))
+        months, days, microseconds = _get_interval_fields(values)
+        return _concatenate(_pack(microseconds, "i8"), _pack(days, "i4"), _pack(months, "i4"))
     if pg_type not in _FIXED_WIDTH_TYPES:
         return values
     dtype = _FIXED_WIDTH_TYPES[pg_type]
@@ -240,10 +248,12 @@ def _join_lists(lists: pa.Array, items: pa.Array, separator: bytes) -> pa.Array:
     return pc.binary_join(pa.LargeListArray.from_arrays(offsets, items), pa.scalar(separator, _BYTES))
 
 
-def _escape_csv(values: pa.Array, copy_format: CopyFormat) -> pa.Array:
+def _escape_csv(values: pa.Array, copy_format: CopyFormat, is_only_column: bool) -> pa.Array:
+    # Unquoted, these would read back as NULL and as the end-of-data marker.
+    reserved = [copy_format.null, "\\."] if is_only_column else [copy_format.null]
     needs_quotes = pc.or_(
-        pc.match_substring_regex(values, rf'["\r\n\x{ord(copy_format.delimiter):02x}]|^\\\.$'),
-        pc.equal(values, pa.scalar(copy_format.null.encode(), _BYTES)),
+        pc.match_substring_regex(values, rf'["\r\n\x{ord(copy_format.delimiter):02x}]'),
+        pc.is_in(values, pa.array(reserved, _BYTES)),
     )
     if not pc.any(needs_quotes).as_py():
         return values

@@ -222,7 +222,7 @@ class Executor:
     def _declare_cursor(self, command: DeclareCursor) -> str:
         if not command.is_holdable:
             self._require_transaction("DECLARE CURSOR")
-        columns = self.reader.describe_query(command.query)
+        columns = self.reader.describe_query(command.query, reads_rows=True)
         self.add_portal(command.name, Portal(command.query, columns=columns, cursor=command))
         return "DECLARE CURSOR"
 

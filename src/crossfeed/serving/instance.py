@@ -109,7 +109,8 @@ def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
 def get_query_limits(instance: duckdb.DuckDBPyConnection, config: GatewayConfig) -> QueryLimits:
     """Return limits that leave half of the memory, and a share of the cores, to the writer."""
     [(thread_count, memory_bytes)] = instance.execute(
-        "SELECT system.current_setting('threads'), parse_formatted_bytes(system.current_setting('memory_limit'))"
+        "SELECT system.current_setting('threads'), "
+        "parse_formatted_bytes(system.current_setting('memory_limit'))"
     ).fetchall()
     slot_count = config.max_concurrent_queries or max(2, thread_count // 2)
     return QueryLimits(slot_count, memory_bytes // 2 // slot_count)

@@ -2,6 +2,7 @@
 
 import json
 import re
+import string
 import struct
 import uuid
 from collections.abc import Sequence
@@ -20,7 +21,7 @@ from crossfeed.serving.protocol import MessageBody, decode_text
 _MARKER_PREFIX = "crossfeed parameter "
 _MAX_DECIMAL_PRECISION = 38
 _ARRAY_ELEMENT_PATTERN = re.compile(
-    r'\s*+(?:"((?:[^"\\]|\\.)*+)"\s*|((?:[^,{}"\\]|\\.)++))(?:,|\Z)', re.DOTALL
+    r'\s*+(?:"((?:[^"\\]|\\.)*+)"\s*|((?:[^,{}"\\]|\\.)++))(?:,|\Z)', re.DOTALL | re.ASCII
 )
 _NUMBER_FORMATS = {
     pg_types.BOOL: "!?",
@@ -31,6 +32,7 @@ _NUMBER_FORMATS = {
     pg_types.FLOAT4: "!f",
     pg_types.FLOAT8: "!d",
 }
+_ALIASED_TYPES = {pg_type.name: pg_type for pg_type in (pg_types.OID, pg_types.JSON, pg_types.JSONB)}
 _SPECIAL_NUMERICS = {0xC000: "NaN", 0xD000: "Infinity", 0xF000: "-Infinity"}
 
 
@@ -69,13 +71,13 @@ def build_literal(value: bytes | None, pg_type: PgType | None, is_binary: bool) 
 
 def parse_array_text(text: str) -> list[str | None]:
     """Parse a one-dimensional array in PostgreSQL's notation, such as `{1,NULL,"a b"}`."""
-    text = text.strip()
-    body = text[1:-1].strip()
+    text = text.strip(string.whitespace)
+    body = text[1:-1].strip(string.whitespace)
     elements: list[str | None] = []
     offset = 0
     while match := _ARRAY_ELEMENT_PATTERN.match(body, offset):
         offset = match.end()
-        element = match[2].rstrip() if match[1] is None else match[1]
+        element = match[2].rstrip(string.whitespace) if match[1] is None else match[1]
         is_null = match[1] is None and element.upper() == "NULL"
         elements.append(None if is_null else re.sub(r"(?s)\\(.)", r"\1", element))
     if offset < len(body) or text[:1] + text[-1:] != "{}":
@@ -105,11 +107,10 @@ def build_inference_probe(tokens: list[Token], types: Sequence[PgType | None]) -
 
 def read_inferred_types(tokens: list[Token], plan: Any) -> dict[int, PgType]:
     """Return the types, by parameter index, that `tokens` and the JSON `plan` of their probe imply."""
-    types = {
-        int(token.text[1:]) - 1: pg_types.INT8
-        for index, token in enumerate(tokens)
-        if token.kind is TokenKind.PARAMETER and _is_row_count(tokens, index)
-    }
+    types = {}
+    for index, token in enumerate(tokens):
+        if token.kind is TokenKind.PARAMETER and (pg_type := _get_syntactic_type(tokens, index)):
+            types[int(token.text[1:]) - 1] = pg_type
     nodes = [(plan, None)]
     while nodes:
         node, cast_type = nodes.pop()
@@ -138,6 +139,14 @@ def _is_row_count(tokens: list[Token], index: int) -> bool:
         ["fetch", "first"],
         ["fetch", "next"],
     )
+
+
+def _get_syntactic_type(tokens: list[Token], index: int) -> PgType | None:
+    """Return the type of the parameter at `index` in the cases where the plan does not show it."""
+    match [token.keyword for token in tokens[index + 1 : index + 4]]:
+        case ["::", name, *rest] if name in _ALIASED_TYPES:
+            return pg_types.ARRAY_TYPES[_ALIASED_TYPES[name]] if rest == ["["] else _ALIASED_TYPES[name]
+    return pg_types.INT8 if _is_row_count(tokens, index) else None
 
 
 def _get_plan_type(plan_type: Any) -> PgType:

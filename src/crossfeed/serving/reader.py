@@ -1,14 +1,17 @@
 """One session's DuckDB connection: its snapshot, and the queries that run in it.
 
-Every query runs in a read-only DuckDB transaction. The client's snapshot is taken by the first query of
-its transaction that reads a view or a table of the `crossfeed` schema, and lasts until `end_transaction`.
-If DuckDB loses it earlier, later reads fail. They never move to a newer snapshot.
+Every query runs in a read-only DuckDB snapshot. The first query of the client's transaction that reads rows
+of a view, or of a table in the `crossfeed` schema, *pins* its snapshot until `end_transaction`. If DuckDB
+loses a pinned snapshot earlier, later reads fail. They never move to a newer one.
+
+Describing a statement must not pin. asyncpg prepares without a Sync, so its implicit transaction stays open
+until the statement is executed, which may be much later.
 """
 
 import json
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 
 import duckdb
@@ -98,16 +101,16 @@ class SnapshotReader:
         self._cursor.execute(f"SET errors_as_json = true; SET operator_memory_limit = '{memory_bytes}B'")
         self._variables: dict[str, str] = {}
         self._time_zone = "UTC"
-        self._is_in_transaction = False
-        self._snapshot: ViewStates | None = None
+        self._is_pinned = False
+        self._snapshot: ViewStates = {}
         self._snapshot_error: SqlError | None = None
         self._running_stream: RowStream | None = None
         self.snapshot_deadline: float | None = None
 
-    def describe_query(self, query: Query) -> list[ResultColumn]:
-        """Return the result columns of `query` without running it."""
+    def describe_query(self, query: Query, reads_rows: bool = False) -> list[ResultColumn]:
+        """Return the result columns of `query` without running it. `reads_rows` is set for a cursor."""
         sql, references = self._check_query(query)
-        with self._enter_query(references, self._context.metadata_queue):
+        with self._enter_query(references, self._context.metadata_queue, reads_rows):
             if query.prefix:
                 return [ResultColumn("QUERY PLAN", pg_types.TEXT)]
             if references.calls_wait_for:
@@ -117,7 +120,7 @@ class SnapshotReader:
     def infer_parameter_types(self, query: Query, types: Sequence[PgType | None]) -> dict[int, PgType]:
         """Return the types, by index, that `query` implies for the parameters that are None in `types`."""
         sql, references = self._check_query(Query(build_inference_probe(query.tokens, types)))
-        with self._enter_query(references, self._context.metadata_queue):
+        with self._enter_query(references, self._context.metadata_queue, reads_rows=False):
             [(plan,)] = self._cursor.execute(
                 "SELECT json_serialize_plan($1, optimize := false)", [sql]
             ).fetchall()
@@ -130,7 +133,7 @@ class SnapshotReader:
             self._wait_for_position(sql, references)
             sql, references = "SELECT true AS wait_for", QueryReferences()
         queue = self._context.view_queue if references.view_names else self._context.metadata_queue
-        with self._enter_query(references, queue) as views:
+        with self._enter_query(references, queue, reads_rows=True) as views:
             if query.prefix:
                 plan = self._cursor.execute(f"{query.prefix} {sql}").fetchall()[0][1]
                 sql = f'SELECT unnest(string_split({quote_literal(plan.rstrip())}, chr(10))) AS "QUERY PLAN"'
@@ -145,16 +148,16 @@ class SnapshotReader:
             ]
             batches = relation.select(", ".join(expressions)).to_arrow_reader(_VECTOR_ROW_COUNT)
             encoder = _ChunkEncoder(batches, columns, flags, row_format)
-            first_chunk = encoder.encode_chunk()
+            first_chunk, later_chunks = encoder.encode_chunk(), None
+            if not encoder.is_finished:
+                later_chunks = self._stream_chunks(encoder, queue)
+                next(later_chunks)
+            stream = RowStream(first_chunk, later_chunks)
+            self._running_stream = stream if later_chunks else None
         for name in sorted(references.view_names):
             for warning in status.build_staleness_warnings(views[name].status, time.time()):
                 self._write_warning(warning)
-        if encoder.is_finished:
-            return columns, RowStream(first_chunk)
-        later_chunks = self._stream_chunks(encoder, queue)
-        next(later_chunks)
-        self._running_stream = RowStream(first_chunk, later_chunks)
-        return columns, self._running_stream
+        return columns, stream
 
     def spool_running_stream(self) -> None:
         """DuckDB runs one query per connection, so a half-read result moves to disk before the next."""
@@ -191,17 +194,19 @@ class SnapshotReader:
     def _release_snapshot(self, error: SqlError | None) -> None:
         if self._running_stream:
             self._running_stream.close(error)
-        if self._is_in_transaction:
-            self._cursor.rollback()
-        if self._snapshot is not None:
+        # An interrupt may have stopped the transaction from beginning.
+        if self.snapshot_deadline is not None:
+            with suppress(duckdb.TransactionException):
+                self._cursor.rollback()
+        if self._is_pinned:
             self._snapshot_error = error
-        self._is_in_transaction, self._snapshot, self.snapshot_deadline = False, None, None
+        self._is_pinned, self._snapshot, self.snapshot_deadline = False, {}, None
 
     def _get_views(self) -> ViewStates:
-        return self._database.get_latest_views() if self._snapshot is None else self._snapshot
+        return self._snapshot if self._is_pinned else self._database.get_latest_views()
 
-    def _get_readable_views(self) -> ViewStates:
-        return {name: state for name, state in self._get_views().items() if self._login.can_read(name)}
+    def _select_readable(self, views: ViewStates) -> ViewStates:
+        return {name: state for name, state in views.items() if self._login.can_read(name)}
 
     def _check_query(self, query: Query) -> tuple[str, QueryReferences]:
         catalog = self._database.system_catalog
@@ -224,31 +229,39 @@ class SnapshotReader:
                 raise translate_duckdb_error(error) from error
 
     @contextmanager
-    def _enter_query(self, references: QueryReferences, queue: AdmissionQueue) -> Iterator[ViewStates]:
+    def _enter_query(
+        self, references: QueryReferences, queue: AdmissionQueue, reads_rows: bool
+    ) -> Iterator[ViewStates]:
         """Wait for a slot in `queue`, and prepare the connection for a query with `references`."""
         self.spool_running_stream()
         self.expire_snapshot()
         if references.needs_snapshot and self._snapshot_error:
             raise self._snapshot_error
-        takes_snapshot = references.needs_snapshot and self._snapshot is None
-        if takes_snapshot:
-            self._context.confirm_version(self._cancellation)
-        with self._hold_slot(queue, is_continuation=False):
-            if takes_snapshot:
+        needs_pin = reads_rows and references.needs_snapshot
+        if not self._is_pinned:
+            self._release_snapshot(None)
+            # A restarted gateway may still be loading a view that is published.
+            published_names = {name for name, state in self._get_views().items() if state.is_published}
+            if needs_pin or references.view_names - published_names:
+                self._context.confirm_version(self._cancellation)
+        try:
+            with self._hold_slot(queue, is_continuation=False):
+                if not self._is_pinned:
+                    self.snapshot_deadline = (
+                        time.monotonic() + self._context.config.transaction_timeout_seconds
+                    )
+                    self._snapshot = self._database.begin_snapshot(self._cursor)
+                    self._is_pinned = needs_pin
+                views = self._select_readable(self._snapshot)
+                for name in references.view_names:
+                    if name not in views:
+                        raise build_undefined_table_error(name)
+                    status.check_view_published(views[name])
+                self._update_variables(views, references)
+                yield views
+        finally:
+            if not self._is_pinned and not self._running_stream:
                 self._release_snapshot(None)
-                self._is_in_transaction = True
-                self._snapshot = self._database.begin_snapshot(self._cursor)
-                self.snapshot_deadline = time.monotonic() + self._context.config.transaction_timeout_seconds
-            elif not self._is_in_transaction:
-                self._is_in_transaction = True
-                self._cursor.execute("BEGIN TRANSACTION READ ONLY")
-            views = self._get_readable_views()
-            for name in references.view_names:
-                if name not in views:
-                    raise build_undefined_table_error(name)
-                status.check_view_published(views[name])
-            self._update_variables(views, references)
-            yield views
 
     def _update_variables(self, views: ViewStates, references: QueryReferences) -> None:
         """Set the DuckDB variables that catalog.sql reads."""
@@ -286,7 +299,7 @@ class SnapshotReader:
         called_at = time.time()
         rows = []
         if not references.view_names:
-            with self._enter_query(QueryReferences(), self._context.metadata_queue):
+            with self._enter_query(QueryReferences(), self._context.metadata_queue, reads_rows=True):
                 rows = self._cursor.sql(sql).limit(2).fetchall()
         if [len(row) for row in rows] != [1] or not isinstance(rows[0][0], dict) or references.needs_snapshot:
             raise SqlError(
@@ -295,8 +308,8 @@ class SnapshotReader:
                 "SELECT crossfeed.wait_for('erp', '0/1A2B3C4D')",
             )
         target = msgspec.convert(rows[0][0], status.WaitTarget)
-        while not status.has_reached_target(self._get_readable_views(), target, called_at):
-            if self._snapshot is not None:
+        while not status.has_reached_target(self._select_readable(self._get_views()), target, called_at):
+            if self._is_pinned:
                 raise SqlError(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "this transaction has already read an earlier version",

@@ -59,7 +59,7 @@ async def serve_clients(
     """Serve `database` until cancelled. On return, no session uses it any more.
 
     `confirm_version` is awaited before each transaction takes its snapshot. If it raises TransientError,
-    the client's statement fails.
+    the client's statement fails. Raises OSError if the address cannot be bound.
     """
     check_listen_address(config, host)
     server = _Server(database, config, confirm_version)
@@ -85,11 +85,9 @@ def _open_listeners(host: str, port: int) -> list[socket.socket]:
         try:
             listeners.append(socket.create_server(address, family=family, backlog=1024))
         except OSError as error:
-            if len(addresses) > 1 and error.errno in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
-                continue
-            raise ConfigError(f"cannot listen on {host}:{port}: {error}", "choose another address") from None
-    if not listeners:
-        raise ConfigError(f"this machine has no address of {host!r}", "choose another address")
+            is_last_option = address == addresses[-1][4] and not listeners
+            if is_last_option or error.errno not in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
+                raise
     return listeners
 
 

@@ -176,7 +176,7 @@ class Session:
         if len(values) != len(statement.declared_types):
             raise SqlError(
                 SqlState.PROTOCOL_VIOLATION,
-                f"Bind supplies {len(values)} parameters, but the statement has {len(statement.declared_types)}",
+                f"Bind has {len(values)} parameters, and the statement has {len(statement.declared_types)}",
             )
         flags = expand_format_flags(parameter_flags, len(values))
         literals = map(build_literal, values, self._resolve_parameter_types(statement), flags)

@@ -141,7 +141,11 @@ class Authenticator:
             if (name := response.read_string()) not in names:
                 raise FatalSqlError(SqlState.PROTOCOL_VIOLATION, f"SASL mechanism {name} was not offered")
             server = ScramMechanism(name).make_server(lambda _: verifier, binding)
-            server.set_client_first(decode_text(response.read_value() or b""))
+            # PostgreSQL clients leave SCRAM's user name empty, which scramp refuses. The proof covers the
+            # message as it was sent.
+            client_first = decode_text(response.read_value() or b"")
+            server.set_client_first(client_first.replace(",n=,", ",n=user,", 1))
+            server.client_first_bare = client_first.split(",", 2)[2]
             response = _exchange_sasl(client, _SASL_CONTINUE + server.get_server_first().encode())
             server.set_client_final(decode_text(response.read_remainder()))
             client.write_message(b"R", _SASL_FINAL + server.get_server_final().encode())

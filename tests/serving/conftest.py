@@ -1,0 +1,25 @@
+import pytest
+
+from tests.serving.gateway import FREIGHT_SQL, Gateway, load_view
+
+
+@pytest.fixture
+def gateway(tmp_path):
+    """A gateway that a test may change, with the view `freight`."""
+    with Gateway(tmp_path / "cache") as gateway:
+        load_view(gateway.database, "freight", FREIGHT_SQL)
+        yield gateway
+
+
+@pytest.fixture(scope="module")
+def shared_gateway(tmp_path_factory):
+    """A gateway for tests that only read, with the view `freight`."""
+    with Gateway(tmp_path_factory.mktemp("cache")) as gateway:
+        load_view(gateway.database, "freight", FREIGHT_SQL)
+        yield gateway
+
+
+@pytest.fixture
+def connection(shared_gateway):
+    with shared_gateway.connect() as connection:
+        yield connection
