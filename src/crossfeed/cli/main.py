@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from crossfeed.cli import pipeline, testbed
+from crossfeed.cli import operations, pipeline, testbed
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
 
 app = typer.Typer(
@@ -14,8 +14,12 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+app.command("init")(operations.initialize_config)
+app.command("check")(operations.check_config)
+app.command("explain")(operations.explain_views)
 app.command("run")(pipeline.run_pipeline)
 app.command("node")(pipeline.run_node)
+app.command("drop")(operations.drop_pipeline)
 app.command("demo")(testbed.run_demo)
 app.command("benchmark")(testbed.run_benchmark)
 

@@ -19,6 +19,7 @@ from crossfeed.model.errors import ConfigError
 _MAX_FILE_SIZE = 1 << 20
 _VARIABLE_PATTERN = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
 _URL_UP_TO_PASSWORD_PATTERN = re.compile(r"[a-z+]+://[^:@/]*:")
+_URL_UP_TO_PARAMETER_PATTERN = re.compile(r"[a-z+]+://.*[?&]\w*password=", re.IGNORECASE)
 
 
 def load_config(path: Path) -> Config:
@@ -27,7 +28,7 @@ def load_config(path: Path) -> Config:
         if path.stat().st_size > _MAX_FILE_SIZE:
             raise ConfigError(f"{path} is larger than the limit of {_MAX_FILE_SIZE} bytes")
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        document = {key: _expand_variables(value, key) for key, value in document.items()}
+        document = {key: expand_variables(value, key) for key, value in document.items()}
         return _resolve_paths(Config.model_validate(document), path.absolute())
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from None
@@ -43,14 +44,14 @@ def load_config(path: Path) -> Config:
         raise _describe_validation_error(path, document, details) from None
 
 
-def _expand_variables(value: Any, key_path: str) -> Any:
+def expand_variables(value: Any, key_path: str) -> Any:
     """Replace `${NAME}` in every string except view SQL. A URL's password is percent-encoded."""
     if key_path == "views":
         return value
     if isinstance(value, dict):
-        return {key: _expand_variables(item, f"{key_path}.{key}") for key, item in value.items()}
+        return {key: expand_variables(item, f"{key_path}.{key}") for key, item in value.items()}
     if isinstance(value, list):
-        return [_expand_variables(item, key_path) for item in value]
+        return [expand_variables(item, key_path) for item in value]
     if not isinstance(value, str):
         return value
 
@@ -61,7 +62,8 @@ def _expand_variables(value: Any, key_path: str) -> Any:
                 f"Run `export {match[1]}=...` first.",
             )
         before, after = value[: match.start()], value[match.end() :]
-        is_password = _URL_UP_TO_PASSWORD_PATTERN.fullmatch(before) and after.startswith("@")
+        is_in_user_info = _URL_UP_TO_PASSWORD_PATTERN.fullmatch(before) and after.startswith("@")
+        is_password = is_in_user_info or _URL_UP_TO_PARAMETER_PATTERN.fullmatch(before)
         return quote(os.environ[match[1]], safe="") if is_password else os.environ[match[1]]
 
     return _VARIABLE_PATTERN.sub(get_replacement, value)

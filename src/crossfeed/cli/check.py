@@ -1,0 +1,205 @@
+"""`crossfeed check`: tests each prerequisite on its own, so that one problem does not hide others."""
+
+import os
+import textwrap
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from crossfeed.cli.explain import describe_origin, read_catalog, resolve_definition
+from crossfeed.cluster.catalog import SourceCatalog, merge_tables
+from crossfeed.cluster.network import Network
+from crossfeed.config.pipeline import Config
+from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError, TransientError
+from crossfeed.model.schema import TableSchema
+from crossfeed.planner.references import find_references
+from crossfeed.serving.startup import Authenticator
+from crossfeed.sources.warehouse import match_name
+from crossfeed.storage.pipeline_storage import PipelineStorage, create_pipeline_id, open_existing_storage
+from crossfeed.storage.records import Catalog, ShardId, ViewDefinition
+from crossfeed.storage.s3 import S3ObjectStore
+
+_THREAD_COUNT = 16
+_UNASSIGNED_ID_HINT = (
+    "The statement that fixes this contains the pipeline's id, which the first `crossfeed run` assigns. "
+    "That run changes nothing in the source, and prints the statement."
+)
+
+_TableReference = tuple[str, tuple[str, ...]]
+
+
+@dataclass
+class CheckResult:
+    """The outcome for one `subject`. A skipped one could not be tested because of another's problem."""
+
+    subject: str
+    detail: str = ""
+    errors: list[CrossfeedError] = field(default_factory=list)
+    is_skipped: bool = False
+
+    @property
+    def is_unreachable(self) -> bool:
+        return any(isinstance(error, TransientError) for error in self.errors)
+
+    @contextmanager
+    def collect_error(self) -> Iterator[None]:
+        try:
+            yield
+        except CrossfeedError as error:
+            if all(error.message != known.message for known in self.errors):
+                self.errors.append(error)
+
+
+def check_pipeline(config: Config) -> list[CheckResult]:
+    metadata_result = CheckResult("metadata", "etcd" if config.metadata else "local file")
+    storage: PipelineStorage | None = None
+    catalog = Catalog()
+    with metadata_result.collect_error():
+        storage = open_existing_storage(config)
+        catalog = read_catalog(storage)
+        metadata_result.detail += f", pipeline {storage.pipeline_id}" if storage else ", no pipeline yet"
+    _add_default_hint(metadata_result, "Check metadata.urls, and that a majority of etcd's members run.")
+    pipeline_id = storage.pipeline_id if storage else create_pipeline_id()
+    results = [_check_storage(config, pipeline_id), metadata_result, _check_settings(config, pipeline_id)]
+    results += _SourceChecker(config, pipeline_id, catalog).check_all()
+    for error in (error for result in results for error in result.errors):
+        if storage is None and pipeline_id in (error.hint or ""):
+            error.hint = _UNASSIGNED_ID_HINT
+    return results
+
+
+def print_results(results: Sequence[CheckResult]) -> int:
+    """Print `results` and return the exit code."""
+    for result in results:
+        verdict = "FAILED" if result.errors else "skipped" if result.is_skipped else "ok"
+        print(f"{verdict:8}{result.subject}" + (f": {result.detail}" if result.detail else ""))
+        for error in result.errors:
+            print(textwrap.indent(error.message + (f"\nFix: {error.hint}" if error.hint else ""), " " * 10))
+    problem_count = sum(len(result.errors) for result in results)
+    print(f"\nProblems found: {problem_count}" if problem_count else "\nNo problems found.")
+    return CONFIG_ERROR_EXIT_CODE if problem_count else 0
+
+
+def _add_default_hint(result: CheckResult, hint: str) -> None:
+    for error in result.errors:
+        error.hint = error.hint or hint
+
+
+def _check_storage(config: Config, pipeline_id: str) -> CheckResult:
+    result = CheckResult("storage", config.storage.url)
+    with result.collect_error():
+        _check_directory(config.local_directory)
+    with result.collect_error():
+        if config.storage.is_local:
+            _check_directory(Path(config.storage.url))
+        else:
+            S3ObjectStore(config.storage.url, config.storage.options).list_names(f"{pipeline_id}/check")
+            result.detail += " (can be listed; writes are not tested)"
+    _add_default_hint(
+        result, "Check that the bucket exists, and the endpoint, region and credentials in storage.options."
+    )
+    return result
+
+
+def _check_directory(path: Path) -> None:
+    existing = next(item for item in (path, *path.parents) if os.path.lexists(item))
+    hint = "Set storage.url and storage.local_directory to directories that this user can write."
+    if not existing.is_dir():
+        raise ConfigError(f"{existing} is not a directory", hint)
+    if not os.access(existing, os.R_OK | os.W_OK | os.X_OK):
+        raise ConfigError(f"the directory {existing} is not writable", hint)
+
+
+def _check_settings(config: Config, pipeline_id: str) -> CheckResult:
+    result = CheckResult("users and TLS files")
+    with result.collect_error():
+        Network(config.cluster, pipeline_id)
+    with result.collect_error():
+        Authenticator(config.gateway)
+    for user_name, user in config.gateway.users.items():
+        result.errors += [
+            ConfigError(
+                f"gateway.users.{user_name}.views names the unknown view {name!r}",
+                f"Use one of: {', '.join(config.views)}.",
+            )
+            for name in user.views or ()
+            if match_name(name, config.views) is None
+        ]
+    return result
+
+
+class _SourceChecker:
+    """Describes each table on each shard, plans the views that have their tables, then tests the shards."""
+
+    def __init__(self, config: Config, pipeline_id: str, catalog: Catalog) -> None:
+        self._config = config
+        self._pipeline_id = pipeline_id
+        self._catalog = catalog
+        self._sources = SourceCatalog(config, pipeline_id)
+        self._view_results = {name: CheckResult(f"view {name}") for name in config.views}
+        self._shard_results = {
+            ShardId(name, shard): CheckResult(f"source {name}" + f" shard {shard}" * (len(source.urls) > 1))
+            for name, source in config.sources.items()
+            for shard in range(len(source.urls))
+        }
+        self._references: dict[str, set[_TableReference]] = {}
+        self._failed_references: set[_TableReference] = set()
+        self._tables: dict[ShardId, dict[str, TableSchema]] = {key: {} for key in self._shard_results}
+
+    def check_all(self) -> list[CheckResult]:
+        for name, result in self._view_results.items():
+            with result.collect_error():
+                self._references[name] = {
+                    (match_name(source, self._config.sources) or source, name_parts)
+                    for source, name_parts in find_references(name, self._config.view_sql).tables
+                }
+        list(map_in_threads(self._describe_tables, self._shard_results, _THREAD_COUNT))
+        for shard_id, tables in merge_tables(self._plan_views()).items():
+            self._tables[shard_id] |= {table.name: table for table in tables}
+        list(map_in_threads(self._check_shard, self._shard_results, _THREAD_COUNT))
+        return [*self._shard_results.values(), *self._view_results.values()]
+
+    def _describe_tables(self, shard_id: ShardId) -> None:
+        result = self._shard_results[shard_id]
+        for reference in sorted(set().union(*self._references.values())):
+            if reference[0] != shard_id.source:
+                continue
+            table = None
+            with result.collect_error():
+                if not result.is_unreachable:
+                    table = self._sources.create_source(shard_id).describe_table(reference[1]).schema
+            if table:
+                # Only the key is known to be needed until a view has been planned.
+                self._tables[shard_id][table.name] = table.select_columns(())
+            else:
+                self._failed_references.add(reference)
+
+    def _plan_views(self) -> Iterable[ViewDefinition]:
+        for name, references in self._references.items():
+            result = self._view_results[name]
+            if failed := sorted(references & self._failed_references):
+                result.is_skipped = True
+                result.detail = "needs " + ", ".join(".".join((source, *parts)) for source, parts in failed)
+                continue
+            with result.collect_error():
+                definition = resolve_definition(self._config, name, self._catalog, self._sources)
+                result.detail = describe_origin(definition, self._catalog)
+                yield definition
+
+    def _check_shard(self, shard_id: ShardId) -> None:
+        result, tables = self._shard_results[shard_id], list(self._tables[shard_id].values())
+        result.detail = ", ".join([self._config.sources[shard_id.source].type, *self._tables[shard_id]])
+        # A connector raises only its first problem, so the tables are tested alone before all together.
+        for table in tables if len(tables) > 1 else ():
+            self._check_tables(shard_id, [table])
+        # A statement that creates the pipeline's objects in the source must name all tables.
+        result.errors = [error for error in result.errors if self._pipeline_id not in (error.hint or "")]
+        self._check_tables(shard_id, tables)
+
+    def _check_tables(self, shard_id: ShardId, tables: Sequence[TableSchema]) -> None:
+        result = self._shard_results[shard_id]
+        if not result.is_unreachable:
+            with result.collect_error():
+                self._sources.create_source(shard_id).check_prerequisites(tables)

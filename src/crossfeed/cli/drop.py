@@ -1,0 +1,182 @@
+"""`crossfeed drop`: removes the state of a stopped pipeline, or of one of its views.
+
+Every step can be repeated, and a record is deleted only after the things that it leads to. The catalog is
+rewritten first, so no view is ever served from deleted objects. A shard's capture record exists before
+anything is created in its source, and is deleted after that has been removed. The pipeline's record goes
+last, because it holds the id that is in the names of all slots, publications and objects.
+"""
+
+import re
+import shutil
+import time
+from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from crossfeed.cluster.catalog import SourceCatalog
+from crossfeed.cluster.lease import LEASE_DURATION
+from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
+from crossfeed.sources.warehouse import match_name
+from crossfeed.storage.file_lock import acquire_file_lock
+from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage
+from crossfeed.storage.records import (
+    CAPTURE_RECORD_PREFIX,
+    CATALOG_KEY,
+    PIPELINE_KEY,
+    CaptureRecord,
+    Catalog,
+    ShardId,
+    get_view_key,
+    read_view_snapshot,
+)
+
+_LEASE_PREFIX = "leases/"
+# Another pipeline's metadata.prefix may be below this one's, so only these keys are deleted.
+_KEY_PREFIXES = ("views/", CAPTURE_RECORD_PREFIX, _LEASE_PREFIX)
+_LOCAL_FILE_PATTERN = re.compile(r"metadata\.sqlite3(-wal|-shm)?|(run|gateway(-\d+)?)\.lock")
+_CACHE_DIRECTORY_PATTERN = re.compile(r"gateway(-\d+)?")
+
+
+def drop_stored_state(
+    config: Config,
+    view_name: str | None,
+    abandoned_sources: Collection[str],
+    confirm_removal: Callable[[str], None],
+) -> None:
+    """Drop `view_name`, or everything if it is None. `confirm_removal` raises to cancel."""
+    storage = open_existing_storage(config)
+    if storage is None:
+        print("Nothing to drop: this configuration has no stored pipeline.")
+        return
+    stored_names = sorted({item.name for item in read_view_snapshot(storage.metadata).catalog.definitions})
+    if view_name is None:
+        confirm_removal(
+            f"This removes pipeline {storage.pipeline_id}: its views ({', '.join(stored_names) or 'none'}), "
+            f"its objects in {config.storage.url}, and its replication slots and publications."
+        )
+    else:
+        view_name = _resolve_view_name(config, storage, view_name, stored_names)
+        confirm_removal(
+            f"This removes view {view_name!r}, and releases the sources that no other view reads."
+        )
+    _check_stopped(config, storage)
+    _drop_views(storage, view_name)
+    _release_shards(config, storage, _list_unread_shards(storage), abandoned_sources)
+    if view_name is None:
+        _delete_pipeline(config, storage)
+        print(f"Dropped pipeline {storage.pipeline_id}.")
+        return
+    print(f"Dropped view {view_name!r}.")
+    if view_name in config.views:
+        print(
+            "It is still in the configuration, so the next start loads it again from its sources. "
+            f"To remove it permanently, delete [views.{view_name}]."
+        )
+
+
+def _resolve_view_name(config: Config, storage: PipelineStorage, name: str, stored: Sequence[str]) -> str:
+    if known_name := match_name(name, {*stored, *config.views}):
+        return known_name
+    # An interrupted drop has removed the view from the catalog, but has not released its sources.
+    if _list_unread_shards(storage):
+        return name
+    raise ConfigError(f"there is no view named {name!r}", f"Stored views: {', '.join(stored) or 'none'}.")
+
+
+def _check_stopped(config: Config, storage: PipelineStorage) -> None:
+    acquire_file_lock(config.local_directory / "run.lock", "`crossfeed run`")
+    if leases := storage.metadata.get_prefix(_LEASE_PREFIX):
+        time.sleep(LEASE_DURATION)
+        current = storage.metadata.get_prefix(_LEASE_PREFIX)
+        if renewed := [key.removeprefix(_LEASE_PREFIX) for key in current if current[key] != leases.get(key)]:
+            raise ConfigError(
+                f"the pipeline is running: these roles renew their leases: {', '.join(renewed)}",
+                "Stop every node, and run the command again.",
+            )
+
+
+def _drop_views(storage: PipelineStorage, view_name: str | None) -> None:
+    def remove_definitions(stored: Catalog | None) -> Catalog:
+        catalog = stored or Catalog()
+        kept = tuple(item for item in catalog.definitions if view_name not in (None, item.name))
+        return replace(catalog, definitions=kept)
+
+    OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, remove_definitions)
+    views = read_view_snapshot(storage.metadata)
+    for build in views.records.keys() - {item.build for item in views.catalog.definitions}:
+        _delete_record(storage, get_view_key(build))
+
+
+def _delete_record(storage: PipelineStorage, key: str) -> None:
+    storage.objects.delete(storage.objects.list_names(key))
+    storage.metadata.delete(key)
+
+
+def _list_unread_shards(storage: PipelineStorage) -> list[ShardId]:
+    definitions = read_view_snapshot(storage.metadata).catalog.definitions
+    read_shards = {shard_id for item in definitions for shard_id in item.get_tables_by_shard()}
+    key_parts = [key.split("/") for key in storage.metadata.get_prefix(CAPTURE_RECORD_PREFIX)]
+    return sorted({ShardId(parts[1], int(parts[2])) for parts in key_parts} - read_shards)
+
+
+def _release_shards(
+    config: Config, storage: PipelineStorage, shard_ids: Sequence[ShardId], abandoned_sources: Collection[str]
+) -> None:
+    sources = SourceCatalog(config, storage.pipeline_id)
+    failures = []
+    for shard_id in shard_ids:
+        source = config.sources.get(shard_id.source)
+        record = read_record(storage.metadata, shard_id.key, CaptureRecord)
+        try:
+            if shard_id.source in abandoned_sources:
+                print(
+                    f"Abandoned source {shard_id.source!r} shard {shard_id.shard}. If it is a PostgreSQL "
+                    f"server, drop its slot and publication named crossfeed_{storage.pipeline_id}_*."
+                )
+            elif source and shard_id.shard < len(source.urls):
+                sources.create_source(shard_id).drop()
+            elif record and record.checkpoint:
+                raise ConfigError(
+                    f"source {shard_id.source!r} shard {shard_id.shard} was captured, but is no longer in "
+                    "the configuration"
+                )
+        except CrossfeedError as error:
+            failures.append(error.message)
+        else:
+            _delete_record(storage, shard_id.key)
+    if failures:
+        raise TransientError(
+            "these sources may still hold a replication slot:\n  " + "\n  ".join(failures),
+            "Make each one reachable through the configuration, and run the same command again. For a "
+            "source that no longer exists, add --abandon-source NAME.",
+        )
+
+
+def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
+    if not config.storage.is_local:
+        storage.objects.delete(storage.objects.list_names(""))
+    elif (object_directory := Path(config.storage.url) / storage.pipeline_id).exists():
+        shutil.rmtree(object_directory)
+    for prefix in _KEY_PREFIXES:
+        for key in storage.metadata.get_prefix(prefix):
+            storage.metadata.delete(key)
+    storage.metadata.delete(PIPELINE_KEY)
+    _delete_local_files(config)
+
+
+def _delete_local_files(config: Config) -> None:
+    """Delete Crossfeed's own files by name, because the directory may also hold the user's."""
+    directory = config.local_directory
+    for path in directory.glob("cache/*"):
+        if _CACHE_DIRECTORY_PATTERN.fullmatch(path.name):
+            shutil.rmtree(path)
+    with suppress(OSError):
+        (directory / "cache").rmdir()
+    for path in directory.iterdir():
+        # With etcd, a metadata file in this directory belongs to another pipeline.
+        if _LOCAL_FILE_PATTERN.fullmatch(path.name) and not (config.metadata and "sqlite3" in path.name):
+            path.unlink()

@@ -1,0 +1,1 @@
+"""`crossfeed init`: a starting configuration from the URLs of sources."""

@@ -1,0 +1,69 @@
+"""The commands that prepare, inspect and remove a pipeline."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from crossfeed.cli.options import ConfigPath
+
+
+def initialize_config(
+    sources: Annotated[
+        list[str],
+        typer.Argument(
+            metavar="[NAME=]URL...", help="A source's URL or Delta Lake directory. Repeat NAME for shards."
+        ),
+    ],
+    output_path: Annotated[Path, typer.Option("--output", "-o", help="The file to create.")] = Path(
+        "crossfeed.toml"
+    ),
+) -> None:
+    """Write a starting configuration from the tables that the sources have."""
+    from crossfeed.cli.init.writer import write_starting_config
+
+    write_starting_config(sources, output_path)
+
+
+def check_config(config_path: ConfigPath) -> None:
+    """Test every prerequisite and print the fix for each problem. Changes nothing."""
+    from crossfeed.cli.check import check_pipeline, print_results
+    from crossfeed.config.loader import load_config
+
+    raise typer.Exit(print_results(check_pipeline(load_config(config_path))))
+
+
+def explain_views(
+    config_path: ConfigPath,
+    view_name: Annotated[str | None, typer.Argument(metavar="[VIEW]", help="Default: all views.")] = None,
+) -> None:
+    """Print the stored plan of each view, or the plan that the next start would make."""
+    from crossfeed.cli.explain import format_view_plans
+    from crossfeed.config.loader import load_config
+
+    print(format_view_plans(load_config(config_path), view_name))
+
+
+def drop_pipeline(
+    config_path: ConfigPath,
+    view_name: Annotated[
+        str | None, typer.Option("--view", metavar="NAME", help="Remove only this view.")
+    ] = None,
+    abandoned_sources: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--abandon-source", metavar="NAME", help="Do not contact this source, which no longer exists."
+        ),
+    ] = None,
+    is_confirmed: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")] = False,
+) -> None:
+    """Remove a stopped pipeline: its replication slots, publications, records and objects."""
+    from crossfeed.cli.drop import drop_stored_state
+    from crossfeed.config.loader import load_config
+
+    def confirm_removal(description: str) -> None:
+        print(description)
+        if not is_confirmed:
+            typer.confirm("Continue? (--yes skips this question)", abort=True)
+
+    drop_stored_state(load_config(config_path), view_name, abandoned_sources or [], confirm_removal)

@@ -1,0 +1,100 @@
+import re
+
+from crossfeed.testbed.servers import EtcdCluster, MinioServer
+from crossfeed.testbed.servers.ports import PortReservation
+from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
+
+ORDERS_VIEW = {"totals": "SELECT id, amount FROM erp.orders"}
+
+
+def test_check_and_explain_create_nothing(tmp_path, create_database):
+    url = create_database()
+    config_path = write_config(tmp_path, {"erp": url}, ORDERS_VIEW)
+    check = run_command("check", config_path)
+    assert check.returncode == 0, check.stdout
+    assert "ok      source erp: postgres, orders" in check.stdout
+    explain = run_command("explain", config_path, "TOTALS")
+    assert "totals (new, so the next start builds it)" in explain.stdout
+    assert "erp.orders, partitioned by id" in explain.stdout
+    assert list(tmp_path.iterdir()) == [config_path]
+    assert list_replication_objects(url) == []
+
+
+def test_explain_of_unknown_view_lists_the_views(tmp_path):
+    result = run_command("explain", write_config(tmp_path, {"erp": "unused"}, ORDERS_VIEW), "total")
+    assert result.returncode == 2
+    assert "Use one of: totals." in result.stdout
+
+
+def test_one_problem_does_not_hide_the_others(tmp_path, create_database):
+    closed_port = PortReservation()
+    (tmp_path / "file").touch()
+    config_path = write_config(
+        tmp_path,
+        {"erp": create_database(), "down": f"postgresql://user@127.0.0.1:{closed_port.port}/db"},
+        {
+            "two_bad_tables": "SELECT 1 AS a FROM erp.ordrs o JOIN erp.notes n ON n.body = o.id",
+            "bad_column": "SELECT amont FROM erp.orders",
+            "bad_sql": "SELECT sum(amount) FROM erp.orders",
+            "bad_source": "SELECT id FROM epr.orders",
+            "unreachable": "SELECT id FROM down.orders",
+            **ORDERS_VIEW,
+        },
+        f'[storage]\nurl = "./file/data"\n[metadata]\nurls = ["etcd://127.0.0.1:{closed_port.port}"]\n'
+        '[gateway.users.ana]\npassword = "x"\nviews = ["total"]',
+    )
+    result = run_command("check", config_path)
+    assert result.returncode == 2
+    for expected in [
+        "file is not a directory",
+        "etcd at",
+        "unknown view 'total'",
+        "Did you mean orders?",
+        'ALTER TABLE "public"."notes" ADD PRIMARY KEY',
+        "source 'down': cannot connect",
+        "amont",
+        "FAILED  view bad_sql",
+        "no source named 'epr'",
+        "skipped view unreachable: needs down.orders",
+        "ok      view totals",
+    ]:
+        assert expected in result.stdout
+    assert "Problems found: 9" in result.stdout
+
+
+def test_printed_statements_fix_the_missing_grants(tmp_path, create_database):
+    url = create_database()
+    execute_sql(url, "CREATE TABLE items (id int PRIMARY KEY); CREATE ROLE reader LOGIN REPLICATION")
+    config_path = write_config(
+        tmp_path,
+        {"erp": url.replace("postgres@", "reader@")},
+        {"both_tables": "SELECT id, amount FROM erp.orders JOIN erp.items USING (id)"},
+    )
+    grants = re.findall("Fix: Run: (GRANT .*)", run_command("check", config_path).stdout)
+    assert len(grants) == 2
+    execute_sql(url, "".join(grants))
+    # The publication's name contains the pipeline's id, which does not exist yet.
+    output = run_command("check", config_path).stdout
+    assert "CREATE PUBLICATION" not in output
+    assert "the first `crossfeed run` assigns" in output
+    assert run_command("run", config_path, "--listen", "127.0.0.1:0").returncode == 2
+    [statement] = re.findall("CREATE PUBLICATION .*", run_command("check", config_path).stdout)
+    execute_sql(url, statement)
+    assert run_command("check", config_path).returncode == 0
+
+
+def test_object_store_credentials_are_tested(tmp_path, create_database):
+    url = create_database()
+    with MinioServer(tmp_path / "minio") as minio, EtcdCluster(tmp_path / "etcd", 1) as etcd:
+        storage = (
+            f'[storage]\nurl = "{minio.url}/pipeline"\n[storage.options]\nendpoint = "{minio.endpoint}"\n'
+            'region = "us-east-1"\naccess_key_id = "testbed"\nsecret_access_key = "${S3_SECRET}"\n'
+            f"[metadata]\nurls = {etcd.urls}"
+        )
+        config_path = write_config(tmp_path, {"erp": url}, ORDERS_VIEW, storage)
+        right = run_command("check", config_path, environment={"S3_SECRET": "testbed-secret"})
+        wrong = run_command("check", config_path, environment={"S3_SECRET": "wrong-secret"})
+    assert right.returncode == 0, right.stdout
+    assert "FAILED  storage" in wrong.stdout
+    assert "credentials in storage.options" in wrong.stdout
+    assert "-secret" not in right.stdout + wrong.stdout

@@ -1,0 +1,144 @@
+import datetime
+import tomllib
+
+import pyarrow as pa
+import pymongo
+import pytest
+import valkey
+from bson import Decimal128
+from deltalake import write_deltalake
+
+from crossfeed.cli.init.arguments import parse_arguments
+from crossfeed.config.loader import expand_variables
+from crossfeed.model.errors import ConfigError
+from crossfeed.testbed.clickhouse import ClickHouseServer
+from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.testbed.servers import MongoServer, ValkeyServer
+from tests.cli.support import execute_sql, fetch_view_rows, run_command
+from tests.sources.clickhouse.database import Database
+
+
+def fill_mongodb(url):
+    sent_at = datetime.datetime(2026, 1, 2)
+    with pymongo.MongoClient(url) as client:
+        client.db.shipments.insert_many(
+            [
+                {"order": 1, "kg": 2.0, "dest": {"city": "Oslo"}, "tags": ["a"], "sent at": sent_at},
+                {"order": 2, "kg": 3, "dest": {"city": None}, "Order": "x", "fee": Decimal128("1.25")},
+            ]
+        )
+
+
+def fill_valkey(port):
+    with valkey.Valkey("127.0.0.1", port) as client:
+        for number in (1, 2, 3):
+            client.hset(f"tier:{number}", mapping={"tier": "gold", "points": number, "zip": "0150"})
+            client.set(f"limit:eu:{number}", "1500.50")
+            client.rpush(f"queue:{number}", "job")
+        client.set("counter", 1)
+
+
+def test_written_config_runs_for_every_source_type(tmp_path, create_database, monkeypatch):
+    postgres_url = create_database()
+    execute_sql(
+        postgres_url,
+        'CREATE SCHEMA "my schema"; CREATE TABLE "my schema"."Odd\n\'\'\'" ("select" int PRIMARY KEY);'
+        'INSERT INTO "my schema"."Odd\n\'\'\'" VALUES (7); ANALYZE',
+    )
+    lake = tmp_path / "lake"
+    rates = pa.table({"rate": [1.5], "carrier_id": [4]})
+    write_deltalake(lake / "rates", rates, configuration={"delta.enableChangeDataFeed": "true"})
+    (lake / "not_a_table").mkdir()
+    config_path = tmp_path / "crossfeed.toml"
+    with (
+        MongoServer(tmp_path / "mongo") as mongo,
+        ValkeyServer(tmp_path / "valkey") as valkey_server,
+        ClickHouseServer(tmp_path / "clickhouse") as clickhouse,
+    ):
+        fill_mongodb(mongo.url)
+        fill_valkey(valkey_server.port)
+        Database(clickhouse.url).execute(
+            "CREATE TABLE zones ENGINE MergeTree ORDER BY code AS SELECT 5 AS code"
+        )
+        urls = [f"erp={postgres_url}", f"tms={mongo.url}", valkey_server.url, lake, f"dw={clickhouse.url}"]
+        result = run_command("init", *urls, "--output", config_path)
+        assert result.returncode == 0, result.stdout
+        assert "export DW_PASSWORD=" in result.stdout
+        assert "table 'notes' has no primary key" in result.stdout
+        text = config_path.read_text()
+        assert "secret" not in text + result.stdout.replace(str(tmp_path), "")
+        sources = tomllib.loads(text)["sources"]
+        shipment_columns = sources["tms"]["tables"]["shipments"]["columns"]
+        assert shipment_columns == {
+            "order": "BIGINT",
+            "kg": "DOUBLE",
+            "dest_city": {"path": "dest.city", "type": "VARCHAR"},
+            "tags": "JSON",
+            "sent_at": {"path": "sent at", "type": "TIMESTAMPTZ"},
+            "Order_2": {"path": "Order", "type": "VARCHAR"},
+            "fee": "DECIMAL(38,9)",
+        }
+        assert sources["valkey"]["tables"] == {
+            "limit_eu": {
+                "key_pattern": "limit:eu:{id}",
+                "columns": {"id": "BIGINT", "value": "DOUBLE"},
+                "value_column": "value",
+            },
+            "tier": {
+                "key_pattern": "tier:{id}",
+                "columns": {"id": "BIGINT", "points": "BIGINT", "tier": "VARCHAR", "zip": "VARCHAR"},
+            },
+        }
+        assert sources["delta"]["tables"] == {"rates": {"primary_key": ["carrier_id"]}}
+
+        monkeypatch.setenv("DW_PASSWORD", "testbed/secret")
+        row_counts = {
+            "erp_odd____": 1,
+            "tms_shipments": 2,
+            "valkey_limit_eu": 3,
+            "delta_rates": 1,
+            "dw_zones": 1,
+        }
+        with Pipeline(config_path, worker_count=1) as pipeline:
+            for name, row_count in row_counts.items():
+                assert len(fetch_view_rows(pipeline, name)) == row_count
+
+
+def test_existing_file_is_not_overwritten(tmp_path, create_database):
+    path = tmp_path / "crossfeed.toml"
+    path.write_text("edited")
+    result = run_command("init", create_database(), "--output", path)
+    assert (result.returncode, "already exists" in result.stdout, path.read_text()) == (2, True, "edited")
+
+
+@pytest.mark.parametrize(
+    ("url", "expected"),
+    [
+        ("postgresql://u:p%40ss%26@h/db", "postgresql://u:${ERP_PASSWORD}@h/db"),
+        ("postgresql://h/db?password=p%40ss%26&user=u", "postgresql://h/db?password=${ERP_PASSWORD}&user=u"),
+        ("mongodb://u:p%40ss%26@h1:1,h2:2/db", "mongodb://u:${ERP_PASSWORD}@h1:1,h2:2/db"),
+        ("redis://:p%40ss%26@h:6379", "redis://:${ERP_PASSWORD}@h:6379"),
+        ("postgresql://u@h:5432/db", "postgresql://u@h:5432/db"),
+    ],
+)
+def test_variable_replaces_password_and_expands_to_the_same_url(url, expected, monkeypatch):
+    assert parse_arguments([f"erp={url}"])[0].written_urls == [expected]
+    monkeypatch.setenv("ERP_PASSWORD", "p@ss&")
+    assert expand_variables(expected, "urls") == url
+
+
+def test_shards_with_different_passwords_get_different_variables(monkeypatch):
+    monkeypatch.setenv("OWN", "c")
+    [source] = parse_arguments(["kv=redis://a@h1", "kv=redis://b@h2", "kv=redis://:${OWN}@h3"])
+    assert source.written_urls == [
+        "redis://:${KV_PASSWORD}@h1",
+        "redis://:${KV_PASSWORD_1}@h2",
+        "redis://:${OWN}@h3",
+    ]
+
+
+@pytest.mark.parametrize("argument", ["host=h password=hunter2", "mysql://u:hunter2@h/db"])
+def test_invalid_argument_is_not_quoted(argument):
+    with pytest.raises(ConfigError, match="argument 1 is neither") as raised:
+        parse_arguments([argument])
+    assert "hunter2" not in str(raised.value)
