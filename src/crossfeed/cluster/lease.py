@@ -31,6 +31,7 @@ class Lease:
         self._key = key
         self._record = self._wait_for_lease(metadata, address)
         self.epoch = self._record.value.epoch
+        _logger.info("acquired %s with epoch %d", key, self.epoch)
         self._has_ended = threading.Event()
         threading.Thread(target=self._renew_periodically, daemon=True).start()
 
