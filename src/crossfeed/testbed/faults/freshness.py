@@ -88,10 +88,11 @@ def check_reported_lags(
 
 
 def check_statuses(reads: Sequence[Read], faults: Sequence[Fault]) -> Iterator[Violation]:
-    """Check each fault of a source from `STALE_DETECTION_SECONDS` on. No other fault may overlap it."""
+    """Check each fault of a source or the storage from `STALE_DETECTION_SECONDS` on. None may overlap."""
     for fault in faults:
         start_time = fault.started_at + STALE_DETECTION_SECONDS
-        if not (fault.unreachable_source or fault.delayed_source) or start_time >= fault.ended_at:
+        affects_status = fault.unreachable_source or fault.delayed_source or fault.stops_all_views
+        if not affects_status or start_time >= fault.ended_at:
             continue
         selected = [r for r in reads if r.invoked_at >= start_time and r.completed_at <= fault.ended_at]
         if not any(read.contents for read in selected):
@@ -104,7 +105,7 @@ def check_statuses(reads: Sequence[Read], faults: Sequence[Fault]) -> Iterator[V
 
 def _find_status_errors(read: Read, fault: Fault, stopped_versions: dict[str, int]) -> Iterator[str]:
     for view_name, rows in read.group_rows_by_view().items():
-        cut_rows = [row for row in rows if row.source == fault.unreachable_source]
+        cut_rows = [row for row in rows if fault.stops_all_views or row.source == fault.unreachable_source]
         if not cut_rows:
             yield from (f"{row} must not be stale" for row in rows if row.status == "stale")
             continue

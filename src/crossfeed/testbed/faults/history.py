@@ -63,6 +63,7 @@ class Fault(msgspec.Struct, frozen=True):
             fault. None if no limit is promised, as without a quorum of etcd.
         unreachable_source: Views that read this source must be stale, and have no lag limit.
         delayed_source: This source must be reported as lagging, and has no lag limit.
+        stops_all_views: Every view must be stale, as while nothing can be stored.
     """
 
     name: str
@@ -71,6 +72,7 @@ class Fault(msgspec.Struct, frozen=True):
     max_lag_seconds: float | None = MAX_LAG_SECONDS
     unreachable_source: str | None = None
     delayed_source: str | None = None
+    stops_all_views: bool = False
 
 
 class History(msgspec.Struct):

@@ -26,11 +26,13 @@ class Server(ABC):
     """One server process on a loopback port, with its data and log in `directory`.
 
     `settings` overrides `default_settings`, under the server's own names. Changes to the attribute
-    `settings` apply at the next `start`.
+    `settings` apply at the next `start`, as do changes to `group_id`, by which a packet filter can tell
+    the server's sockets from others.
     """
 
     default_settings: Settings = {}
     stop_signal = signal.SIGTERM
+    group_id: int | None = None
 
     def __init__(self, directory: str | Path, settings: Settings | None = None) -> None:
         self.directory = Path(directory).resolve()
@@ -113,7 +115,7 @@ class Server(ABC):
 
     def _get_process_options(self) -> dict[str, Any]:
         """Return keyword arguments for `subprocess.Popen`. The caller's environment is not inherited."""
-        return {"env": {"PATH": os.defpath, "LC_ALL": "C"}}
+        return {"env": {"PATH": os.defpath, "LC_ALL": "C"}, "group": self.group_id}
 
     def _spawn_process(self, command: Sequence[str | Path]) -> GuardedProcess:
         with self.log_path.open("ab") as log_file:

@@ -1,0 +1,75 @@
+"""The command `fault-test`. It imports the test bed lazily, so that the CLI starts quickly."""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from crossfeed.cli.testbed import OrderCount, OrderRate, ShipmentCount, ShipmentRate
+
+
+class Phase(StrEnum):
+    BACKFILL = "backfill"
+    STEADY = "steady"
+    COMPACTION = "compaction"
+
+
+def run_fault_test(
+    faults: Annotated[
+        list[str] | None,
+        typer.Argument(
+            metavar="[KIND:TARGET[:SECONDS]]...",
+            help="Such as pause:coordinator or cut:tms:600. The default is every kind on every role.",
+        ),
+    ] = None,
+    phase: Annotated[Phase, typer.Option(help="What the pipeline is doing when a fault begins.")] = (
+        Phase.STEADY
+    ),
+    duration: Annotated[int, typer.Option(min=0, help="Seconds until a fault is repaired.")] = 30,
+    orders: OrderCount = 2_000_000,
+    shipments: ShipmentCount = 600_000,
+    order_rate: OrderRate = 32_000,
+    shipment_rate: ShipmentRate = 8_000,
+    workers: Annotated[int, typer.Option(min=2, help="Worker processes.")] = 6,
+    seed: Annotated[int, typer.Option(min=0, help="Seed of the data, the load and the faults.")] = 1,
+    sample_interval: Annotated[
+        float, typer.Option(min=1, help="Seconds between a gateway's samples for the oracle.")
+    ] = 30,
+    log_directory: Annotated[
+        Path | None, typer.Option(file_okay=False, help="Where to keep the history and every host's log.")
+    ] = None,
+) -> None:
+    """Inject faults into a cluster on this machine under load, and check what SQL clients saw.
+
+    Partitions and faults of one MinIO node need root and nftables. The exit code is 1 after a violation.
+    """
+    from crossfeed.testbed.faults import runner
+    from crossfeed.testbed.faults.matrix import FaultSpec, build_matrix
+    from crossfeed.testbed.freight.tables import FreightSize
+    from crossfeed.testbed.interrupts import create_command_directory
+    from crossfeed.testbed.load.generator import LoadRates
+    from crossfeed.testbed.progress import ProgressPrinter
+
+    is_backfill = phase is Phase.BACKFILL
+    specs = [FaultSpec.parse(text, duration) for text in faults or ()]
+    specs = specs or build_matrix(duration, seed, is_backfill)
+    has_violations = False
+    with create_command_directory() as directory:
+        for index, run_specs in enumerate([[spec] for spec in specs] if is_backfill else [specs]):
+            settings = runner.FaultTestSettings(
+                faults=run_specs,
+                size=FreightSize(orders, shipments),
+                rates=LoadRates(order_rate, shipment_rate, tiers=20, rates=0.5, fanout_interval_seconds=60),
+                phase=phase.value,
+                worker_count=workers,
+                seed=seed + index,
+                sample_interval_seconds=sample_interval,
+                settle_seconds=5,
+                log_directory=log_directory and log_directory / f"run-{index}",
+            )
+            report = runner.run_fault_test(settings, directory, ProgressPrinter(1).print_message)
+            print(report.format_text(), flush=True)
+            has_violations |= bool(report.check.violations)
+    if has_violations:
+        raise typer.Exit(1)

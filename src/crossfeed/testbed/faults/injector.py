@@ -1,0 +1,165 @@
+"""Injects faults into a local cluster, and repairs them as an operator would."""
+
+import contextlib
+import math
+import random
+import resource
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator, Sequence
+
+import psutil
+
+from crossfeed.model.errors import CrossfeedError
+from crossfeed.testbed.faults.cluster import LocalCluster
+from crossfeed.testbed.faults.history import History
+from crossfeed.testbed.faults.hosts import CrossfeedNode
+from crossfeed.testbed.faults.matrix import PARTITION_KINDS, SOURCE_KINDS, FaultSpec
+from crossfeed.testbed.faults.network import Direction
+from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT
+from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.servers import Server
+from crossfeed.testbed.servers.etcd import EtcdMember
+
+_ONE_OF_EACH = (
+    "coordinator",
+    "worker",
+    "compactor",
+    "gateway",
+    "capture-erp",
+    "capture-tms",
+    "etcd",
+    "minio",
+)
+_DIRECTIONS: dict[str, list[Direction]] = {"drop-sent": ["sent"], "drop-received": ["received"]}
+_CPU_SAMPLE_SECONDS = 0.1
+_BUSY_CPU_SHARE = 0.3
+_COMPACTION_TIMEOUT_SECONDS = 120
+_ETCD_START_SECONDS = 5
+
+
+class FaultInjector:
+    def __init__(
+        self, cluster: LocalCluster, environment: FreightEnvironment, history: History, seed: int
+    ) -> None:
+        self._cluster = cluster
+        self._environment = environment
+        self._history = history
+        self._random = random.Random(seed)
+
+    def save_old_disks(self) -> None:
+        """Copy each host's disk as a crash would leave it, for the faults of kind `old-disk`."""
+        for host in self._cluster.list_hosts():
+            with _pause_host(host):
+                subprocess.run(["cp", "-a", host.data_directory, host.directory / "old"], check=True)
+
+    def wait_for_compaction(self) -> CrossfeedNode:
+        """Return a compactor as soon as one is busy."""
+        compactors = self._cluster.nodes["compactor"]
+        processes = [psutil.Process(node.pid) for node in compactors]
+        for _ in range(round(_COMPACTION_TIMEOUT_SECONDS / _CPU_SAMPLE_SECONDS)):
+            for node, process in zip(compactors, processes, strict=True):
+                if process.cpu_percent() >= 100 * _BUSY_CPU_SHARE:
+                    return node
+            time.sleep(_CPU_SAMPLE_SECONDS)
+        raise CrossfeedError(f"No compaction ran within {_COMPACTION_TIMEOUT_SECONDS} s. Raise the rates.")
+
+    def select_hosts(self, target: str) -> Sequence[Server]:
+        """Return the active processes of `target`. A source has none."""
+        nodes = self._cluster.nodes
+        match target:
+            case "one-of-each":
+                return [host for item in _ONE_OF_EACH for host in self.select_hosts(item)]
+            case "third-of-workers":
+                return self._random.sample(nodes["worker"], math.ceil(len(nodes["worker"]) / 3))
+            case "worker" | "compactor":
+                return [self._random.choice(nodes[target])]
+            case "gateway":
+                read = next(read for read in reversed(self._history.reads) if read.client == FAILOVER_CLIENT)
+                return [nodes[target][read.gateway_index]]
+            case "etcd":
+                return [self._cluster.find_etcd_leader()]
+            case "minio":
+                # Always the same one: MinIO heals lazily, so a second node's fault would overlap the first.
+                return self._cluster.object_stores[:1]
+            case "all-minio":
+                return self._cluster.object_stores
+        return [max(nodes[target], key=CrossfeedNode.read_lease_epoch)] if target in nodes else []
+
+    @contextlib.contextmanager
+    def inject_fault(self, spec: FaultSpec, hosts: Sequence[Server]) -> Iterator[None]:
+        """Keep the fault in place during the block. A host with a replaced disk restarts at once."""
+        with contextlib.ExitStack() as repairs:
+            if spec.kind in SOURCE_KINDS:
+                self._disturb_source(spec, repairs)
+            elif spec.kind in PARTITION_KINDS:
+                self._partition_hosts(spec.kind, hosts, repairs)
+            elif spec.kind in ("pause", "full-disk"):
+                for host in hosts:
+                    repairs.enter_context(_pause_host(host) if spec.kind == "pause" else _fail_writes(host))
+            else:
+                for host in hosts:
+                    host.kill()
+                    repairs.callback(host.launch)
+                for host in hosts if spec.kind != "kill" else ():
+                    self._restart_on_other_disk(host, is_old=spec.kind == "old-disk")
+            yield
+
+    def _disturb_source(self, spec: FaultSpec, repairs: contextlib.ExitStack) -> None:
+        for proxy in self._environment.proxies[spec.target]:
+            if spec.kind == "delay-log":
+                proxy.set_delay(spec.duration_seconds, log_only=True)
+                repairs.callback(proxy.set_delay, 0)
+            else:
+                proxy.cut("reset" if spec.kind == "cut" else "blackhole")
+                repairs.callback(proxy.restore)
+
+    def _partition_hosts(self, kind: str, hosts: Sequence[Server], repairs: contextlib.ExitStack) -> None:
+        packet_filter = self._cluster.packet_filter
+        assert packet_filter is not None
+        repairs.callback(packet_filter.heal_partitions)
+        etcd_ports = [member.port for member in self._cluster.etcd.members]
+        for host in hosts:
+            assert host.group_id is not None
+            packet_filter.drop_packets(
+                host.group_id,
+                _DIRECTIONS.get(kind, ["sent", "received"]),
+                etcd_ports if kind == "partition-except-etcd" else (),
+            )
+
+    def _restart_on_other_disk(self, host: Server, is_old: bool) -> None:
+        shutil.rmtree(host.data_directory)
+        if is_old:
+            subprocess.run(["cp", "-a", host.directory / "old", host.data_directory], check=True)
+        host.launch()
+        if isinstance(host, EtcdMember):
+            # etcd exits when it finds that it has lost entries which it had acknowledged.
+            time.sleep(_ETCD_START_SECONDS)
+            if psutil.Process(host.pid).status() == psutil.STATUS_ZOMBIE:
+                shutil.rmtree(host.data_directory)
+                self._cluster.register_empty_etcd_member(host)
+                host.launch()
+
+
+@contextlib.contextmanager
+def _pause_host(host: Server) -> Iterator[None]:
+    process = psutil.Process(host.pid)
+    process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def _fail_writes(host: Server) -> Iterator[None]:
+    """Make every write of `host` to a file fail. The error is EFBIG, where a full disk gives ENOSPC."""
+    limits = resource.prlimit(host.pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        yield
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            resource.prlimit(host.pid, resource.RLIMIT_FSIZE, limits)

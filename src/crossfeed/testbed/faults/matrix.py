@@ -1,0 +1,75 @@
+"""The faults that can be injected, and the lag that is promised during each."""
+
+import random
+from typing import NamedTuple, Self
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.testbed.faults.history import MAX_LAG_SECONDS, Fault
+
+SOURCES = ("erp", "tms", "crm")
+"""The sources that are reached over the network."""
+NODE_TARGETS = (
+    *("coordinator", "worker", "compactor", "gateway"),
+    *(f"capture-{source}" for source in (*SOURCES, "warehouse")),
+)
+HOST_TARGETS = (*NODE_TARGETS, "etcd", "minio", "third-of-workers", "one-of-each", "all-minio")
+PARTITION_KINDS = ("partition", "drop-sent", "drop-received", "partition-except-etcd")
+HOST_KINDS = ("kill", "pause", *PARTITION_KINDS, "empty-disk", "old-disk", "full-disk")
+SOURCE_KINDS = ("cut", "blackhole", "delay-log")
+
+_MATRIX_KINDS = ("kill", "pause", "partition", "drop-sent", "drop-received", "empty-disk", "old-disk")
+_MATRIX_TARGETS = ("coordinator", "worker", "compactor", "gateway", "capture-erp", "etcd", "minio")
+_ONE_NODE_MAX_LAG_SECONDS = 10.0
+_DELAYED_LOG_MAX_LAG_SECONDS = 5.0
+
+
+class FaultSpec(NamedTuple):
+    """A fault of `kind` on the active process of `target`, which is repaired after `duration_seconds`."""
+
+    kind: str
+    target: str
+    duration_seconds: float
+
+    @classmethod
+    def parse(cls, text: str, default_duration_seconds: float) -> Self:
+        """Parse `KIND:TARGET` or `KIND:TARGET:SECONDS`."""
+        kind, target, seconds, *rest = [part.strip() for part in f"{text}::".split(":")]
+        targets = HOST_TARGETS if kind in HOST_KINDS else SOURCES if kind in SOURCE_KINDS else ()
+        if target not in targets or any(rest) or not (seconds or "0").isdecimal():
+            raise ConfigError(
+                f"{text!r} is not a fault.",
+                hint=f"Write KIND:TARGET or KIND:TARGET:SECONDS. The kinds {', '.join(HOST_KINDS)} take the "
+                f"targets {', '.join(HOST_TARGETS)}. The kinds {', '.join(SOURCE_KINDS)} take the targets "
+                f"{', '.join(SOURCES)}.",
+            )
+        return cls(kind, target, float(seconds or default_duration_seconds))
+
+    @property
+    def needs_private_network(self) -> bool:
+        return self.kind in PARTITION_KINDS or self.target in ("minio", "one-of-each")
+
+    def build_fault(self, started_at: float, ended_at: float) -> Fault:
+        """Return the entry for the history, with what is promised during this fault."""
+        name = f"{self.kind}:{self.target}"
+        if self.kind == "delay-log":
+            return Fault(name, started_at, ended_at, _DELAYED_LOG_MAX_LAG_SECONDS, delayed_source=self.target)
+        if self.kind in SOURCE_KINDS:
+            return Fault(name, started_at, ended_at, unreachable_source=self.target)
+        if self.target == "all-minio":
+            return Fault(name, started_at, ended_at, None, stops_all_views=True)
+        is_one_node = self.target in NODE_TARGETS
+        return Fault(
+            name, started_at, ended_at, _ONE_NODE_MAX_LAG_SECONDS if is_one_node else MAX_LAG_SECONDS
+        )
+
+
+def build_matrix(duration_seconds: float, seed: int, is_backfill: bool) -> list[FaultSpec]:
+    """Return every kind crossed with every target, shuffled.
+
+    A backfill ends during its first fault, so there each kind hits one host of every target at once.
+    """
+    targets = ("one-of-each",) if is_backfill else _MATRIX_TARGETS
+    specs = [FaultSpec(kind, target, duration_seconds) for kind in _MATRIX_KINDS for target in targets]
+    specs += [FaultSpec(kind, "third-of-workers", duration_seconds) for kind in ("kill", "pause")]
+    random.Random(seed).shuffle(specs)
+    return specs

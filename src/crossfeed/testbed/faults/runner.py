@@ -1,0 +1,225 @@
+"""One fault test: load the sources, start a cluster, inject faults under load, and check the history."""
+
+import contextlib
+import re
+import shutil
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import psutil
+import psycopg
+
+from crossfeed.model.errors import CrossfeedError
+from crossfeed.testbed.faults.checker import CheckResult, check_history
+from crossfeed.testbed.faults.cluster import ENTRY_POINT, LocalCluster
+from crossfeed.testbed.faults.history import Violation
+from crossfeed.testbed.faults.injector import FaultInjector
+from crossfeed.testbed.faults.matrix import FaultSpec
+from crossfeed.testbed.faults.network import enter_private_network
+from crossfeed.testbed.faults.recorder import HistoryRecorder
+from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.freight.tables import FreightSize
+from crossfeed.testbed.load.generator import LoadRates, TableLoad
+from crossfeed.testbed.servers.binaries import get_executable
+
+Phase = Literal["backfill", "steady", "compaction"]
+
+_VIEW_WITHOUT_MONGODB = {
+    "order_tiers": "SELECT o.order_id, o.amount, t.tier "
+    "FROM erp.orders o LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id"
+}
+_RETAINED_WAL_SQL = (
+    "SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0)::BIGINT FROM pg_replication_slots "
+    "WHERE slot_name LIKE 'crossfeed%' AND NOT temporary"
+)
+_BACKFILL_PROGRESS_PATTERN = re.compile(r"[1-9][0-9,]* rows read")
+_MONITOR_INTERVAL_SECONDS = 0.5
+
+
+class FaultTestSettings(msgspec.Struct, frozen=True):
+    """See `crossfeed fault-test --help`. `entry_point` is the command that stands for `crossfeed`."""
+
+    faults: Sequence[FaultSpec]
+    size: FreightSize
+    rates: LoadRates
+    phase: Phase = "steady"
+    worker_count: int = 3
+    seed: int = 1
+    sample_interval_seconds: float = 2
+    settle_seconds: float = 1
+    recovery_timeout_seconds: float = 180
+    log_directory: Path | None = None
+    entry_point: Sequence[str] = ENTRY_POINT
+
+
+class FaultTestReport(msgspec.Struct, frozen=True):
+    """`check` can also violate the promise `recovery`: a node exited, or a view stayed behind."""
+
+    check: CheckResult
+    load: dict[str, TableLoad]
+    max_retained_wal_bytes: int
+    peak_memory_bytes: dict[str, int]
+
+    def format_text(self) -> str:
+        rate = sum(load.achieved_changes_per_second for load in self.load.values())
+        memory = ", ".join(f"{group} {size / 1e6:,.0f}" for group, size in self.peak_memory_bytes.items())
+        return (
+            f"{self.check.format_text()}\n"
+            f"Load: {rate:,.0f} changes/s. Most WAL retained: {self.max_retained_wal_bytes / 1e6:,.0f} MB\n"
+            f"Peak memory of one node, in MB: {memory}"
+        )
+
+
+def run_fault_test(
+    settings: FaultTestSettings,
+    directory: Path,
+    report_progress: Callable[[str], None] = lambda message: None,
+) -> FaultTestReport:
+    """Inject `settings.faults` one after another. Only the first can fall into the phase `backfill`."""
+    with contextlib.ExitStack() as resources:
+        packet_filter = None
+        if any(spec.needs_private_network for spec in settings.faults):
+            for name in ("postgres", "mongod", "valkey-server", "etcd", "minio"):
+                get_executable(name)  # Installs it while the package registry is reachable.
+            packet_filter = resources.enter_context(enter_private_network())
+        needs_second_view = any(spec.target in ("tms", "all-minio") for spec in settings.faults)
+        environment = FreightEnvironment(
+            settings.size,
+            extra_views=_VIEW_WITHOUT_MONGODB if needs_second_view else None,
+            seed=settings.seed,
+            parent_directory=directory,
+            report_progress=report_progress,
+        )
+        resources.enter_context(environment)
+        cluster = LocalCluster(
+            environment, environment.directory, settings.worker_count, packet_filter, settings.entry_point
+        )
+        return _FaultTestRun(settings, environment, cluster, report_progress).run_and_check()
+
+
+class _FaultTestRun:
+    def __init__(
+        self,
+        settings: FaultTestSettings,
+        environment: FreightEnvironment,
+        cluster: LocalCluster,
+        report_progress: Callable[[str], None],
+    ) -> None:
+        self._settings = settings
+        self._environment = environment
+        self._cluster = cluster
+        self._report_progress = report_progress
+        gateway_urls = [node.url for node in cluster.nodes["gateway"]]
+        self._recorder = HistoryRecorder(gateway_urls, [*environment.views], settings.sample_interval_seconds)
+        self._injector = FaultInjector(cluster, environment, self._recorder.history, settings.seed)
+        self._violations: list[Violation] = []
+        self._max_retained_wal_bytes = 0
+        self._peak_memory_bytes = dict.fromkeys(cluster.nodes, 0)
+
+    def run_and_check(self) -> FaultTestReport:
+        environment, settings = self._environment, self._settings
+        with contextlib.ExitStack() as resources:
+            resources.callback(self._save_logs)
+            resources.enter_context(self._cluster)
+            resources.enter_context(self._recorder)
+            with environment.create_load(settings.rates) as load:
+                self._inject_faults()
+                self._report_progress("Stopping the load")
+                loads = load.stop()
+            with environment.open_oracle() as oracle:
+                last_positions = oracle.get_last_positions()
+            self._recorder.record_final_samples(last_positions, settings.recovery_timeout_seconds)
+        self._report_progress("Checking the history")
+        check = check_history(self._recorder.history, environment.record, environment.views)
+        check = msgspec.structs.replace(check, violations=[*self._violations, *check.violations])
+        return FaultTestReport(check, loads, self._max_retained_wal_bytes, self._peak_memory_bytes)
+
+    def _inject_faults(self) -> None:
+        """Stop at the first fault from which the cluster does not recover."""
+        settings = self._settings
+        self._report_progress("Starting the nodes")
+        for node in self._cluster.list_nodes():
+            node.launch()
+        if settings.phase == "backfill":
+            self._wait_for_backfill()
+        elif not self._wait_for_recovery("the start"):
+            return
+        if any(spec.kind == "old-disk" for spec in settings.faults):
+            self._injector.save_old_disks()
+        for spec in settings.faults:
+            if settings.phase != "backfill":
+                self._monitor_cluster(settings.settle_seconds)
+            hosts = self._injector.select_hosts(spec.target)
+            if settings.phase == "compaction":
+                compactor = self._injector.wait_for_compaction()
+                hosts = [compactor] if spec.target == "compactor" else hosts
+            names = ", ".join(host.directory.name for host in hosts) or spec.target
+            self._report_progress(f"{time.strftime('%H:%M:%S')} Injecting {spec.kind} on {names}")
+            started_at = time.time()
+            with self._injector.inject_fault(spec, hosts):
+                self._monitor_cluster(spec.duration_seconds)
+                fault = spec.build_fault(started_at, time.time())
+            self._recorder.history.faults.append(fault)
+            for host in hosts:
+                host.wait_until_ready()
+            if not self._wait_for_recovery(fault.name):
+                return
+        self._monitor_cluster(settings.settle_seconds)
+
+    def _wait_for_backfill(self) -> None:
+        """Wait until a gateway reports that the backfill has read rows."""
+        url = self._cluster.nodes["gateway"][0].url
+        deadline = time.monotonic() + self._settings.recovery_timeout_seconds
+        while time.monotonic() < deadline:
+            with contextlib.suppress(psycopg.OperationalError), psycopg.connect(url) as connection:
+                views = connection.execute("SELECT version, message FROM crossfeed.views").fetchall()
+                if any(version is not None for version, _ in views):
+                    raise CrossfeedError("The backfill ended before the fault.", hint="Use more orders.")
+                if any(_BACKFILL_PROGRESS_PATTERN.search(message or "") for _, message in views):
+                    return
+            time.sleep(0.05)
+        raise CrossfeedError("The backfill has not started.")
+
+    def _wait_for_recovery(self, cause: str) -> bool:
+        timeout_seconds = self._settings.recovery_timeout_seconds
+        deadline = time.monotonic() + timeout_seconds
+        while not self._recorder.wait_until_fresh(timeout_seconds=5):
+            self._inspect_cluster()
+            if time.monotonic() > deadline:
+                message = f"The gateways were not all fresh {timeout_seconds:g} s after {cause}."
+                self._violations.append(Violation("recovery", message))
+                return False
+        return True
+
+    def _monitor_cluster(self, duration_seconds: float) -> None:
+        deadline = time.monotonic() + duration_seconds
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            time.sleep(min(remaining_seconds, _MONITOR_INTERVAL_SECONDS))
+            self._inspect_cluster()
+
+    def _inspect_cluster(self) -> None:
+        """Update the peak figures. Report and restart each node that has exited by itself."""
+        with psycopg.connect(self._environment.dataset.urls["erp"][0]) as connection:
+            [(retained_bytes,)] = connection.execute(_RETAINED_WAL_SQL)
+        self._max_retained_wal_bytes = max(self._max_retained_wal_bytes, retained_bytes)
+        for group, nodes in self._cluster.nodes.items():
+            for node in nodes:
+                if (exit_code := node.get_exit_code()) is not None:
+                    last_line = node.log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+                    message = f"{node.directory.name} exited with code {exit_code}: {last_line}"
+                    self._violations.append(Violation("recovery", message))
+                    node.launch()
+                with contextlib.suppress(CrossfeedError):  # A killed node has no process id.
+                    resident_bytes = psutil.Process(node.pid).memory_info().rss
+                    self._peak_memory_bytes[group] = max(self._peak_memory_bytes[group], resident_bytes)
+
+    def _save_logs(self) -> None:
+        if directory := self._settings.log_directory:
+            directory.mkdir(parents=True, exist_ok=True)
+            (directory / "history.json").write_bytes(msgspec.json.encode(self._recorder.history))
+            for host in self._cluster.list_hosts():
+                if host.log_path.exists():
+                    shutil.copy(host.log_path, directory / f"{host.directory.name}.log")
