@@ -7,6 +7,7 @@ import threading
 from typing import Any, Literal, NamedTuple, Self
 from urllib.parse import urlsplit
 
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
 from crossfeed.testbed.servers.process import GuardedProcess
@@ -22,18 +23,19 @@ class ByteCounts(NamedTuple):
 class Proxy:
     """Forwards connections from `port` to `server_port`, in a child process with its own GIL.
 
-    Methods are thread-safe, and return after they have taken effect.
+    It listens on a free loopback port unless `listen_address` is given. Methods are thread-safe, and
+    return after they have taken effect.
     """
 
-    def __init__(self, server_port: int) -> None:
+    def __init__(self, server_port: int, listen_address: Address | None = None) -> None:
         self.server_port = server_port
         self._reservation = PortReservation()
-        self.port = self._reservation.port
+        self.host, self.port = listen_address or (LOOPBACK_HOST, self._reservation.port)
         self._lock = threading.Lock()
 
     def __enter__(self) -> Self:
         control_socket, child_socket = socket.socketpair()
-        with control_socket, child_socket, socket.create_server((LOOPBACK_HOST, self.port)) as listener:
+        with control_socket, child_socket, socket.create_server((self.host, self.port)) as listener:
             descriptors = [child_socket.fileno(), listener.fileno()]
             arguments = map(str, [*descriptors, self.server_port])
             self._process = GuardedProcess(
@@ -55,7 +57,7 @@ class Proxy:
         """Return the server's `url` with the proxy's host and port."""
         parts = urlsplit(url)
         credentials, separator, _ = parts.netloc.rpartition("@")
-        return parts._replace(netloc=f"{credentials}{separator}{LOOPBACK_HOST}:{self.port}").geturl()
+        return parts._replace(netloc=f"{credentials}{separator}{self.host}:{self.port}").geturl()
 
     def get_byte_counts(self) -> ByteCounts:
         return ByteCounts(*self._call_relay("get_byte_counts"))

@@ -30,9 +30,6 @@ LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id
 """
 
 _CONFIG_TEMPLATE = """\
-[storage]
-url = {storage}
-
 [sources.erp]
 type = "postgres"
 urls = {erp}
@@ -123,13 +120,12 @@ class FreightEnvironment:
 
     def write_config(self, extra_toml: str = "") -> None:
         """Write `config_path`, with `extra_toml` at its end."""
-        values: dict[str, object] = {"storage": str(self.storage_directory), **self.dataset.urls}
+        urls = dict(self.dataset.urls)
         for source, proxies in self.proxies.items():
-            values[source] = list(map(Proxy.rewrite_url, proxies, self.dataset.urls[source]))
-        text = _CONFIG_TEMPLATE.format_map({name: _format_toml(value) for name, value in values.items()})
-        for name, sql in self.views.items():
-            text += f"\n[views.{_format_toml(name)}]\nsql = {_format_toml(sql)}\n"
-        self.config_path.write_text(f"{text}\n{extra_toml}", encoding="utf-8")
+            urls[source] = list(map(Proxy.rewrite_url, proxies, urls[source]))
+        storage = f"[storage]\nurl = {_format_toml(str(self.storage_directory))}\n"
+        text = f"{storage}\n{format_sources_and_views(urls, self.views)}\n{extra_toml}"
+        self.config_path.write_text(text, encoding="utf-8")
 
     def create_load(
         self, rates: LoadRates | None = None, duration_seconds: float | None = None
@@ -155,17 +151,9 @@ class FreightEnvironment:
                 server.wait_until_ready()
 
     def _build_server(self, source: str, shard: int) -> Server:
-        """Return a server whose cache is in proportion to its share of the data."""
-        directory = self.directory / f"{source}-{shard}"
-        shard_count = self.shard_counts[source]
-        if source == "erp":
-            cache_megabytes = min(8192, max(128, self.size.orders // 2_500 // shard_count))
-            settings = {"shared_buffers": f"{cache_megabytes}MB", "max_wal_size": f"{4 * cache_megabytes}MB"}
-            return PostgresServer(directory, settings)
-        if source == "tms":
-            cache_gigabytes = min(8, max(0.5, self.size.shipments / 500_000 / shard_count))
-            return MongoServer(directory, {"wiredTigerCacheSizeGB": f"{cache_gigabytes:.2f}"})
-        return ValkeyServer(directory)
+        return build_server(
+            source, self.directory / f"{source}-{shard}", self.size, self.shard_counts[source]
+        )
 
     def _create_databases(self) -> dict[str, list[str]]:
         """Return the direct URLs of each source's shards."""
@@ -177,6 +165,26 @@ class FreightEnvironment:
         shards = range(self.shard_counts["warehouse"])
         urls["warehouse"] = [str(self.directory / f"warehouse-{shard}") for shard in shards]
         return urls
+
+
+def format_sources_and_views(urls: Mapping[str, list[str]], views: Mapping[str, str]) -> str:
+    """Return these sections of a configuration file. `urls` are by source, and `views` is SQL by name."""
+    text = _CONFIG_TEMPLATE.format_map({name: _format_toml(value) for name, value in urls.items()})
+    for name, sql in views.items():
+        text += f"\n[views.{_format_toml(name)}]\nsql = {_format_toml(sql)}\n"
+    return text
+
+
+def build_server(source: str, directory: Path, size: FreightSize, shard_count: int = 1) -> Server:
+    """Return a server for `erp`, `tms` or `crm` whose cache is in proportion to its share of the data."""
+    if source == "erp":
+        cache_megabytes = min(8192, max(128, size.orders // 2_500 // shard_count))
+        settings = {"shared_buffers": f"{cache_megabytes}MB", "max_wal_size": f"{4 * cache_megabytes}MB"}
+        return PostgresServer(directory, settings)
+    if source == "tms":
+        cache_gigabytes = min(8, max(0.5, size.shipments / 500_000 / shard_count))
+        return MongoServer(directory, {"wiredTigerCacheSizeGB": f"{cache_gigabytes:.2f}"})
+    return ValkeyServer(directory)
 
 
 def _discard_server(server: Server) -> None:

@@ -1,0 +1,98 @@
+"""The commands of `python -m crossfeed.testbed.remote`, in the order of their use."""
+
+import contextlib
+import signal
+import threading
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from crossfeed.model.addresses import Address, parse_address
+from crossfeed.testbed.faults.history import Fault
+from crossfeed.testbed.freight.tables import FreightSize
+from crossfeed.testbed.load.generator import LoadRates
+from crossfeed.testbed.progress import ProgressPrinter
+from crossfeed.testbed.remote import clients, sources
+
+SourceAddress = Annotated[str, typer.Option(metavar="HOST:PORT", help="The --listen of `serve`.")]
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+
+def _parse_addresses(*texts: str) -> dict[str, Address]:
+    return {name.value: parse_address(text) for name, text in zip(sources.SourceName, texts, strict=True)}
+
+
+@app.command("serve")
+def serve_source(
+    source: sources.SourceName,
+    directory: Path,
+    listen: Annotated[str, typer.Option(metavar="HOST:PORT", help="The first of three ports.")],
+    orders: int = FreightSize.orders,
+    shipments: int = FreightSize.shipments,
+) -> None:
+    """Serve one empty source, with caches for the given row counts, until SIGINT or SIGTERM."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    size, progress = FreightSize(orders, shipments), ProgressPrinter(interval_seconds=0)
+    with contextlib.suppress(KeyboardInterrupt):
+        sources.serve_source(source, parse_address(listen), directory, size, progress.print_message)
+
+
+@app.command("config")
+def print_config(
+    erp: SourceAddress, tms: SourceAddress, crm: SourceAddress, warehouse: SourceAddress
+) -> None:
+    """Print the sections of the pipeline's configuration file for the sources and the view."""
+    print(sources.format_config(_parse_addresses(erp, tms, crm, warehouse), clients.VIEWS))
+
+
+@app.command("load")
+def load_sources(
+    directory: Path,
+    erp: SourceAddress,
+    tms: SourceAddress,
+    crm: SourceAddress,
+    warehouse: SourceAddress,
+    orders: int = FreightSize.orders,
+    shipments: int = FreightSize.shipments,
+    seed: int = 1,
+) -> None:
+    """Load the initial rows. Start the pipeline afterwards."""
+    addresses = _parse_addresses(erp, tms, crm, warehouse)
+    progress = ProgressPrinter(interval_seconds=10)
+    clients.load_sources(directory, addresses, FreightSize(orders, shipments), seed, progress.print_message)
+
+
+@app.command("record")
+def record_history(
+    directory: Path,
+    gateway: Annotated[list[str], typer.Option(metavar="URL", help="Once for each gateway.")],
+    order_rate: float = 40_000,
+    shipment_rate: float = 10_000,
+    sample_interval: Annotated[float, typer.Option(help="Seconds between a gateway's checksums.")] = 60,
+) -> None:
+    """Apply load and read from the gateways until SIGTERM. Leave some time before the first fault."""
+    stop_event = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *arguments: stop_event.set())
+    rates = LoadRates(order_rate, shipment_rate, tiers=20, rates=0.5, fanout_interval_seconds=60)
+    progress = ProgressPrinter(interval_seconds=2)
+    clients.record_history(directory, gateway, rates, sample_interval, stop_event, progress.print_message)
+
+
+@app.command("check")
+def check_recording(
+    directory: Path,
+    faults: Annotated[Path, typer.Argument(help="A JSON list with name, started_at and ended_at of each.")],
+    clock_skew: Annotated[float, typer.Option(help="The largest difference of two clocks, in seconds.")] = 0,
+) -> None:
+    """Check the recording against each promise. The exit code is 1 if one is violated."""
+    fault_list = msgspec.json.decode(faults.read_bytes(), type=list[Fault])
+    result, egress_text = clients.check_recording(directory, fault_list, clock_skew)
+    print(result.format_text(), egress_text, sep="\n\n")
+    raise typer.Exit(int(bool(result.violations)))
+
+
+if __name__ == "__main__":
+    app()
