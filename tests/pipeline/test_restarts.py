@@ -1,4 +1,4 @@
-"""`crossfeed run` through SIGKILL. The tests share one pipeline's storage and run in order."""
+"""`crossfeed run` through SIGKILL. The tests share the stores and the pipeline's storage."""
 
 import subprocess
 import sys
@@ -9,7 +9,7 @@ import pytest
 from crossfeed.config.loader import load_config
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import get_view_key, read_view_snapshot
+from crossfeed.storage.records import VIEW_RECORD_PREFIX, read_view_snapshot
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
@@ -59,10 +59,9 @@ def test_each_role_and_then_every_process_is_killed_under_load(environment):
 
 def test_compaction_and_garbage_collection_remove_old_objects(environment):
     storage = open_storage(load_config(environment.config_path))
-    [build] = read_view_snapshot(storage.metadata).records
 
     def list_changing_objects():
-        prefixes = (get_view_key(build), "captures/erp/0/log", "captures/tms/0/log")
+        prefixes = (VIEW_RECORD_PREFIX, "captures/erp/0/log", "captures/tms/0/log")
         return {name for prefix in prefixes for name in storage.objects.list_names(prefix)}
 
     with Pipeline(environment.config_path) as pipeline:
@@ -73,7 +72,7 @@ def test_compaction_and_garbage_collection_remove_old_objects(environment):
             assert old_names
             wait_until(lambda: old_names.isdisjoint(list_changing_objects()))
         log.check_all()
-    record = read_view_snapshot(storage.metadata).records[build]
+    [record] = read_view_snapshot(storage.metadata).records.values()
     assert read_manifest(storage.objects, record.manifest).get_object_names() <= list_changing_objects()
 
 
