@@ -25,7 +25,8 @@ any error the caller closes the session, and opens another at the last durable c
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -35,9 +36,15 @@ from crossfeed.config.sources import BaseSourceConfig
 from crossfeed.model.changes import Changes
 from crossfeed.model.positions import Checkpoint, LogOffset
 from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.sources.checksums import TableChecksums
 from crossfeed.sources.rate_limit import RateLimiter
 
 ConfigT = TypeVar("ConfigT", bound=BaseSourceConfig)
+
+TableReader = TableChecksums | Iterator[pa.Table]
+"""A table's checksums or, where the store cannot compute any, all of its rows."""
+
+DEFAULT_CHUNK_ROW_COUNT = 250_000
 
 
 @dataclass(frozen=True)
@@ -99,7 +106,7 @@ class SessionRequest:
     checkpoint: Checkpoint | None = None
     state: Sequence[bytes] = ()
     backfilling_tables: frozenset[str] = frozenset()
-    chunk_row_count: int = 250_000
+    chunk_row_count: int = DEFAULT_CHUNK_ROW_COUNT
 
 
 class SourceSession(ABC):
@@ -139,6 +146,13 @@ class SourceSession(ABC):
     @abstractmethod
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         """Read one chunk. No primary key is in two chunks."""
+
+    def create_checksums(self, table: TableSchema, start: Checkpoint) -> TableChecksums | None:
+        """Return checksums whose reads are as valid as chunks, up to a later `fetch_head`.
+
+        None makes `diff.diff_table` read all chunks instead.
+        """
+        return None
 
     def try_end_backfill(self, table: TableSchema) -> bool:
         """Return whether `table` is exact from the last returned checkpoint on.
@@ -201,6 +215,10 @@ class Source(ABC, Generic[ConfigT]):
     @abstractmethod
     def open_session(self, request: SessionRequest) -> SourceSession:
         """Create what capture needs in the source, and start reading the log."""
+
+    @abstractmethod
+    def open_table_reader(self, table: TableSchema) -> AbstractContextManager[TableReader]:
+        """Read the live table without a session. Each read includes every commit that is visible by now."""
 
     def drop(self) -> None:
         """Remove everything that sessions of this pipeline have created in the source."""

@@ -31,6 +31,7 @@ class CatalogTable:
     row_source: str
     columns: dict[str, TypeMapping]
     unsupported_columns: dict[str, str]
+    type_names: dict[str, str]
 
     def check_columns(self, table: TableSchema, error_type: type[CrossfeedError]) -> None:
         """Raise `error_type` unless every column of `table` exists with its type."""
@@ -98,7 +99,9 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
             unsupported_columns[row["name"]] = f"the ClickHouse type {row['type']} is not supported"
     sign = _SIGN_COLUMN_PATTERN.match(rows[0]["engine_full"])
     row_source = f"{'.'.join(map(quote_name, parts))} WHERE {f'{sign[1]} > 0' if sign else 'true'}"
-    return CatalogTable(label, row_source, columns, unsupported_columns)
+    return CatalogTable(
+        label, row_source, columns, unsupported_columns, {row["name"]: row["type"] for row in rows}
+    )
 
 
 def _fetch_rows(client: Client, query: str) -> list[dict[str, Any]]:

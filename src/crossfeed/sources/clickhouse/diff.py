@@ -109,7 +109,7 @@ class TableDiff:
         parts = [self.index.entries.slice(0, 0)]
         differs = np.zeros(self._bucket_count, np.bool_)
         digest_change = 0
-        for batch, rows in _read_batches(result):
+        for batch, rows in read_batches(result):
             differs[batch[BUCKET].to_numpy()] = True
             digest_change = batch[DIGEST_CHANGE][0].as_py()
             keys = self._queries.decode_rows(rows, self._key_table)
@@ -127,7 +127,7 @@ class TableDiff:
             return deleted_keys.to_arrow_table().cast(self._key_table.arrow_schema)
 
 
-def _read_batches(result: pa.ipc.RecordBatchFileReader) -> Iterator[tuple[pa.Table, pa.Table]]:
+def read_batches(result: pa.ipc.RecordBatchFileReader) -> Iterator[tuple[pa.Table, pa.Table]]:
     """Yield each non-empty batch of a diff result, with and without the placeholders of empty buckets."""
     for batch_index in range(result.num_record_batches):
         batch = pa.table(result.get_batch(batch_index))
@@ -137,6 +137,6 @@ def _read_batches(result: pa.ipc.RecordBatchFileReader) -> Iterator[tuple[pa.Tab
 
 def _filter_rows(result: pa.ipc.RecordBatchFileReader, is_selected: NDArray[np.bool_]) -> Iterator[pa.Table]:
     offset = 0
-    for _, rows in _read_batches(result):
+    for _, rows in read_batches(result):
         yield rows.filter(is_selected[offset : offset + rows.num_rows])
         offset += rows.num_rows

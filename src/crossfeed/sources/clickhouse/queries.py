@@ -70,9 +70,9 @@ class TableQueries:
                 )
             ) AS differing_buckets ON toUInt32({SLOT} % {bucket_count}) = {BUCKET}"""
 
-    def build_chunk_query(self, start_slot: int, stop_slot: int) -> str:
-        """Select every row whose slot is in `[start_slot, stop_slot)`."""
-        return f"{self._build_row_query(self._mappings)} AND {SLOT} >= {start_slot} AND {SLOT} < {stop_slot}"
+    def build_chunk_query(self, slots: Iterable[int]) -> str:
+        """Select every row whose slot is one of the non-empty `slots`."""
+        return f"{self._build_row_query(self._mappings)} AND {SLOT} IN ({','.join(map(str, slots))})"
 
     def decode_rows(self, result: pa.Table, table: TableSchema) -> pa.Table:
         """Return the columns of `table` from part of a query's result."""

@@ -14,6 +14,7 @@ from collections.abc import Generator, Iterator
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from crossfeed.config.sources import ClickHouseConfig
@@ -23,6 +24,7 @@ from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, StateUpdate
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
+from crossfeed.sources.clickhouse.checksums import PollChecksums
 from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.diff import TableDiff, find_members
 from crossfeed.sources.clickhouse.queries import ROW_HASH, SLOT_COUNT, TableQueries
@@ -101,15 +103,34 @@ class ClickHouseSession(PollingSession):
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         chunk = msgspec.msgpack.decode(descriptor, type=_ChunkDescriptor)
+        return self._read_slots(table, np.arange(chunk.start_slot, chunk.stop_slot))
+
+    def create_checksums(self, table: TableSchema, start: Checkpoint) -> PollChecksums | None:
+        if table not in self._tables:
+            return None  # The index's hashes cover more columns than `table` has.
+        index = self._indexes[table.name]
+        width = max(1, SLOT_COUNT * self._chunk_row_count // max(index.entries.num_rows, 1))
+
+        def read_slots(slots: NDArray[np.int64]) -> Iterator[pa.Table]:
+            for first in range(0, len(slots), width):
+                yield self._read_slots(table, slots[first : first + width]).rows
+
+        return PollChecksums(self._client, table, index, read_slots)
+
+    def close(self) -> None:
+        super().close()
+        self._client.close()
+
+    def _read_slots(self, table: TableSchema, slots: NDArray[np.int64]) -> Chunk:
         catalog_table = fetch_catalog_table(self._client, table.name)
         catalog_table.check_columns(table, DataError)
         # Hashes cover the session's columns, of which `table` may have only some.
         queries = TableQueries(catalog_table, next(t for t in self._tables if t.name == table.name))
-        result = self._client.fetch_table(queries.build_chunk_query(chunk.start_slot, chunk.stop_slot))
+        result = self._client.fetch_table(queries.build_chunk_query(slots))
         row_hashes, row_indexes = np.unique(result[ROW_HASH].to_numpy(), return_index=True)
         with self._lock:
             index, high_offset = self._indexes[table.name], self._checkpoint.position.log_offset
-            indexed = index.row_hashes[(index.slots >= chunk.start_slot) & (index.slots < chunk.stop_slot)]
+            indexed = index.row_hashes[np.isin(index.slots, slots)]
             missing = indexed[~find_members(indexed, row_hashes)]
             if len(missing):
                 self._stale_hashes[table.name] = np.union1d(
@@ -118,10 +139,6 @@ class ClickHouseSession(PollingSession):
                 high_offset = (self._generation, self._started_poll_number + 1)
         rows = result.take(row_indexes[find_members(row_hashes, indexed)])
         return Chunk(queries.decode_rows(rows, table), high_offset)
-
-    def close(self) -> None:
-        super().close()
-        self._client.close()
 
     def _read_changes(
         self, stale_hashes: dict[str, NDArray[np.uint64]], diffs: dict[str, TableDiff]

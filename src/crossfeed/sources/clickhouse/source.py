@@ -1,7 +1,7 @@
 """The entry point of the ClickHouse connector."""
 
-from collections.abc import Sequence
-from contextlib import closing
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError
@@ -18,6 +18,7 @@ except ImportError:
     ) from None
 
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table, resolve_table
+from crossfeed.sources.clickhouse.checksums import LiveChecksums
 from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.queries import TableQueries
 from crossfeed.sources.clickhouse.session import ClickHouseSession
@@ -41,7 +42,12 @@ class ClickHouseSource(Source[ClickHouseConfig]):
                 catalog_table = fetch_catalog_table(client, table.name)
                 catalog_table.check_columns(table, ConfigError)
                 # Reads no rows, but fails without the SELECT grant.
-                client.fetch_table(TableQueries(catalog_table, table).build_chunk_query(0, 0) + " LIMIT 0")
+                client.fetch_table(TableQueries(catalog_table, table).build_chunk_query([0]) + " LIMIT 0")
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return ClickHouseSession(self.context, request)
+
+    @contextmanager
+    def open_table_reader(self, table: TableSchema) -> Iterator[LiveChecksums]:
+        with closing(Client(self.context)) as client:
+            yield LiveChecksums(client, table)

@@ -1,14 +1,17 @@
 """The entry point of the Delta Lake connector."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
+import pyarrow as pa
 from deltalake.exceptions import TableNotFoundError
 
 from crossfeed.config.sources import DeltaConfig
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, DataError
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.delta.data_files import DataFileReader
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.session import DeltaSession
 from crossfeed.sources.delta.snapshot import Snapshot
@@ -44,6 +47,14 @@ class DeltaSource(Source[DeltaConfig]):
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return DeltaSession(self.context, request)
+
+    @contextmanager
+    def open_table_reader(self, table: TableSchema) -> Iterator[Iterator[pa.Table]]:
+        snapshot = self._load_snapshot(TableDirectory(self.context, table.name))
+        snapshot.check_columns(table, DataError)
+        with snapshot.directory.translate_errors():
+            reader = DataFileReader(snapshot.directory, table, snapshot.columns)
+            yield (rows for file, _ in snapshot.list_files() for rows in reader.read_rows(file, 0, None))
 
     def _find_directory(self, name: str) -> TableDirectory:
         if "://" in self.context.url and not _URL_PATTERN.fullmatch(self.context.url):

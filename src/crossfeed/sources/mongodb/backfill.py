@@ -7,6 +7,7 @@ chunks partition every possible `_id`.
 """
 
 import math
+from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
@@ -81,7 +82,11 @@ def read_chunk_rows(client: Client, layout: CollectionLayout, descriptor: bytes)
 
 def find_rows(client: Client, layout: CollectionLayout, options: dict[str, Any]) -> pa.Table:
     """Return the rows of a `find` command with `options`."""
+    return pa.concat_tables(stream_rows(client, layout, options))
+
+
+def stream_rows(client: Client, layout: CollectionLayout, options: dict[str, Any]) -> Iterator[pa.Table]:
+    """Yield the rows of each reply to a `find` command with `options`."""
     command = {"find": layout.table.name, "projection": layout.projection, "batchSize": _UNLIMITED_BATCH_SIZE}
-    return pa.concat_tables(
-        decode_documents(layout, batch) for batch in client.read_batches(command | options)
-    )
+    for batch in client.read_batches(command | options):
+        yield decode_documents(layout, batch)

@@ -1,15 +1,24 @@
 """The MongoDB connector's entry points and prerequisites."""
 
-from collections.abc import Collection, Sequence
-from contextlib import ExitStack
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset
 from crossfeed.model.schema import TableDescription, TableSchema
-from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, Source, SourceSession
+from crossfeed.sources.base import (
+    DEFAULT_CHUNK_ROW_COUNT,
+    Chunk,
+    LogBatch,
+    SessionRequest,
+    ShardContext,
+    Source,
+    SourceSession,
+)
 from crossfeed.sources.mongodb.backfill import estimate_document_count, plan_chunks, read_chunk_rows
+from crossfeed.sources.mongodb.checksums import MongoChecksums
 from crossfeed.sources.mongodb.client import Client, Cursor
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout, build_schema
@@ -44,6 +53,11 @@ class MongoSource(Source[MongoConfig]):
             session = MongoSession(self.context, client, request)
             on_error.pop_all()
             return session
+
+    @contextmanager
+    def open_table_reader(self, table: TableSchema) -> Iterator[MongoChecksums]:
+        with Client(self.context) as client:
+            yield MongoChecksums(client, CollectionLayout(self.context, table), DEFAULT_CHUNK_ROW_COUNT)
 
     def _find_declared_name(self, name: str) -> str:
         declared = self.context.config.tables
@@ -92,6 +106,9 @@ class MongoSession(SourceSession):
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         rows = read_chunk_rows(self._client, CollectionLayout(self._context, table), descriptor)
         return Chunk(rows, self.fetch_head())
+
+    def create_checksums(self, table: TableSchema, start: Checkpoint) -> MongoChecksums:
+        return MongoChecksums(self._client, CollectionLayout(self._context, table), self._chunk_row_count)
 
     def close(self) -> None:
         self._log.close()

@@ -7,6 +7,7 @@ their quality affects only the sizes of the chunks.
 
 import itertools
 import time
+from collections.abc import Iterator
 
 import msgspec
 import numpy as np
@@ -68,31 +69,44 @@ def plan_chunks(
 
 def read_rows(connection: Connection, decoder: RowDecoder, descriptor: bytes) -> pa.Table:
     """Return the rows in the key range `descriptor`, as of one snapshot."""
-    table = decoder.table
-    key_range = msgspec.json.decode(descriptor, type=KeyRange)
+    condition = format_range(connection, decoder.table, msgspec.json.decode(descriptor, type=KeyRange))
+    return pa.concat_tables(copy_rows(connection, decoder, condition, _SILENCE_TIMEOUT_SECONDS))
+
+
+def format_range(connection: Connection, table: TableSchema, key_range: KeyRange) -> str:
+    """Return the SQL condition for the keys in `key_range`."""
     key = ", ".join(map(quote_identifier, table.primary_key))
     conditions = [
         f"({key}) {operator} ({sql.SQL(', ').join(map(sql.Literal, bound)).as_string(connection)})"
         for operator, bound in ((">=", key_range.lower), ("<", key_range.upper))
         if bound
     ]
+    return " AND ".join(conditions) or "true"
+
+
+def copy_rows(
+    connection: Connection, decoder: RowDecoder, condition: str, silence_timeout: float
+) -> Iterator[pa.Table]:
+    """Yield the rows that satisfy the SQL `condition`, as of one snapshot."""
+    table = decoder.table
     connection.start_copy(
         f"COPY (SELECT {', '.join(quote_identifier(column.name) for column in table.columns)} "
-        f"FROM {quote_table_name(table.name)} WHERE {' AND '.join(conditions) or 'true'}) "
-        "TO STDOUT (FORMAT binary)"
+        f"FROM {quote_table_name(table.name)} WHERE {condition}) "
+        "TO STDOUT (FORMAT binary)",
+        silence_timeout,
     )
     stream = CopyStream(connection)
-    parts: list[pa.Table] = []
+    header_size = _COPY_HEADER_SIZE
     while not stream.has_ended:
         has_more = stream.receive()
         # The last message may be the trailer, so it is never decoded as a row.
         if stream.has_ended or (stream.byte_count >= _DECODE_BYTES and stream.message_count > 1):
-            parts.append(_decode_rows(stream, decoder, header_size=0 if parts else _COPY_HEADER_SIZE))
+            yield _decode_rows(stream, decoder, header_size)
+            header_size = 0
             stream.discard(stream.message_count - 1)
         elif not has_more:
             time.sleep(_READ_INTERVAL_SECONDS)
-        connection.check_deadline(stream.last_receive_time + _SILENCE_TIMEOUT_SECONDS)
-    return pa.concat_tables(parts)
+        connection.check_deadline(stream.last_receive_time + silence_timeout)
 
 
 def _format_sample(table: TableSchema, fraction: float) -> str:

@@ -175,6 +175,14 @@ class Catalog(msgspec.Struct, frozen=True):
     def resolve_column_type(self, column: CatalogColumn) -> ColumnType | None:
         return resolve_type(column.type_oid, column.type_modifier, self.types)
 
+    def resolve_column_types(self, table_name: str) -> dict[str, ColumnType]:
+        """Return the type of each supported column of a table."""
+        return {
+            name: column_type
+            for name, column in self.tables[table_name].columns.items()
+            if (column_type := self.resolve_column_type(column))
+        }
+
 
 @dataclass(frozen=True)
 class CatalogReading:

@@ -58,23 +58,27 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
         return cursor.fetchall() if cursor.description else []
 
     def query_binary(
-        self, statement: str, parameters: Sequence[bytes | None], type_oids: Sequence[int]
+        self,
+        statement: str,
+        parameters: Sequence[bytes | None],
+        type_oids: Sequence[int],
+        timeout: float = LONG_TIMEOUT_SECONDS,
     ) -> list[list[bytes | None]]:
         """Run `statement` with parameters and results in the binary wire format."""
         self.context.rate_limiter.acquire()
         formats = [pq.Format.BINARY] * len(parameters)
         self.pgconn.send_query_params(statement.encode(), parameters, type_oids, formats, pq.Format.BINARY)
-        result = self.read_result(LONG_TIMEOUT_SECONDS)
+        result = self.read_result(timeout)
         return [
             [result.get_value(row, column) for column in range(result.nfields)]
             for row in range(result.ntuples)
         ]
 
-    def start_copy(self, statement: str) -> None:
+    def start_copy(self, statement: str, timeout: float = RESPONSE_TIMEOUT_SECONDS) -> None:
         """Send a statement that makes the server stream CopyData messages."""
         self.context.rate_limiter.acquire()
         self.pgconn.send_query(statement.encode())
-        self.read_result()
+        self.read_result(timeout)
 
     def read_result(self, timeout: float = RESPONSE_TIMEOUT_SECONDS) -> pq.abc.PGresult:
         """Return the pending request's result, or raise its error."""

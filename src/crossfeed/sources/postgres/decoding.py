@@ -18,7 +18,7 @@ from crossfeed.sources.postgres.kernels import Bytes, Integers
 from crossfeed.sources.postgres.types import ColumnType
 
 _EPOCH_DAYS = 10_957  # From 1970-01-01 to PostgreSQL's epoch, 2000-01-01.
-_EPOCH_OFFSETS = {"date": _EPOCH_DAYS, "timestamp": _EPOCH_DAYS * 86_400_000_000}
+EPOCH_OFFSETS = {"date": _EPOCH_DAYS, "timestamp": _EPOCH_DAYS * 86_400_000_000}
 _HEX_DIGITS = np.frombuffer(bytes(range(256)).hex().encode(), np.uint16)
 _UUID_DIGIT_INDEXES = np.delete(np.arange(36), [8, 13, 18, 23])
 _ARRAY_HEADER_SIZE = 12
@@ -134,7 +134,7 @@ def _decode_fixed_width(fields: Fields, column_type: ColumnType) -> pa.Array:
     values = read_integers(fields.data, fields.starts, width, is_valid)
     if column_type.wire_format == "bool":
         return _build_array(arrow_type, is_valid, np.packbits(values, bitorder="little"))
-    if epoch_offset := _EPOCH_OFFSETS.get(column_type.wire_format):
+    if epoch_offset := EPOCH_OFFSETS.get(column_type.wire_format):
         # PostgreSQL's infinities are the largest and smallest integers. DuckDB's are +/- the largest.
         infinity = (1 << 8 * width - 1) - 1
         is_infinite = (values == infinity) | (values == -infinity - 1)

@@ -12,6 +12,7 @@ from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, SourceSession, StateUpdate
 from crossfeed.sources.postgres import backfill, slot
+from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.moved_rows import Key, MovedRows
@@ -115,6 +116,11 @@ class PostgresSession(SourceSession):
             rows = backfill.read_rows(connection, decoder, descriptor)
             return Chunk(rows, (self._generation, fetch_head_lsn(connection)))
 
+    def create_checksums(self, table: TableSchema, start: Checkpoint) -> PostgresChecksums:
+        with self._pool.acquire() as connection:
+            wait_until_visible(connection, _decode_token(start).invisible_xids)
+        return PostgresChecksums(self._pool, table, self._request.chunk_row_count)
+
     def try_end_backfill(self, table: TableSchema) -> bool:
         moved_rows = self._moved_rows.get(table.name)
         with translate_errors(self._context):
@@ -188,12 +194,7 @@ class PostgresSession(SourceSession):
         self._monitor.capture_all_columns(connection)
 
     def _create_table_log(self, table: TableSchema, stored_columns: dict[str, list[str]]) -> TableLog:
-        catalog = self._monitor.schema.catalog
-        column_types = {
-            name: column_type
-            for name, column in catalog.tables[table.name].columns.items()
-            if (column_type := catalog.resolve_column_type(column))
-        }
+        column_types = self._monitor.schema.catalog.resolve_column_types(table.name)
         new_columns = {column.name for column in table.columns} - set(stored_columns.get(table.name, ()))
         return TableLog(RowDecoder(self._context.label, table, column_types), new_columns)
 

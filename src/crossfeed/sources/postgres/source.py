@@ -5,8 +5,9 @@ from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import PostgresConfig
 from crossfeed.model.schema import TableDescription, TableSchema
-from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Source, SourceSession
 from crossfeed.sources.postgres.catalog import fetch_catalog
+from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import drop_publication
@@ -29,6 +30,11 @@ class PostgresSource(Source[PostgresConfig]):
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return PostgresSession(self.context, request)
+
+    @contextmanager
+    def open_table_reader(self, table: TableSchema) -> Iterator[PostgresChecksums]:
+        with closing(ConnectionPool(self.context)) as pool:
+            yield PostgresChecksums(pool, table, DEFAULT_CHUNK_ROW_COUNT)
 
     def drop(self) -> None:
         with self._connect() as connection:

@@ -2,9 +2,10 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import hiredis
+import pyarrow as pa
 
 from crossfeed.config.sources import ValkeyConfig
 from crossfeed.model.errors import ConfigError
@@ -41,6 +42,11 @@ class ValkeySource(Source[ValkeyConfig]):
     def open_session(self, request: SessionRequest) -> SourceSession:
         return ValkeySession(self.context, request)
 
+    @contextlib.contextmanager
+    def open_table_reader(self, table: TableSchema) -> Iterator[Iterator[pa.Table]]:
+        with contextlib.closing(Client(self.context)) as client:
+            yield _scan_rows(client, TableLayout(self.context, table.name, table.columns))
+
     def _resolve_table_name(self, name: str) -> str:
         declared = self.context.config.tables
         if name in declared:
@@ -58,6 +64,17 @@ class ValkeySource(Source[ValkeyConfig]):
             f"Add [sources.{self.context.source_name}.tables.{name}] with, for example, "
             f'key_pattern = "{name}:{{id}}" and columns = {{ id = "BIGINT", name = "VARCHAR" }}.',
         )
+
+
+def _scan_rows(client: Client, layout: TableLayout) -> Iterator[pa.Table]:
+    """Yield every row that exists throughout the scan at least once."""
+    cursor: bytes | None = b"0"
+    while cursor:
+        cursor, keys = client.scan_keys(layout, cursor, _SAMPLE_KEY_COUNT)
+        if keys:
+            values = client.read_keys({layout: keys}, checks_existence=True).values[layout]
+            rows = {key: value for key, value in zip(keys, values, strict=True) if isinstance(value, bytes)}
+            yield layout.build_rows(list(rows), list(rows.values()))
 
 
 def _sample_keys(client: Client) -> list[bytes]:

@@ -1,0 +1,206 @@
+"""Bucket checksums of a PostgreSQL table.
+
+A row's hash input is `record_send` of its columns, each cast to one of a few types. That format gives every
+field a type and a length, which is -1 for NULL, and it does not depend on the session's settings. The input
+starts with a random salt, so that a collision cannot be prepared and does not repeat.
+
+If the first key column is an integer or a UUID, its order is known here, and each query reads one key range.
+Otherwise the table is a single range.
+"""
+
+import secrets
+import struct
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays, get_validity, get_values
+from crossfeed.columnar.hashing import Hashes
+from crossfeed.model.errors import DataError
+from crossfeed.model.schema import TableSchema
+from crossfeed.model.types import get_arrow_type, quote_identifier
+from crossfeed.sources.checksums import BUCKET_ROW_COUNT, AddRows, TableChecksums, count_preceding_bounds
+from crossfeed.sources.hash_inputs import (
+    SUM_BITS,
+    compute_md5,
+    evaluate_expression,
+    get_lengths,
+    join_bytes,
+    join_elements,
+    pack_values,
+    parse_texts,
+)
+from crossfeed.sources.postgres import backfill
+from crossfeed.sources.postgres.catalog import fetch_catalog
+from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, ConnectionPool
+from crossfeed.sources.postgres.decoding import EPOCH_OFFSETS, RowDecoder
+from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.tables import check_table
+from crossfeed.sources.postgres.types import ColumnType
+from crossfeed.sources.warehouse import check_column_types
+
+_BYTEA_OID, _TEXT_OID = 17, 25
+# DuckDB type -> the PostgreSQL type to which it is cast, and that type's OID.
+_FIXED_WIDTH_TYPES = {
+    "BOOLEAN": ("bool", 16),
+    "SMALLINT": ("int2", 21),
+    "INTEGER": ("int4", 23),
+    "BIGINT": ("int8", 20),
+    "UINTEGER": ("oid", 26),
+    "FLOAT": ("float4", 700),
+    "DOUBLE": ("float8", 701),
+    "DATE": ("date", 1082),
+    "TIME": ("time", 1083),
+    "TIMESTAMP": ("timestamp", 1114),
+    "TIMESTAMP WITH TIME ZONE": ("timestamptz", 1184),
+}
+_INTERVAL_OID = 1186
+_INTERVAL_FIELDS = (
+    "{'microseconds': (hour(value) * 60 + minute(value)) * 60000000 + microsecond(value), "
+    "'days': day(value), 'months': year(value) * 12 + month(value)}"
+)
+_ORDERED_FORMATS = ("int2", "int4", "int8", "oid", "uuid")
+_TIMEOUT_SECONDS_PER_ROW = 50e-6
+
+
+class PostgresChecksums(TableChecksums):
+    max_bucket_count = 1 << 23
+
+    def __init__(self, pool: ConnectionPool, table: TableSchema, range_row_count: int) -> None:
+        self._pool = pool
+        self._table = table
+        self._salt = secrets.token_hex(4)
+        with pool.acquire() as connection:
+            catalog = fetch_catalog(connection, [table.name]).catalog
+            catalog_table = check_table(connection, catalog, table.name)
+            self._types = catalog.resolve_column_types(table.name)
+            sql_types = {name: column_type.sql_type for name, column_type in self._types.items()}
+            check_column_types(f"{pool.context.label}: table {table.name!r}", table, sql_types, DataError)
+            self._range_table = msgspec.structs.replace(table, primary_key=table.primary_key[:1])
+            self._ranges = [backfill.KeyRange(1, None, None)]
+            if self._types[table.primary_key[0]].wire_format in _ORDERED_FORMATS:
+                leaf_oids = [leaf.oid for leaf in catalog_table.leaves]
+                descriptors = backfill.plan_chunks(connection, self._range_table, leaf_oids, range_row_count)
+                self._ranges = [msgspec.json.decode(data, type=backfill.KeyRange) for data in descriptors]
+        self.range_count = len(self._ranges)
+
+    def assign_ranges(self, rows: pa.Table) -> Indexes:
+        if self.range_count == 1:
+            return super().assign_ranges(rows)
+        values = get_array(rows, self._table.primary_key[0])
+        bounds = pa.array([key_range.lower[0] for key_range in self._ranges if key_range.lower])
+        return count_preceding_bounds(values, bounds.cast(values.type))
+
+    def hash_keys(self, rows: pa.Table) -> Hashes:
+        return self._hash_columns(rows, self._table.primary_key)
+
+    def hash_rows(self, rows: pa.Table) -> Hashes:
+        return self._hash_columns(rows, self._table.arrow_schema.names)
+
+    def fetch_differing_buckets(self, range_index: int, sums: Hashes, add_rows: AddRows) -> Mask:
+        table = self._table
+        bucket = f"mod({self._format_hash(table.primary_key)}, {len(sums)})"
+        timeout = LONG_TIMEOUT_SECONDS + len(sums) * BUCKET_ROW_COUNT * _TIMEOUT_SECONDS_PER_ROW
+        packed_sums = (sums % np.uint64(1 << SUM_BITS)).astype(">u8").tobytes()
+        with self._pool.acquire() as connection:
+            in_range = backfill.format_range(connection, self._range_table, self._ranges[range_index])
+            [[packed_buckets]] = connection.query_binary(
+                f"""
+                SELECT string_agg(int4send(bucket), '') FROM generate_series(0, {len(sums) - 1}) AS bucket
+                LEFT JOIN (
+                    SELECT {bucket}, sum({self._format_hash(table.arrow_schema.names)})
+                    FROM {quote_table_name(table.name)} WHERE {in_range} GROUP BY 1
+                ) AS sums(bucket_index, total) ON bucket_index = bucket
+                WHERE int8send(mod(coalesce(total, 0), {1 << SUM_BITS})::int8)
+                    <> substr($1, 8 * bucket + 1, 8)
+                """,
+                [packed_sums],
+                [_BYTEA_OID],
+                timeout,
+            )
+            differs = np.zeros(len(sums), np.bool_)
+            if packed_buckets:
+                differs[np.frombuffer(packed_buckets, ">i4")] = True
+                bitmap = np.packbits(differs, bitorder="little").tobytes().hex()
+                condition = f"{in_range} AND get_bit(decode('{bitmap}', 'hex'), {bucket}) = 1"
+                decoder = RowDecoder(self._pool.context.label, table, self._types)
+                for rows in backfill.copy_rows(connection, decoder, condition, timeout):
+                    add_rows(rows)
+        return differs
+
+    def _format_hash(self, names: Sequence[str]) -> str:
+        fields = ", ".join(_format_field(quote_identifier(name), self._types[name]) for name in names)
+        digest = f"md5('{self._salt}'::bytea || record_send(ROW({fields})))"
+        return f"('x' || {digest})::bit({SUM_BITS})::int8"
+
+    def _hash_columns(self, rows: pa.Table, names: Sequence[str]) -> Hashes:
+        record = _encode_record(get_arrays(rows, names), [self._types[name] for name in names])
+        return compute_md5(join_bytes([self._salt.encode(), *record])).byteswap() >> np.uint64(64 - SUM_BITS)
+
+
+def _format_field(value: str, column_type: ColumnType) -> str:
+    """Return the SQL expression whose binary form `_encode_field` computes."""
+    if column_type.element:
+        # An array that the decoder refuses becomes a byte string that no list of records equals.
+        element = _format_field("element", column_type.element)
+        return (
+            f"CASE WHEN array_ndims({value}) > 1 OR array_lower({value}, 1) <> 1 THEN '!'::bytea "
+            f"WHEN {value} IS NOT NULL THEN (SELECT coalesce(string_agg(record_send(ROW({element})), '' "
+            f"ORDER BY rank), '') FROM unnest({value}) WITH ORDINALITY AS elements(element, rank)) END"
+        )
+    if column_type.sql_type in _FIXED_WIDTH_TYPES:
+        return f"{value}::{_FIXED_WIDTH_TYPES[column_type.sql_type][0]}"
+    if column_type.wire_format in ("bytea", "interval"):
+        return f"{value}::{column_type.wire_format}"
+    return f"trim_scale({value})::text" if column_type.wire_format == "numeric" else f"{value}::text"
+
+
+def _encode_record(columns: Sequence[pa.Array], types: Sequence[ColumnType]) -> list[pa.Array | bytes]:
+    parts: list[pa.Array | bytes] = [struct.pack(">i", len(columns))]
+    for column, column_type in zip(columns, types, strict=True):
+        type_oid, values = _encode_field(column, column_type)
+        lengths = pack_values(get_lengths(values, null_length=-1).astype(">i4"))
+        parts += [struct.pack(">i", type_oid), lengths, values.cast(pa.large_binary()).fill_null(b"")]
+    return parts
+
+
+def _encode_field(values: pa.Array, column_type: ColumnType) -> tuple[int, pa.Array]:
+    """Return the type OID and the binary form of the carried `values`."""
+    if element_type := column_type.element:
+        is_text = pa.types.is_large_string(get_arrow_type(element_type.sql_type))
+        lists = parse_texts(values, column_type.sql_type, "value::VARCHAR[]" if is_text else "value")
+        records = join_bytes(_encode_record([lists.flatten()], [element_type]))
+        return _BYTEA_OID, _mark_unparsed(values, join_elements(lists, records))
+    if column_type.sql_type in _FIXED_WIDTH_TYPES:
+        return _FIXED_WIDTH_TYPES[column_type.sql_type][1], _encode_fixed_width(values, column_type)
+    if column_type.wire_format == "interval":
+        fields = parse_texts(values, "INTERVAL", _INTERVAL_FIELDS).flatten()
+        parts = [
+            pack_values(get_values(field).astype(dtype), get_validity(field))
+            for field, dtype in zip(fields, (">u8", ">u4", ">u4"), strict=True)
+        ]
+        return _INTERVAL_OID, _mark_unparsed(values, join_bytes(parts))
+    if column_type.wire_format == "numeric":
+        # DuckDB omits the zero before the point if the type has no integer digits.
+        values = evaluate_expression("value::VARCHAR", values)
+        if get_arrow_type(column_type.sql_type).scale:
+            values = pc.replace_substring_regex(values, r"^(-?)\.", r"\10.")
+            values = pc.ascii_rtrim(pc.ascii_rtrim(values, "0"), ".")
+    return _BYTEA_OID if column_type.wire_format == "bytea" else _TEXT_OID, values
+
+
+def _mark_unparsed(texts: pa.Array, encoded: pa.Array) -> pa.Array:
+    """Keep a text that could not be parsed from matching NULL."""
+    return pc.if_else(texts.is_valid(), encoded.fill_null(b"?"), encoded)
+
+
+def _encode_fixed_width(values: pa.Array, column_type: ColumnType) -> pa.Array:
+    bits = get_values(values)
+    if epoch_offset := EPOCH_OFFSETS.get(column_type.wire_format):
+        bits = bits.view(f"i{bits.itemsize}")
+        infinity = np.iinfo(bits.dtype).max
+        bits = np.where(bits == -infinity, bits - 1, np.where(bits == infinity, bits, bits - epoch_offset))
+    return pack_values(bits.astype(bits.dtype.newbyteorder(">")), get_validity(values))
