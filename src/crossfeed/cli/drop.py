@@ -19,6 +19,7 @@ from crossfeed.cluster.catalog import SourceCatalog
 from crossfeed.cluster.lease import LEASE_DURATION
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
+from crossfeed.monitoring.report import STATUS_KEY
 from crossfeed.sources.warehouse import match_name
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.owned_record import OwnedRecord, read_record
@@ -164,6 +165,7 @@ def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
     for prefix in _KEY_PREFIXES:
         for key in storage.metadata.get_prefix(prefix):
             storage.metadata.delete(key)
+    storage.metadata.delete(STATUS_KEY)
     storage.metadata.delete(PIPELINE_KEY)
     _delete_local_files(config)
 

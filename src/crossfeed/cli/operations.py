@@ -44,6 +44,18 @@ def explain_views(
     print(format_view_plans(load_config(config_path), view_name))
 
 
+def show_status(
+    config_path: ConfigPath,
+    is_json: Annotated[bool, typer.Option("--json", help="Print one JSON object per status.")] = False,
+    is_watching: Annotated[bool, typer.Option("--watch", help="Update every second until Ctrl-C.")] = False,
+) -> None:
+    """Show views, lag, errors, backfill progress and nodes. Exit with 1 unless every view is up to date."""
+    from crossfeed.cli.status import print_status
+    from crossfeed.config.loader import load_config
+
+    raise typer.Exit(print_status(load_config(config_path), is_json, is_watching))
+
+
 def drop_pipeline(
     config_path: ConfigPath,
     view_name: Annotated[

@@ -14,6 +14,7 @@ import typer
 from crossfeed.cli.options import DEFAULT_GATEWAY_ADDRESS, ConfigPath, WorkerCount
 from crossfeed.model.addresses import parse_address
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
+from crossfeed.monitoring.logs import configure_logging
 
 if TYPE_CHECKING:
     from crossfeed.cluster.node import Node
@@ -29,11 +30,6 @@ class Role(StrEnum):
     GATEWAY = "gateway"
 
 
-def _configure_logging(process_name: str) -> None:
-    logging.basicConfig(format=f"%(asctime)s %(levelname)s {process_name}[%(process)d] %(message)s")
-    logging.getLogger("crossfeed").setLevel(logging.INFO)
-
-
 def run_pipeline(
     config_path: ConfigPath,
     workers: WorkerCount = 2,
@@ -46,18 +42,20 @@ def run_pipeline(
     from crossfeed.cluster.network import describe_bind_error
     from crossfeed.cluster.supervisor import list_node_arguments, supervise
     from crossfeed.config.loader import load_config
+    from crossfeed.monitoring.server import bind_server
     from crossfeed.serving.server import check_listen_address
     from crossfeed.storage.file_lock import acquire_file_lock
     from crossfeed.storage.pipeline_storage import open_storage
 
-    _configure_logging("supervisor")
     config, address = load_config(config_path), parse_address(listen)
+    configure_logging("supervisor", config.monitoring.log_format)
     check_listen_address(config.gateway, address.host)
     acquire_file_lock(config.local_directory / "run.lock", "another `crossfeed run`")
     try:
         socket.create_server(address, family=socket.getaddrinfo(*address)[0][0]).close()
     except OSError as error:
         raise describe_bind_error(address, error) from None
+    bind_server(config.monitoring).server_close()
     store_catalog(config, open_storage(config))
     _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
     raise typer.Exit(supervise(list_node_arguments(config_path, config, workers, address)))
@@ -91,8 +89,9 @@ def run_node(
     from crossfeed.storage.pipeline_storage import open_storage
 
     exit_with_supervisor()
-    _configure_logging(f"capture:{source}:{shard}" if role is Role.CAPTURE else role)
     config = load_config(config_path)
+    process_name = f"capture:{source}:{shard}" if role is Role.CAPTURE else role
+    configure_logging(process_name, config.monitoring.log_format)
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
     storage = open_storage(config)
     node = Node(config, storage, Network(config.cluster, storage.pipeline_id), address, advertise)
@@ -111,9 +110,9 @@ def _start_role(role: Role, node: "Node", source: str, shard: int, range_count: 
 
             return run_worker(node)
         case Role.COORDINATOR:
-            from crossfeed.cluster.coordinator.role import run_coordinator
+            from crossfeed.monitoring.role import run_monitored_coordinator
 
-            return run_coordinator(node, range_count)
+            return run_monitored_coordinator(node, range_count)
         case Role.COMPACTOR:
             from crossfeed.cluster.compactor import run_compactor
 

@@ -64,12 +64,20 @@ class CompactorHello(_Message, frozen=True):
     pass
 
 
+class CaptureCounters(msgspec.Struct, frozen=True):
+    """Totals since the capture process started."""
+
+    change_count: int = 0
+    written_byte_count: int = 0
+
+
 class CaptureReport(_Message, frozen=True):
     """A capture's durable record with a current `complete_at`, and why it cannot read its source, if so."""
 
     shard_id: ShardId
     record: CaptureRecord
     error: str | None
+    counters: CaptureCounters = CaptureCounters()
 
 
 class GatewayReport(_Message, frozen=True):

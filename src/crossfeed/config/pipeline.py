@@ -7,6 +7,7 @@ from pydantic import AfterValidator, Field, SecretStr, StringConstraints, model_
 
 from crossfeed.config.base import Section
 from crossfeed.config.gateway import GatewayConfig
+from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.sources import SourceConfig
 
 SourceName = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][A-Za-z0-9_-]{0,62}$")]
@@ -76,6 +77,7 @@ class Config(Section):
     metadata: MetadataConfig | None = None
     cluster: ClusterConfig = ClusterConfig()
     gateway: GatewayConfig = GatewayConfig()
+    monitoring: MonitoringConfig = MonitoringConfig()
     sources: dict[SourceName, SourceConfig] = Field(min_length=1)
     views: dict[Annotated[str, StringConstraints(min_length=1)], ViewConfig] = Field(min_length=1)
 

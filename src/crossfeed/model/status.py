@@ -5,6 +5,8 @@ from typing import Literal
 import msgspec
 
 Freshness = Literal["fresh", "lagging", "stale"]
+LAGGING_THRESHOLD = 10.0
+"""The lag, in seconds, above which a source is `lagging`."""
 
 
 class ShardStatus(msgspec.Struct, frozen=True):

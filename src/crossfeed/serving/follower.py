@@ -16,7 +16,7 @@ from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
-from crossfeed.model.status import ShardStatus, ViewStatus
+from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
 from crossfeed.serving.database import QueryDatabase
 from crossfeed.storage.layers import Layer, LayerFold
 from crossfeed.storage.manifest import read_added_layers, read_manifest
@@ -24,7 +24,6 @@ from crossfeed.storage.object_store import ObjectNotFoundError
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewRecord, read_view_snapshot
 
-_LAGGING_THRESHOLD = 10.0
 _COORDINATOR_SILENCE_TIMEOUT = 10.0
 _CONFIRMATION_TIMEOUT = 30.0
 _MAX_DELTA_ROW_COUNT = 20_000_000
@@ -56,7 +55,7 @@ class _FollowedView:
             message = message or self.report.message
         if record.version is None:
             return ViewStatus(record.name, None, (), message or self.report.message)
-        lagging_before = time.time() - _LAGGING_THRESHOLD
+        lagging_before = time.time() - LAGGING_THRESHOLD
         shards = tuple(
             ShardStatus(
                 *cursor.shard_id,

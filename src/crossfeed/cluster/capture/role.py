@@ -9,6 +9,7 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.capture.counters import CountingObjectStore, get_counters
 from crossfeed.cluster.capture.retention import find_garbage, find_missing_backfills, find_readers
 from crossfeed.cluster.capture.session import CaptureSession
 from crossfeed.cluster.catalog import SourceCatalog, compute_table_digests, merge_tables
@@ -80,9 +81,8 @@ class _ActiveCapture:
             return
         missing = find_missing_backfills(self._record.value, views, self._shard_id)
         interval = self._node.config.cluster.version_interval_seconds
-        with closing(
-            CaptureSession(self._source, self._node.storage.objects, self._record, tables, missing)
-        ) as session:
+        store = CountingObjectStore(self._node.storage.objects)
+        with closing(CaptureSession(self._source, store, self._record, tables, missing)) as session:
             while True:
                 self._lease.check()
                 session.capture_batch(interval, views)
@@ -119,7 +119,8 @@ class _ActiveCapture:
         self._errors.set_error(error)
         record = self._record.value
         complete_at = max(record.complete_at, self._complete_at)
-        self._report(CaptureReport(self._shard_id, replace(record, complete_at=complete_at), error))
+        record = replace(record, complete_at=complete_at)
+        self._report(CaptureReport(self._shard_id, record, error, get_counters()))
 
     def _maintain_periodically(self) -> None:
         """Follow the catalog and delete garbage, without delaying the log."""

@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from crossfeed.cluster.capture.backfill import StoredObject, store_remaining_chunks
+from crossfeed.cluster.capture.counters import add_to_counters
 from crossfeed.cluster.capture.retention import add_backfills, assign_next_writer, release_consumed
 from crossfeed.model.positions import LogOffset
 from crossfeed.model.schema import TableSchema
@@ -72,6 +73,7 @@ class CaptureSession:
         if self._background_error:
             raise self._background_error
         record = self._store_batch(batch)
+        add_to_counters(change_count=sum(map(len, batch.changes.values())))
         if batch.checkpoint is None:
             return
         if not self._has_checkpoint:

@@ -61,9 +61,10 @@ class Membership:
         self.captures: dict[ShardId, CaptureReport] = {}
         self.gateways: dict[Connection, GatewayReport] = {}
         self.compactors: list[Connection] = []
+        self.view_reports: dict[int, ViewReport] = {}
         self._standby_count = standby_count
         self._placed_workers: list[Worker] = []
-        self._capture_connections: dict[ShardId, Connection] = {}
+        self.capture_connections: dict[ShardId, Connection] = {}
         self._capture_seen_at: dict[ShardId, float] = {}
         self._started_at = time.monotonic()
         self._first_worker_at: float | None = None
@@ -95,7 +96,7 @@ class Membership:
         self.workers = [worker for worker in self.workers if worker.is_connected]
         self.compactors = [item for item in self.compactors if not item.closed.is_set()]
         self.gateways = {item: pins for item, pins in self.gateways.items() if not item.closed.is_set()}
-        for shard_id, connection in self._capture_connections.items():
+        for shard_id, connection in self.capture_connections.items():
             if not connection.closed.is_set():
                 self._capture_seen_at[shard_id] = now
         if self._first_worker_at is None:
@@ -127,6 +128,7 @@ class Membership:
         return (report.pins[build] for report in self.gateways.values() if build in report.pins)
 
     def publish(self, report: ViewReport) -> None:
+        self.view_reports[report.record.build] = report
         for connection in self.gateways:
             connection.notify(report)
 
@@ -145,5 +147,5 @@ class Membership:
         known = self.captures.get(report.shard_id)
         if known is None or known.record.writer <= report.record.writer:
             self.captures[report.shard_id] = report
-            self._capture_connections[report.shard_id] = connection
+            self.capture_connections[report.shard_id] = connection
             self._capture_seen_at[report.shard_id] = time.monotonic()

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_recor
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, Lease
 from crossfeed.cluster.messages import Message
 from crossfeed.cluster.node import Node
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import (
@@ -110,7 +112,9 @@ class _ActiveCoordinator:
             _logger.warning("the objects of removed views stay until the next start: %s", error)
 
 
-async def run_coordinator(node: Node, range_count: int) -> None:
+async def run_coordinator(
+    node: Node, range_count: int, attach_monitor: Callable[[Address, Callable[[], Membership | None]], None]
+) -> None:
     """Coordinate with `range_count` partition ranges per view."""
     membership: Membership | None = None
     connections: set[Connection] = set()
@@ -123,6 +127,7 @@ async def run_coordinator(node: Node, range_count: int) -> None:
             membership.handle_message(connection, message)
 
     address = await node.network.listen(node.listen_address, node.advertised_host, handle_message)
+    attach_monitor(address, lambda: membership)
     while True:
         lease = await asyncio.to_thread(Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address)
         membership = Membership(range_count, node.config.standby_count)

@@ -1,0 +1,103 @@
+"""`crossfeed status`: reads what the active coordinator publishes in the metadata store.
+
+The coordinator counts as running only if the entry changes while it is watched, so the result depends
+neither on clocks nor on a route to the coordinator.
+"""
+
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+
+import msgspec
+from rich.console import Console, Group, RenderableType
+from rich.live import Live
+from rich.table import Table
+from rich.text import Text
+
+from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.monitoring.report import STATUS_KEY, PipelineStatus, decode_status
+from crossfeed.monitoring.sampler import describe_build
+from crossfeed.monitoring.tables import BYTES_NOTE, build_tables
+from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage
+from crossfeed.storage.records import read_view_snapshot
+
+_UPDATE_TIMEOUT = 5.0
+_POLL_INTERVAL = 0.1
+_UNWRAPPED_WIDTH = 1000
+_STATUS_STYLES = {"fresh": "green", "lagging": "yellow", "backfilling": "yellow", "stale": "red"}
+
+
+def print_status(config: Config, is_json: bool, is_watching: bool) -> int:
+    """Return the exit code, which is 0 if every view is published and within the lag limit."""
+    storage = open_existing_storage(config)
+    if storage is None:
+        raise CrossfeedError("this pipeline has never run", "Start it with `crossfeed run`.")
+    console = Console()
+    if not console.is_terminal:
+        console.width = _UNWRAPPED_WIDTH
+
+    def print_once(status: PipelineStatus) -> None:
+        if is_json:
+            print(msgspec.json.encode(status).decode(), flush=True)
+        else:
+            console.print(_render_status(status))
+
+    if not is_watching:
+        print_once(status := fetch_status(storage))
+        return 1 if status.list_problems() else 0
+    with suppress(KeyboardInterrupt):
+        if is_json or not console.is_terminal:
+            for status in _watch_status(storage):
+                print_once(status)
+        with Live(console=console, auto_refresh=False) as live:
+            for status in _watch_status(storage):
+                live.update(_render_status(status), refresh=True)
+    return 0
+
+
+def fetch_status(storage: PipelineStorage) -> PipelineStatus:
+    """Wait for the next published status. Without one, return the committed versions."""
+    first_entry = storage.metadata.get(STATUS_KEY)
+    deadline = time.monotonic() + _UPDATE_TIMEOUT
+    while time.monotonic() < deadline:
+        time.sleep(_POLL_INTERVAL)
+        if (entry := storage.metadata.get(STATUS_KEY)) and entry != first_entry:
+            return decode_status(entry.value)
+    snapshot, now = read_view_snapshot(storage.metadata), time.time()
+    views = tuple(
+        describe_build(snapshot.records[item.build], "no coordinator is active", now)
+        for item in snapshot.catalog.definitions
+        if item.build in snapshot.records
+    )
+    return PipelineStatus(storage.pipeline_id, now, False, views)
+
+
+def _watch_status(storage: PipelineStorage) -> Iterator[PipelineStatus]:
+    while True:
+        try:
+            yield fetch_status(storage)
+        except TransientError as error:
+            Console(stderr=True).print(Text(f"Error: {error}"))
+            time.sleep(1)
+
+
+def _create_text(text: str, style: str = "") -> Text:
+    """A message may quote a source's data, which must not reach the terminal as markup or control codes."""
+    return Text("".join(c if c.isprintable() or c == "\n" else ascii(c)[1:-1] for c in text), style)
+
+
+def _render_status(status: PipelineStatus) -> Group:
+    state = (
+        f"is running. Status page: {status.page_url}" if status.is_running else "has no active coordinator."
+    )
+    parts: list[RenderableType] = [_create_text(f"Pipeline {status.pipeline_id} {state}")]
+    for text_table in build_tables(status):
+        table = Table(box=None, pad_edge=False)
+        for header in text_table.headers:
+            table.add_column(header, overflow="fold")
+        for row in text_table.rows:
+            table.add_row(*(_create_text(cell, _STATUS_STYLES.get(cell, "")) for cell in row))
+        parts += [Text(f"\n{text_table.title}", "bold underline"), table]
+        parts += [Text(BYTES_NOTE, "dim")] if text_table.title == "Sources" else []
+    return Group(*parts)

@@ -1,0 +1,16 @@
+"""The `[monitoring]` section."""
+
+from typing import Literal
+
+from crossfeed.config.base import Section
+
+
+class MonitoringConfig(Section):
+    """Settings of the coordinator's HTTP endpoint, and of every node's log.
+
+    Attributes:
+        listen: `HOST:PORT`. Defaults to port 9433 on loopback, or to a free port if that one is in use.
+    """
+
+    listen: str | None = None
+    log_format: Literal["text", "json"] = "text"

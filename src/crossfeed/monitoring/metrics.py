@@ -1,0 +1,115 @@
+"""A status in Prometheus's text format. No label holds a message or a position, which have no bound."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from typing import get_args
+
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from crossfeed.monitoring.report import PipelineStatus, ViewState
+
+_ROLES = ("coordinator", "capture", "worker", "gateway", "compactor")
+_Sample = tuple[Sequence[object], float | None]
+
+
+def format_metrics(status: PipelineStatus) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(_StatusCollector(status))
+    ProcessCollector(registry=registry)
+    return generate_latest(registry)
+
+
+def _build_metric(name: str, help_text: str, labels: Sequence[str], samples: Iterable[_Sample]) -> Metric:
+    family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    family = family_type(f"crossfeed_{name}", help_text, labels=labels)
+    for label_values, value in samples:
+        if value is not None:
+            family.add_metric([str(item) for item in label_values], value)
+    return family
+
+
+class _StatusCollector(Collector):
+    def __init__(self, status: PipelineStatus) -> None:
+        self._status = status
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._status
+        yield _build_metric(
+            "coordinator_active",
+            "1 on the active coordinator, 0 on a standby.",
+            [],
+            [([], status.is_running)],
+        )
+        if status.is_running:
+            yield from self._collect_views()
+            yield from self._collect_sources()
+            counts = Counter(node.role for node in status.nodes)
+            yield _build_metric("nodes", "Connected nodes.", ["role"], [([r], counts[r]) for r in _ROLES])
+
+    def _collect_views(self) -> Iterator[Metric]:
+        views = self._status.views
+        published = {view.name: view for view in views if view.version is not None}
+        serving = {view.name: view for view in views} | published
+        backfills = {view.name: view.backfill for view in views if view.backfill}
+        yield _build_metric(
+            "view_state",
+            "1 for the state of the build that readers see.",
+            ["view", "state"],
+            [
+                ([n, state], view.state == state)
+                for n, view in serving.items()
+                for state in get_args(ViewState)
+            ],
+        )
+        yield _build_metric(
+            "view_error",
+            "1 if an error has stopped the view or its backfill.",
+            ["view"],
+            [([name], any(view.error for view in views if view.name == name)) for name in serving],
+        )
+        yield _build_metric(
+            "view_version",
+            "The last committed version.",
+            ["view"],
+            [([name], view.version) for name, view in published.items()],
+        )
+        yield _build_metric(
+            "view_lag_seconds",
+            "How far the last committed version is behind a source shard.",
+            ["view", "source", "shard"],
+            [
+                ([n, p.source, p.shard], p.lag_seconds)
+                for n, view in published.items()
+                for p in view.positions
+            ],
+        )
+        for name, help_text, attribute in (
+            ("backfill_rows", "Rows that the backfill has read.", "row_count"),
+            ("backfill_progress_ratio", "The backfill's progress, from 0 to 1.", "fraction"),
+            (
+                "backfill_remaining_seconds",
+                "The estimated time until all rows are joined.",
+                "remaining_seconds",
+            ),
+        ):
+            samples = [([view], getattr(backfill, attribute)) for view, backfill in backfills.items()]
+            yield _build_metric(name, help_text, ["view"], samples)
+
+    def _collect_sources(self) -> Iterator[Metric]:
+        sources, labels = self._status.sources, ["source", "shard"]
+        yield _build_metric(
+            "capture_up",
+            "1 while the shard's log is being read.",
+            labels,
+            [([item.source, item.shard], item.error is None) for item in sources],
+        )
+        for name, help_text, attribute in (
+            ("capture_lag_seconds", "How far the stored log is behind the source.", "lag_seconds"),
+            ("capture_changes_total", "Row changes read from the log.", "change_count"),
+            ("capture_written_bytes_total", "Bytes written to the object store.", "written_byte_count"),
+            ("capture_written_cost_total", "Those bytes, priced at egress_cost_per_gb.", "cost"),
+        ):
+            samples = [([item.source, item.shard], getattr(item, attribute)) for item in sources]
+            yield _build_metric(name, help_text, labels, samples)

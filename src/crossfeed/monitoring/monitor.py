@@ -1,0 +1,107 @@
+"""The coordinator's monitoring: it samples the status every second, publishes it, and keeps its history.
+
+Sampling runs on the coordinator's event loop and does no I/O. It replaces immutable values, which the
+HTTP server's threads and the publishing thread read, so neither can delay a version.
+"""
+
+import asyncio
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.config.pipeline import Config
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
+from crossfeed.monitoring.report import STATUS_KEY, NodeStatus, PipelineStatus, encode_status
+from crossfeed.monitoring.sampler import StatusSampler, list_nodes
+from crossfeed.storage.metadata_store import ABSENT
+from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition
+
+SAMPLE_INTERVAL = 1.0
+_HISTORY_LENGTH = 900
+_LIVENESS_TIMEOUT = 30.0
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class HistoryPoint:
+    """Values by source name. Lag is the maximum over shards and published views, and rates are sums."""
+
+    time: float
+    lag_seconds: dict[str, float]
+    changes_per_second: dict[str, float]
+    written_bytes_per_second: dict[str, float]
+
+    @staticmethod
+    def from_status(status: PipelineStatus) -> "HistoryPoint":
+        point = HistoryPoint(status.time, {}, defaultdict(float), defaultdict(float))
+        for item in (item for view in status.views for item in view.positions):
+            point.lag_seconds[item.source] = max(point.lag_seconds.get(item.source, 0.0), item.lag_seconds)
+        for capture in status.sources:
+            point.changes_per_second[capture.source] += capture.changes_per_second
+            point.written_bytes_per_second[capture.source] += capture.written_bytes_per_second
+        return point
+
+
+class Monitor:
+    def __init__(self, config: Config, storage: PipelineStorage) -> None:
+        self.config = config
+        self.status = PipelineStatus(storage.pipeline_id, time.time(), False, ())
+        self.history: tuple[HistoryPoint, ...] = ()
+        self.definitions: tuple[ViewDefinition, ...] = ()
+        self._storage = storage
+        self._sampler = StatusSampler(config)
+        self._get_membership: Callable[[], Membership | None] = lambda: None
+        self._coordinator_address = ""
+        self._sampled_at = time.monotonic()
+
+    @property
+    def is_live(self) -> bool:
+        """Whether the coordinator's event loop still runs."""
+        return time.monotonic() - self._sampled_at < _LIVENESS_TIMEOUT
+
+    def attach_coordinator(self, address: Address, get_membership: Callable[[], Membership | None]) -> None:
+        """`get_membership` returns None while the coordinator is a standby."""
+        self._coordinator_address, self._get_membership = str(address), get_membership
+
+    async def run(self, page_url: str) -> None:
+        publication: asyncio.Future[None] | None = None
+        while True:
+            self._sample_status(page_url)
+            if self.status.is_running and (publication is None or publication.done()):
+                publication = asyncio.ensure_future(asyncio.to_thread(self._publish_status))
+            await asyncio.sleep(SAMPLE_INTERVAL)
+
+    def _sample_status(self, page_url: str) -> None:
+        now, pipeline_id, self._sampled_at = time.time(), self._storage.pipeline_id, time.monotonic()
+        membership, definitions = self._get_membership(), self.definitions
+        if membership is None:
+            self.status = PipelineStatus(pipeline_id, now, False, ())
+            return
+        self.status = PipelineStatus(
+            pipeline_id,
+            now,
+            True,
+            tuple(self._sampler.sample_views(membership, definitions, now)),
+            tuple(self._sampler.sample_sources(membership, definitions, now)),
+            (NodeStatus("coordinator", self._coordinator_address), *list_nodes(membership)),
+            page_url,
+        )
+        self.history = (*self.history[1 - _HISTORY_LENGTH :], HistoryPoint.from_status(self.status))
+
+    def _publish_status(self) -> None:
+        """Store the status for `crossfeed status`, and learn the current catalog."""
+        metadata = self._storage.metadata
+        try:
+            self.definitions = (read_record(metadata, CATALOG_KEY, Catalog) or Catalog()).definitions
+            entry = metadata.get(STATUS_KEY)
+            metadata.compare_and_swap(
+                STATUS_KEY, entry.revision if entry else ABSENT, encode_status(self.status)
+            )
+        except TransientError as error:
+            _logger.debug("cannot publish the status: %s", error)

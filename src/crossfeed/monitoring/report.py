@@ -1,0 +1,111 @@
+"""The status of a pipeline at one moment. `crossfeed status --json` prints these structs."""
+
+import zlib
+from typing import Literal
+
+import msgspec
+
+from crossfeed.model.status import Freshness
+
+STATUS_KEY = "status"
+"""The metadata key under which the active coordinator publishes a `PipelineStatus` every second."""
+MAX_LAG_SECONDS = 60.0
+
+ViewState = Literal["backfilling", "fresh", "lagging", "stale"]
+
+
+class ShardPosition(msgspec.Struct, frozen=True):
+    """A view's committed position in one source shard."""
+
+    source: str
+    shard: int
+    generation: int
+    position: str
+    lag_seconds: float
+    status: Freshness
+
+
+class BackfillProgress(msgspec.Struct, frozen=True):
+    """`fraction` is None until every scan is planned, and `remaining_seconds` until a rate is known."""
+
+    row_count: int
+    fraction: float | None
+    remaining_seconds: float | None
+
+
+class BuildStatus(msgspec.Struct, frozen=True):
+    """One build of a view. An edited view has two until the new one is published."""
+
+    name: str
+    build: int
+    version: int | None
+    state: ViewState
+    error: str | None
+    backfill: BackfillProgress | None
+    positions: tuple[ShardPosition, ...]
+
+
+class CaptureStatus(msgspec.Struct, frozen=True):
+    """One source shard. Totals count from the start of its capture process.
+
+    Attributes:
+        lag_seconds: How far the stored log is behind the source. None before the first checkpoint.
+        written_byte_count: Compressed log segments, backfill chunks and connector state, as sent to the
+            object store. It excludes the traffic from the source to capture.
+        cost: The price of `written_byte_count` at the source's `egress_cost_per_gb`.
+    """
+
+    source: str
+    shard: int
+    error: str | None
+    lag_seconds: float | None
+    change_count: int
+    changes_per_second: float
+    written_byte_count: int
+    written_bytes_per_second: float
+    cost: float
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    role: str
+    address: str
+    detail: str = ""
+
+
+class PipelineStatus(msgspec.Struct, frozen=True):
+    """Without a running coordinator, only `views` is filled, from the committed records."""
+
+    pipeline_id: str
+    time: float
+    is_running: bool
+    views: tuple[BuildStatus, ...]
+    sources: tuple[CaptureStatus, ...] = ()
+    nodes: tuple[NodeStatus, ...] = ()
+    page_url: str | None = None
+    format_version: int = 1
+
+    def list_problems(self) -> list[str]:
+        """Return why the views are not all published and within `MAX_LAG_SECONDS` of their sources."""
+        if not self.is_running:
+            return ["no coordinator is active"]
+        published_names = {view.name for view in self.views if view.version is not None}
+        problems = []
+        for view in self.views:
+            if view.error:
+                problems.append(f"view {view.name!r} has stopped: {view.error}")
+            elif view.name not in published_names:
+                problems.append(f"view {view.name!r} is backfilling")
+            problems += [
+                f"view {view.name!r} is {item.lag_seconds:.0f} s behind source {item.source!r}"
+                for item in view.positions
+                if item.lag_seconds > MAX_LAG_SECONDS and not view.error
+            ]
+        return problems if self.views else ["the coordinator is starting"]
+
+
+def encode_status(status: PipelineStatus) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(status))
+
+
+def decode_status(data: bytes) -> PipelineStatus:
+    return msgspec.msgpack.decode(zlib.decompress(data), type=PipelineStatus)

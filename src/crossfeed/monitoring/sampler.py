@@ -1,0 +1,156 @@
+"""Turns what nodes report to the coordinator into a `PipelineStatus`. It does no I/O, and has no clock."""
+
+from collections import defaultdict, deque
+from collections.abc import Iterator, Mapping, Sequence
+
+from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.messages import CaptureCounters, CaptureReport
+from crossfeed.config.pipeline import Config
+from crossfeed.model.status import LAGGING_THRESHOLD
+from crossfeed.monitoring.report import (
+    BackfillProgress,
+    BuildStatus,
+    CaptureStatus,
+    NodeStatus,
+    ShardPosition,
+    ViewState,
+)
+from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
+
+_RATE_WINDOW_SECONDS = 10.0
+_BACKFILL_WINDOW_SECONDS = 120.0
+_BYTES_PER_GB = 1e9
+
+
+class RateEstimator:
+    """The mean rate at which a total has risen over the last `window_seconds`."""
+
+    def __init__(self, window_seconds: float) -> None:
+        self._window_seconds = window_seconds
+        self._samples: deque[tuple[float, float]] = deque()
+
+    def add_sample(self, now: float, total: float) -> float:
+        """Return the rate per second. A total that falls, as after a restart, begins a new window."""
+        if self._samples and (total < self._samples[-1][1] or now <= self._samples[-1][0]):
+            self._samples.clear()
+        self._samples.append((now, total))
+        while len(self._samples) > 2 and now - self._samples[1][0] >= self._window_seconds:
+            self._samples.popleft()
+        start_time, start_total = self._samples[0]
+        return (total - start_total) / (now - start_time) if now > start_time else 0.0
+
+
+def describe_build(
+    record: ViewRecord, error: str | None, now: float, backfill: BackfillProgress | None = None
+) -> BuildStatus:
+    if record.version is None:
+        return BuildStatus(record.name, record.build, None, "backfilling", error, backfill, ())
+    positions = []
+    for cursor in record.cursors:
+        lag = round(max(now - cursor.complete_at, 0.0), 3)
+        positions.append(
+            ShardPosition(
+                *cursor.shard_id,
+                cursor.position.generation,
+                cursor.text,
+                lag,
+                "stale" if error else "lagging" if lag > LAGGING_THRESHOLD else "fresh",
+            )
+        )
+    is_lagging = any(item.status == "lagging" for item in positions)
+    state: ViewState = "stale" if error else "lagging" if is_lagging else "fresh"
+    return BuildStatus(record.name, record.build, record.version, state, error, None, tuple(positions))
+
+
+class StatusSampler:
+    """Keeps the earlier samples that rates need."""
+
+    def __init__(self, config: Config) -> None:
+        self._config = config
+        self._change_rates: dict[ShardId, RateEstimator] = defaultdict(
+            lambda: RateEstimator(_RATE_WINDOW_SECONDS)
+        )
+        self._byte_rates: dict[ShardId, RateEstimator] = defaultdict(
+            lambda: RateEstimator(_RATE_WINDOW_SECONDS)
+        )
+        self._backfill_rates: dict[int, RateEstimator] = defaultdict(
+            lambda: RateEstimator(_BACKFILL_WINDOW_SECONDS)
+        )
+
+    def sample_views(
+        self, membership: Membership, definitions: Sequence[ViewDefinition], now: float
+    ) -> Iterator[BuildStatus]:
+        for definition in definitions:
+            if report := membership.view_reports.get(definition.build):
+                record, backfill = report.record, None
+                if record.version is None:
+                    backfill = self.estimate_backfill(definition, record, membership.captures, now)
+                yield describe_build(record, report.message if report.is_stopped else None, now, backfill)
+
+    def estimate_backfill(
+        self,
+        definition: ViewDefinition,
+        record: ViewRecord,
+        captures: Mapping[ShardId, CaptureReport],
+        now: float,
+    ) -> BackfillProgress:
+        """Count the reading and the joining of each chunk as equal units of work."""
+        backfills = [
+            captures[key].record.find_backfill(definition.build, table.name) if key in captures else None
+            for key, tables in definition.get_tables_by_shard().items()
+            for table in tables
+        ]
+        started = [item for item in backfills if item]
+        row_count = sum(item.row_count for item in started)
+        if record.cursors:
+            return BackfillProgress(row_count, 1.0, None)
+        if not all(item and item.chunk_count is not None for item in backfills):
+            return BackfillProgress(row_count, None, None)
+        done_count = sum(item.stored_chunk_count for item in started) + sum(
+            record.loaded_chunk_counts.values()
+        )
+        fraction = done_count / max(2 * sum(item.chunk_count or 0 for item in started), 1)
+        rate = self._backfill_rates[definition.build].add_sample(now, fraction)
+        return BackfillProgress(
+            row_count, round(fraction, 4), round((1 - fraction) / rate, 1) if rate else None
+        )
+
+    def sample_sources(
+        self, membership: Membership, definitions: Sequence[ViewDefinition], now: float
+    ) -> Iterator[CaptureStatus]:
+        for shard_id in sorted({key for item in definitions for key in item.get_tables_by_shard()}):
+            report, source = membership.captures.get(shard_id), self._config.sources.get(shard_id.source)
+            counters = report.counters if report else CaptureCounters()
+            has_checkpoint = report is not None and report.record.checkpoint is not None
+            # Before the first report the totals are unknown, and must not count as zero in a rate.
+            change_rate = self._change_rates[shard_id].add_sample(now, counters.change_count) if report else 0
+            byte_rate = (
+                self._byte_rates[shard_id].add_sample(now, counters.written_byte_count) if report else 0
+            )
+            yield CaptureStatus(
+                *shard_id,
+                membership.get_capture_error(shard_id),
+                round(max(now - report.record.complete_at, 0.0), 3) if report and has_checkpoint else None,
+                counters.change_count,
+                round(change_rate, 1),
+                counters.written_byte_count,
+                round(byte_rate, 1),
+                counters.written_byte_count / _BYTES_PER_GB * (source.egress_cost_per_gb if source else 0.0),
+            )
+
+
+def list_nodes(membership: Membership) -> Iterator[NodeStatus]:
+    """Yield the nodes that are connected to the coordinator. Standby coordinators and captures are not."""
+    for shard_id, connection in sorted(membership.capture_connections.items()):
+        if not connection.closed.is_set():
+            yield NodeStatus("capture", connection.peer_name, f"{shard_id.source} shard {shard_id.shard}")
+    primary_counts: dict[object, int] = defaultdict(int)
+    standby_counts: dict[object, int] = defaultdict(int)
+    for holders in membership.placement:
+        for index, worker in enumerate(holders):
+            (standby_counts if index else primary_counts)[worker] += 1
+    for worker in membership.workers:
+        detail = f"ranges: {primary_counts[worker]} primary, {standby_counts[worker]} standby"
+        yield NodeStatus("worker", str(worker.address), detail)
+    yield from (NodeStatus("gateway", connection.peer_name) for connection in membership.gateways)
+    yield from (NodeStatus("compactor", connection.peer_name) for connection in membership.compactors)

@@ -1,0 +1,128 @@
+"""The coordinator's read-only HTTP endpoint."""
+
+import logging
+import socket
+import socketserver
+import threading
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from importlib.resources import files
+from typing import Any
+
+import msgspec
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
+
+from crossfeed.config.monitoring import MonitoringConfig
+from crossfeed.model.addresses import Address, parse_address
+from crossfeed.model.errors import ConfigError
+from crossfeed.monitoring.metrics import format_metrics
+from crossfeed.monitoring.monitor import Monitor
+from crossfeed.monitoring.page import render_page
+
+_DEFAULT_ADDRESS = Address("127.0.0.1", 9433)
+_TEXT = "text/plain; charset=utf-8"
+_ASSET_TYPES = {"/page.css": "text/css", "/page.js": "text/javascript"}
+_SECURITY_POLICY = (
+    "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; img-src data:"
+)
+_logger = logging.getLogger(__name__)
+
+
+class MonitoringServer(socketserver.ThreadingTCPServer):
+    """Construction binds the address."""
+
+    allow_reuse_address = True
+    daemon_threads = True
+    request_queue_size = 64
+    monitor: Monitor
+
+    def __init__(self, address: Address) -> None:
+        self.address_family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
+        super().__init__(address, _RequestHandler)
+        self.address = Address(*self.socket.getsockname()[:2])
+
+    def start_serving(self, monitor: Monitor) -> str:
+        """Serve in a thread, and return the page's URL."""
+        self.monitor = monitor
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+        host = socket.gethostname() if self.address.host in ("0.0.0.0", "::") else self.address.host
+        url = f"http://{Address(host, self.address.port)}/"
+        _logger.info("status page: %s", url)
+        return url
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        _logger.exception("internal error in the monitoring endpoint")
+
+
+def bind_server(config: MonitoringConfig) -> MonitoringServer:
+    address = _DEFAULT_ADDRESS if config.listen is None else parse_address(config.listen)
+    try:
+        return MonitoringServer(address)
+    except OSError as error:
+        if config.listen is None:
+            return MonitoringServer(Address(address.host, 0))
+        raise ConfigError(
+            f"cannot listen on {address}: {error.strerror}", "Choose another address in monitoring.listen."
+        ) from None
+
+
+class _RequestHandler(BaseHTTPRequestHandler):
+    server: MonitoringServer
+    timeout = 10
+
+    def handle(self) -> None:
+        try:
+            super().handle()
+        except ConnectionError as error:
+            _logger.debug("a monitoring client disconnected: %s", error)
+
+    def log_message(self, format: str, *args: Any) -> None:
+        _logger.debug(format, *args)
+
+    def do_GET(self) -> None:
+        status, content_type, body = self._create_response(self.path.partition("?")[0])
+        self.send_response(status)
+        self.send_header("Content-Type", content_type)
+        self.send_header("Content-Length", str(len(body)))
+        self.send_header("Content-Security-Policy", _SECURITY_POLICY)
+        self.send_header("X-Content-Type-Options", "nosniff")
+        self.send_header("Cache-Control", "no-store")
+        self.end_headers()
+        if self.command != "HEAD":
+            self.wfile.write(body)
+
+    do_HEAD = do_GET
+
+    def _create_response(self, path: str) -> tuple[HTTPStatus, str, bytes]:
+        monitor = self.server.monitor
+        status = monitor.status
+        if self.server.address.is_loopback and not self._has_loopback_host():
+            # Otherwise a web site could read the page by resolving its own name to 127.0.0.1.
+            return HTTPStatus.FORBIDDEN, _TEXT, b"The Host header must be localhost or a loopback address.\n"
+        match path:
+            case "/":
+                page = render_page(monitor.config, status, monitor.history, monitor.definitions)
+                return HTTPStatus.OK, "text/html; charset=utf-8", page.encode()
+            case "/page.css" | "/page.js":
+                return HTTPStatus.OK, _ASSET_TYPES[path], (files(__package__) / path[1:]).read_bytes()
+            case "/status.json":
+                return HTTPStatus.OK, "application/json", msgspec.json.encode(status)
+            case "/metrics":
+                return HTTPStatus.OK, CONTENT_TYPE_PLAIN_0_0_4, format_metrics(status)
+            case "/health/live":
+                return _create_health_response([] if monitor.is_live else ["the event loop is blocked"])
+            case "/health/active":
+                return _create_health_response([] if status.is_running else ["this coordinator is a standby"])
+            case "/health/fresh":
+                return _create_health_response(status.list_problems() if monitor.is_live else ["no sample"])
+        return HTTPStatus.NOT_FOUND, _TEXT, b"Use /, /status.json, /metrics or /health/{live,active,fresh}.\n"
+
+    def _has_loopback_host(self) -> bool:
+        header = self.headers.get("Host", "localhost").lower()
+        host = header[1:].partition("]")[0] if header.startswith("[") else header.partition(":")[0]
+        return Address(host, 0).is_loopback
+
+
+def _create_health_response(problems: list[str]) -> tuple[HTTPStatus, str, bytes]:
+    status = HTTPStatus.SERVICE_UNAVAILABLE if problems else HTTPStatus.OK
+    return status, _TEXT, ("\n".join(problems or ["ok"]) + "\n").encode()
