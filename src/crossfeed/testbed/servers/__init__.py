@@ -5,6 +5,7 @@ from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.etcd import EtcdCluster
 from crossfeed.testbed.servers.minio import MinioServer
 from crossfeed.testbed.servers.mongo import MongoServer
+from crossfeed.testbed.servers.mongo_cluster import ShardedMongoCluster
 from crossfeed.testbed.servers.postgres import PostgresServer
 from crossfeed.testbed.servers.valkey import ValkeyServer
 
@@ -14,6 +15,7 @@ __all__ = [
     "MongoServer",
     "PostgresServer",
     "Server",
+    "ShardedMongoCluster",
     "ValkeyServer",
     "get_executable",
 ]

@@ -41,15 +41,17 @@ class MongoServer(Server):
         return f"mongodb://{LOOPBACK_HOST}:{self.port}/db?directConnection=true"
 
     def _build_command(self) -> Sequence[str | Path]:
+        return [get_executable("mongod"), *self._format_options({"dbpath": str(self.data_directory)})]
+
+    def _format_options(self, defaults: Settings) -> list[str]:
         settings = {
             "bind_ip": LOOPBACK_HOST,
             "port": self.port,
-            "dbpath": self.data_directory,
             "nounixsocket": "",
+            **defaults,
             **self.settings,
         }
         return [
-            get_executable("mongod"),
             *(f"--{name}" if value == "" else f"--{name}={value}" for name, value in settings.items()),
             *(f"--setParameter={name}={value}" for name, value in self.parameters.items()),
         ]
