@@ -58,6 +58,7 @@ def is_queue_full(connection):
         ),
         pytest.param("SELECT " + "(" * 5000 + "1" + ")" * 5000, "54001", id="deep parentheses"),
         pytest.param("SELECT 1" + " + 1" * 900, "54001", id="deep tree"),
+        pytest.param("SELECT 1" + ",1" * 2000, "54011", id="many columns"),
         pytest.param("SELECT 1" + ",1" * 200_000, "54001", id="many tokens"),
     ],
 )
@@ -73,7 +74,7 @@ def test_error_has_its_sqlstate_and_leaves_the_session_usable(connection, sql, s
     "sql",
     [
         "\ufeffselect COUNT(*)\r\nFROM Public.FREIGHT -- it's; a comment\r\n;;",
-        '/* nested /* ; */ \' */ SELECT count(*) FROM "crossfeed"."public"."freight" WHERE $a$;\'$a$ = E\';\\\'\'',
+        "/* /* ; */ ' */ SELECT count(*) FROM crossfeed.\"public\".freight WHERE $a$;'$a$ = E';\\''",
         "SELECT pg_catalog.count(*) FROM freight WHERE order_id <> ALL('{-1,-2}') AND 1-/**/-1 = 2",
         "(TABLE freight) LIMIT 0; SELECT count(*) FROM freight",
     ],
@@ -178,6 +179,14 @@ def test_full_queue_blocks_neither_apply_nor_status_and_cancel_frees_it(tmp_path
             with pytest.raises(errors.QueryCanceled, match="user request"):
                 query.result()
             assert fetch_count(busy) == 999
+
+
+def test_query_that_cannot_spill_is_canceled_while_the_writer_still_has_memory(tmp_path):
+    with Gateway(tmp_path, memory_limit="1GB") as gateway, gateway.connect() as connection:
+        with pytest.raises(errors.OutOfMemory, match="cannot be spilled"):
+            connection.execute("SELECT len(list(md5(i::text))) FROM range(1000000000000) t(i)")
+        load_view(gateway.database, "freight", FREIGHT_SQL)
+        assert fetch_count(connection) == 1000
 
 
 def test_disconnected_client_frees_its_slot(tmp_path):

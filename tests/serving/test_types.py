@@ -210,6 +210,10 @@ def test_cast_to_float_or_numeric_keeps_postgres_precision(connection):
     assert row == (16777217.0, decimal.Decimal("1.23456"))
 
 
+def test_bytea_literal_is_hexadecimal(connection):
+    assert connection.execute(r"SELECT '\x0102'::bytea").fetchone() == (b"\x01\x02",)
+
+
 def test_untyped_parameter_is_not_rounded_to_the_column_type(connection):
     assert connection.execute("SELECT count(*) FROM freight WHERE amount = %s", ["1.251"]).fetchone() == (0,)
     with pytest.raises(psycopg.errors.InvalidTextRepresentation):

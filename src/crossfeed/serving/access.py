@@ -20,6 +20,8 @@ from crossfeed.serving.tables import VIEW_SCHEMA
 
 Node = dict[str, Any]
 
+MAX_COLUMN_COUNT = 1664
+
 _TABLE_FUNCTIONS = {
     *("generate_series", "json_each", "json_tree", "range", "unnest"),
     *("pg_get_keywords", "pg_timezone_names"),
@@ -96,6 +98,7 @@ class _Checker:
         if "cte_map" in node:
             if node_type not in _READ_NODE_TYPES:
                 raise build_read_only_error(str(node_type).partition("_")[0])
+            check_column_count(len(node.get("select_list", ())))
             for entry in node["cte_map"].get("map", []):
                 self.visit(entry["value"], cte_names)
                 cte_names |= {fold_case(entry["key"])}
@@ -139,6 +142,12 @@ class _Checker:
         if name in _DENIED_FUNCTIONS or is_shadowed:
             raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for function {name}")
         self.references.calls_wait_for |= name == "wait_for"
+
+
+def check_column_count(column_count: int) -> None:
+    """DuckDB binds a select list in quadratic time, and cannot be interrupted meanwhile."""
+    if column_count > MAX_COLUMN_COUNT:
+        raise SqlError(SqlState.TOO_MANY_COLUMNS, f"a query can have at most {MAX_COLUMN_COUNT} columns")
 
 
 def build_undefined_table_error(name: str) -> SqlError:

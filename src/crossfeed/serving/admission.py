@@ -20,10 +20,12 @@ class Cancellation:
         self._error: SqlError | None = None
         self._deadline = math.inf
         self._interrupt: Callable[[], None] | None = None
+        self._interruptible_since = 0.0
 
     @property
-    def is_interruptible(self) -> bool:
-        return self._interrupt is not None
+    def running_seconds(self) -> float:
+        """The time spent in the current `allow_interrupt`, or 0 outside it."""
+        return time.monotonic() - self._interruptible_since if self._interrupt else 0.0
 
     def start_statement(self, timeout_seconds: float) -> None:
         """Start the timeout, and discard a cancel request that arrived between statements."""
@@ -52,6 +54,7 @@ class Cancellation:
     def allow_interrupt(self, interrupt: Callable[[], None]) -> Iterator[None]:
         """Call `interrupt` if the statement is canceled during the body, and then raise the cause."""
         self.raise_if_canceled()
+        self._interruptible_since = time.monotonic()
         self._interrupt = interrupt
         try:
             yield

@@ -58,8 +58,9 @@ ViewStates = Mapping[str, ViewState]
 class QueryDatabase:
     """The gateway's copy of the views. One thread calls the methods that change it.
 
-    A method that raises changes nothing. TransientError means that DuckDB ran out of memory, which it
-    shares with queries, so the same call may succeed later.
+    A method that raises changes nothing. TransientError means that DuckDB ran out of memory, so the
+    same call may succeed later. After a `duckdb.Error`, the cache must be discarded: a DELETE that ran
+    out of memory can leave rows that stay visible but can no longer be deleted.
     """
 
     def __init__(self, config: GatewayConfig, cache_directory: Path) -> None:

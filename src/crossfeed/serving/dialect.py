@@ -99,6 +99,9 @@ def _rewrite_expressions(tokens: list[Token]) -> Iterator[Token]:
                 tokens[index + 2].kind is TokenKind.STRING
             ):
                 text, length = f"to_{type_name}({tokens[index + 2].text}", 5
+            case [_, "::", "bytea", *_] if token.kind is TokenKind.STRING and token.value.startswith("\\x"):
+                # DuckDB would read only the first two digits as hexadecimal.
+                text = f" unhex({quote_literal(token.value[2:])})"
             case [_, "::", _, "[", "]", _] if _is_array_literal(token):
                 text = f"[{_format_elements(token)}]"
         yield token._replace(text=text)

@@ -1,6 +1,7 @@
 """Errors as PostgreSQL clients receive them."""
 
 import json
+import re
 from enum import StrEnum
 from typing import Any
 
@@ -48,6 +49,7 @@ class SqlState(StrEnum):
     TOO_MANY_CONNECTIONS = "53300"
     PROGRAM_LIMIT_EXCEEDED = "54000"
     STATEMENT_TOO_COMPLEX = "54001"
+    TOO_MANY_COLUMNS = "54011"
     OBJECT_NOT_IN_PREREQUISITE_STATE = "55000"
     QUERY_CANCELED = "57014"
     ADMIN_SHUTDOWN = "57P01"
@@ -99,7 +101,11 @@ def build_sql_error(exception_type: str, message: str) -> SqlError:
     """Return the PostgreSQL error for one of DuckDB's."""
     default = _STATES_BY_EXCEPTION_TYPE.get(exception_type.lower(), SqlState.DATA_EXCEPTION)
     state = next((state for text, state in _STATES_BY_MESSAGE.items() if text in message), default)
-    first_line, _, other_lines = message.partition("\n")
+    first_line, _, other_lines = re.sub(r"^[A-Za-z ]+ Error: ", "", message).partition("\n")
+    if state is SqlState.OUT_OF_MEMORY:
+        return SqlError(
+            state, f"out of memory: {first_line}", "narrow the query, or raise gateway.memory_limit"
+        )
     return SqlError(state, first_line, other_lines.strip() or None)
 
 

@@ -103,7 +103,7 @@ class Executor:
         if name and name in self.portals:
             raise SqlError(SqlState.DUPLICATE_CURSOR, f'cursor "{name}" already exists')
         self.close_portal(name)
-        if len(self.portals) >= MAX_PORTAL_COUNT:
+        if name and len(self.portals) >= MAX_PORTAL_COUNT:
             raise SqlError(
                 SqlState.PROGRAM_LIMIT_EXCEEDED, f"the session has {MAX_PORTAL_COUNT} open cursors"
             )

@@ -42,10 +42,17 @@ class SystemCatalog:
 
 @dataclass(frozen=True)
 class QueryLimits:
-    """How many queries of views run at once, and the memory beyond which each spills to disk."""
+    """What queries may use.
+
+    Attributes:
+        slot_count: How many queries of views run at once.
+        memory_bytes: The memory beyond which one query's sorts and hash tables spill to disk.
+        unspillable_bytes: The total for state that cannot spill, such as that of `list` and `median`.
+    """
 
     slot_count: int
     memory_bytes: int
+    unspillable_bytes: int
 
 
 def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
@@ -107,13 +114,24 @@ def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
 
 
 def get_query_limits(instance: duckdb.DuckDBPyConnection, config: GatewayConfig) -> QueryLimits:
-    """Return limits that leave half of the memory, and a share of the cores, to the writer."""
+    """Return limits that leave a third of the memory, and a share of the cores, to the writer."""
     [(thread_count, memory_bytes)] = instance.execute(
         "SELECT system.current_setting('threads'), "
         "parse_formatted_bytes(system.current_setting('memory_limit'))"
     ).fetchall()
     slot_count = config.max_concurrent_queries or max(2, thread_count // 2)
-    return QueryLimits(slot_count, memory_bytes // 2 // slot_count)
+    return QueryLimits(slot_count, memory_bytes // 3 // slot_count, memory_bytes // 3)
+
+
+def has_exceeded_memory(cursor: duckdb.DuckDBPyConnection, limits: QueryLimits) -> bool:
+    """Return whether state that cannot spill is past its limit, which DuckDB does not enforce itself."""
+    try:
+        rows = cursor.execute(
+            "SELECT memory_usage_bytes FROM duckdb_memory() WHERE tag = 'ALLOCATOR'"
+        ).fetchall()
+    except duckdb.OutOfMemoryException:
+        return True
+    return bool(rows[0][0] > limits.unspillable_bytes)
 
 
 def open_cursor(instance: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyConnection:

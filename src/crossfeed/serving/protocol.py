@@ -141,6 +141,8 @@ class ClientSocket:
 
     def _fill_input(self, length: int) -> None:
         while len(self._input) < length:
+            if self.deadline is not None and time.monotonic() > self.deadline:
+                raise TimeoutError
             self._set_timeout()
             if not (data := self.socket.recv(_BUFFER_BYTES)):
                 raise ConnectionResetError("the client closed the connection")

@@ -20,7 +20,12 @@ import pyarrow as pa
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving import pg_types, status
-from crossfeed.serving.access import QueryReferences, build_undefined_table_error, check_query
+from crossfeed.serving.access import (
+    QueryReferences,
+    build_undefined_table_error,
+    check_column_count,
+    check_query,
+)
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, AdmissionQueue, Cancellation
 from crossfeed.serving.commands import Query
 from crossfeed.serving.database import QueryDatabase, ViewStates
@@ -360,6 +365,7 @@ class _ChunkEncoder:
 
 def _describe_relation(relation: duckdb.DuckDBPyRelation, references: QueryReferences) -> list[ResultColumn]:
     names = relation.columns
+    check_column_count(len(names))
     if len(references.column_names) == len(names):
         names = [name or default for name, default in zip(references.column_names, names, strict=True)]
     return [

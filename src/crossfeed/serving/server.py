@@ -22,7 +22,8 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, AdmissionQueue, Cancellation
 from crossfeed.serving.database import QueryDatabase
-from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
+from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, build_sql_error
+from crossfeed.serving.instance import has_exceeded_memory
 from crossfeed.serving.protocol import ClientSocket
 from crossfeed.serving.reader import ReaderContext
 from crossfeed.serving.session import Session
@@ -68,8 +69,9 @@ async def serve_clients(
             asyncio.create_task(server.accept_clients(stack.enter_context(listener)))
             for listener in _open_listeners(host, port)
         ]
+        tasks += [asyncio.create_task(server.watch_statements()), asyncio.create_task(server.watch_memory())]
         try:
-            await asyncio.gather(server.watch_statements(), *tasks)
+            await asyncio.gather(*tasks)
         finally:
             for task in tasks:
                 task.cancel()
@@ -135,10 +137,27 @@ class _Server:
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             for connection in list(self._connections.values()):
-                if connection.cancellation.is_interruptible and _has_disconnected(connection.client):
+                if connection.cancellation.running_seconds and _has_disconnected(connection.client):
                     error = FatalSqlError(SqlState.QUERY_CANCELED, "the client closed the connection")
                     connection.cancellation.cancel_statement(error)
                 connection.cancellation.interrupt_if_canceled()
+
+    async def watch_memory(self) -> None:
+        """Cancel the longest-running statement before queries take the memory that the writer needs."""
+        database = self._context.database
+        with database.open_cursor() as cursor:
+            while True:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+                cancellations = [connection.cancellation for connection in list(self._connections.values())]
+                oldest = max(cancellations, key=lambda item: item.running_seconds, default=None)
+                if (
+                    oldest
+                    and oldest.running_seconds > POLL_INTERVAL_SECONDS
+                    and (has_exceeded_memory(cursor, database.query_limits))
+                ):
+                    oldest.cancel_statement(
+                        build_sql_error("out of memory", "the query's state cannot be spilled to disk")
+                    )
 
     async def close_connections(self) -> None:
         error = FatalSqlError(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down")
