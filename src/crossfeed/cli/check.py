@@ -13,10 +13,10 @@ from crossfeed.cluster.network import Network
 from crossfeed.config.pipeline import Config
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError, TransientError
+from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.planner.references import find_references
 from crossfeed.serving.startup import Authenticator
-from crossfeed.sources.warehouse import match_name
 from crossfeed.storage.pipeline_storage import PipelineStorage, create_pipeline_id, open_existing_storage
 from crossfeed.storage.records import Catalog, ShardId, ViewDefinition
 from crossfeed.storage.s3 import S3ObjectStore

@@ -19,8 +19,8 @@ from crossfeed.cluster.catalog import SourceCatalog
 from crossfeed.cluster.lease import LEASE_DURATION
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
+from crossfeed.model.names import match_name
 from crossfeed.monitoring.report import STATUS_KEY
-from crossfeed.sources.warehouse import match_name
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage

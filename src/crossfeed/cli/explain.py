@@ -5,9 +5,9 @@ import textwrap
 from crossfeed.cluster.catalog import SourceCatalog, compute_sql_digest, compute_table_digests
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.names import match_name
 from crossfeed.planner.explain import format_plan
 from crossfeed.planner.planner import plan_view
-from crossfeed.sources.warehouse import match_name
 from crossfeed.storage.pipeline_storage import PipelineStorage, create_pipeline_id, open_existing_storage
 from crossfeed.storage.records import Catalog, ViewDefinition, read_view_snapshot
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.names import match_name
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.planner.planner import plan_view
@@ -71,7 +72,7 @@ class SourceCatalog:
 
     def describe_table(self, typed_source_name: str, name_parts: Sequence[str]) -> TableDescription:
         """Describe the union of a table's shards, which must all have the same schema."""
-        source_name = next((n for n in self._config.sources if n.lower() == typed_source_name.lower()), None)
+        source_name = match_name(typed_source_name, self._config.sources)
         if source_name is None:
             raise ConfigError(
                 f"there is no source named {typed_source_name!r}",

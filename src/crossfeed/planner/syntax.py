@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from typing import Any
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.names import find_name_matches
 
 Node = dict[str, Any]
 
@@ -77,7 +78,7 @@ def get_common_table_expressions(select: Node) -> dict[str, Node]:
 
 def find_view_name(name: str, view_names: Collection[str]) -> str:
     """Return the configured spelling of the view that the unqualified table `name` refers to."""
-    matches = [name] if name in view_names else [view for view in view_names if view.lower() == name.lower()]
+    matches = find_name_matches(name, view_names)
     if not matches:
         raise ConfigError(
             f'"{name}" is not a view or a common table expression',

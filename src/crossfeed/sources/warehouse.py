@@ -14,20 +14,13 @@ import pyarrow as pa
 
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError
+from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.base import LogBatch, ShardContext, SourceSession
 
 BATCH_BYTE_COUNT = 32 << 20
 RELOAD_HINT = "Crossfeed must load the table again: start the pipeline with empty storage."
-
-
-def match_name(name: str, candidates: Collection[str]) -> str | None:
-    """Return the candidate that equals `name`, or else the only one that differs in letter case."""
-    if name in candidates:
-        return name
-    matches = [candidate for candidate in candidates if candidate.lower() == name.lower()]
-    return matches[0] if len(matches) == 1 else None
 
 
 def resolve_primary_key(

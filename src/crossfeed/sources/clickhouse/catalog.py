@@ -9,10 +9,11 @@ import pyarrow as pa
 from clickhouse_connect.driver.binding import format_str
 
 from crossfeed.model.errors import ConfigError, CrossfeedError
+from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.clickhouse.client import Client, quote_name
 from crossfeed.sources.clickhouse.types import TypeMapping, map_type
-from crossfeed.sources.warehouse import check_column_types, match_name
+from crossfeed.sources.warehouse import check_column_types
 
 # Other engines do not read one snapshot, or, like Kafka, consume the rows that they return.
 _SUPPORTED_ENGINE_PATTERN = re.compile(r"\w*MergeTree|Memory|Log|TinyLog|StripeLog")

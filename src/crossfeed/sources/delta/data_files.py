@@ -14,11 +14,12 @@ from numpy.typing import NDArray
 from pyroaring import BitMap64
 
 from crossfeed.model.errors import DataError
+from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.actions import DataFile, DeletionVector
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.schema import DeltaColumn
-from crossfeed.sources.warehouse import format_as_text, match_name, open_cursor
+from crossfeed.sources.warehouse import format_as_text, open_cursor
 
 _DECODED_BATCH_BYTE_COUNT = 4 << 20
 _CHANGE_TYPE_COLUMN = "_change_type"

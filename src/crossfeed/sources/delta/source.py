@@ -9,13 +9,14 @@ from deltalake.exceptions import TableNotFoundError
 
 from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError
+from crossfeed.model.names import match_name
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
 from crossfeed.sources.delta.data_files import DataFileReader
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.session import DeltaSession
 from crossfeed.sources.delta.snapshot import Snapshot
-from crossfeed.sources.warehouse import match_name, resolve_primary_key
+from crossfeed.sources.warehouse import resolve_primary_key
 
 _URL_PATTERN = re.compile(r"file:///.*|s3a?://[\w.-]+(/[^?@]*)?")
 

@@ -6,6 +6,7 @@ from typing import Any
 
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.model.names import match_name
 from crossfeed.model.positions import Checkpoint, LogOffset
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.sources.base import (
@@ -23,7 +24,6 @@ from crossfeed.sources.mongodb.client import Client, Cursor
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout, build_schema
 from crossfeed.sources.mongodb.log import LogReader
-from crossfeed.sources.warehouse import match_name
 
 _MIN_WIRE_VERSION = 21  # MongoDB 7.0, the first major release with `disambiguatedPaths`.
 

@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from crossfeed.config.sources import ValkeyConfig
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.names import find_name_matches
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
 from crossfeed.sources.valkey.client import Client
@@ -49,9 +50,7 @@ class ValkeySource(Source[ValkeyConfig]):
 
     def _resolve_table_name(self, name: str) -> str:
         declared = self.context.config.tables
-        if name in declared:
-            return name
-        matches = [candidate for candidate in declared if candidate.lower() == name.lower()]
+        matches = find_name_matches(name, declared)
         if len(matches) == 1:
             return matches[0]
         if matches:
