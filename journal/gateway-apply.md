@@ -50,9 +50,9 @@ Wrong guess: that a checkpoint in another thread would let writes continue. It h
 that table (DuckDB pull request 25988 describes this). So the checkpoint is kept short, and the long work, the
 sorted copy, goes to a second table that takes no such lock. `compaction.py` has the argument for its exactness.
 
-Soak with uniform keys, back-to-back deltas and two readers that checked the row count in every snapshot: over the
-first 15M rows replaced, the process stayed between 0.8 and 1.3 GB and the file levelled off at 783 MB (257 MB when
-loaded). The worst apply took 1.5 s, on a machine at load 99. That is about 4 minutes of peak traffic; no run of
+Soak with uniform keys, back-to-back deltas and two readers that checked the row count in every snapshot: over
+21M rows replaced, the process stayed between 0.8 and 1.3 GB and the file levelled off near 800 MB (257 MB when
+loaded). The worst apply took 1.5 s, on a machine at load 99. That is about 6 minutes of peak traffic; no run of
 hours has been made.
 
 ## Protecting the writer from queries
