@@ -222,7 +222,7 @@ def test_diff_does_not_keep_a_value_that_the_log_never_reports(replica, writer):
     replica.apply_diff(stored_rows, parts)
 
 
-def test_table_reader_needs_no_session(replica, store, writer):
+def test_table_reader_and_head_check_need_no_session(replica, store, writer):
     writer.commit({1: (1, "a"), 2: (1, "a"), 3: None})
     replica.backfill()
     writer.commit({1: (1, "b"), 2: None, 3: (1, "a")})
@@ -235,7 +235,9 @@ def test_table_reader_needs_no_session(replica, store, writer):
     assert differences.missing["id"].to_pylist() == [3]
     assert differences.extra["id"].to_pylist() == [2]
     assert sorted(differences.changed["id"].to_pylist()) == [COUNTER_KEY, 1]
-    replica.catch_up()
+    has_reached = store.source.create_head_check(store.table, replica.checkpoint.position)
+    assert not has_reached(replica.checkpoint.position)
+    replica.read_until(lambda: has_reached(replica.checkpoint.position))
     assert replica.number == writer.acknowledged_number
 
 

@@ -36,12 +36,17 @@ def describe_origin(definition: ViewDefinition, catalog: Catalog) -> str:
     return "new, so the next start builds it"
 
 
+def select_view_names(config: Config, view_name: str | None) -> list[str]:
+    """Return the configured spelling of `view_name`, or all views if it is None."""
+    if view_name is None:
+        return list(config.views)
+    if (name := match_name(view_name, config.views)) is None:
+        raise ConfigError(f"there is no view named {view_name!r}", f"Use one of: {', '.join(config.views)}.")
+    return [name]
+
+
 def format_view_plans(config: Config, view_name: str | None) -> str:
-    names = list(config.views)
-    if view_name is not None:
-        if (name := match_name(view_name, names)) is None:
-            raise ConfigError(f"there is no view named {view_name!r}", f"Use one of: {', '.join(names)}.")
-        names = [name]
+    names = select_view_names(config, view_name)
     storage = open_existing_storage(config)
     catalog = read_catalog(storage)
     sources = SourceCatalog(config, storage.pipeline_id if storage else create_pipeline_id())

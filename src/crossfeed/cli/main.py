@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from crossfeed.cli import operations, pipeline, testbed
+from crossfeed.cli import operations, pipeline, testbed, verify
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
 
 app = typer.Typer(
@@ -20,6 +20,7 @@ app.command("explain")(operations.explain_views)
 app.command("run")(pipeline.run_pipeline)
 app.command("node")(pipeline.run_node)
 app.command("status")(operations.show_status)
+app.command("verify")(verify.verify_views)
 app.command("drop")(operations.drop_pipeline)
 app.command("demo")(testbed.run_demo)
 app.command("benchmark")(testbed.run_benchmark)

@@ -7,6 +7,9 @@ import pyarrow as pa
 
 from crossfeed.model.types import get_arrow_type
 
+HIDDEN_COLUMN_PREFIX = "__crossfeed_"
+"""Starts the name of a column that a connector adds, and that view SQL does not see."""
+
 
 class Column(msgspec.Struct, frozen=True):
     """A column whose `type` is a canonical DuckDB type."""

@@ -13,7 +13,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.model.schema import Column, TableDescription
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableDescription
 from crossfeed.planner.expressions import bind_expression
 from crossfeed.planner.join_keys import build_keys
 from crossfeed.planner.logical import Block, LeftJoin, Predicate, Scan
@@ -34,7 +34,6 @@ DescribeTable = Callable[[str, Sequence[str]], TableDescription]
 
 MAX_RELATION_COUNT = 256
 NULL_TYPE = '"NULL"'
-_HIDDEN_COLUMN_PREFIX = "__crossfeed_"
 
 
 @dataclass(frozen=True)
@@ -161,7 +160,7 @@ class Binder:
         values: dict[str, Scalar | ConfigError] = {
             name: Scalar.from_variable(variable)
             for name, variable in variables.items()
-            if not name.startswith(_HIDDEN_COLUMN_PREFIX)
+            if not name.startswith(HIDDEN_COLUMN_PREFIX)
         }
         for name, reason in table.unsupported_columns.items():
             values[name] = ConfigError(

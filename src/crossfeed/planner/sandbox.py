@@ -77,7 +77,7 @@ class Sandbox:
 
     def create_table(self, path: Sequence[str], columns: Sequence[Column]) -> list[str]:
         """Create an empty table for the name `source.[schema.]table` in `path`, and return its own path."""
-        catalog = f"{path[0]}_source" if path[0].lower() in _RESERVED_CATALOGS else path[0]
+        catalog = get_catalog_name(path[0])
         names = [quote_identifier(name) for name in (catalog, *path[1:])]
         self.fetch_rows(f"ATTACH IF NOT EXISTS ':memory:' AS {names[0]}")
         if len(names) == 3:
@@ -103,6 +103,11 @@ class Sandbox:
         if type_id == "DECIMAL":
             return f"DECIMAL({details['width']},{details['scale']})"
         return None if details else normalize_type(type_id)
+
+
+def get_catalog_name(source_name: str) -> str:
+    """Return the name of the DuckDB catalog that stands for a source."""
+    return f"{source_name}_source" if source_name.lower() in _RESERVED_CATALOGS else source_name
 
 
 def build_empty_query(columns: Sequence[Column]) -> str:

@@ -25,7 +25,7 @@ any error the caller closes the session, and opens another at the last durable c
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
@@ -34,7 +34,7 @@ import pyarrow as pa
 
 from crossfeed.config.sources import BaseSourceConfig
 from crossfeed.model.changes import Changes
-from crossfeed.model.positions import Checkpoint, LogOffset
+from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.sources.checksums import TableChecksums
 from crossfeed.sources.rate_limit import RateLimiter
@@ -195,7 +195,13 @@ class ShardContext(Generic[ConfigT]):
 
 
 class Source(ABC, Generic[ConfigT]):
-    """One source shard. Construction does no I/O, and only sessions keep connections open."""
+    """One source shard. Construction does no I/O, and only sessions keep connections open.
+
+    Attributes:
+        logs_every_write: False if the log has only the net changes between checkpoints.
+    """
+
+    logs_every_write = False
 
     def __init__(self, context: ShardContext[ConfigT]) -> None:
         self.context = context
@@ -219,6 +225,13 @@ class Source(ABC, Generic[ConfigT]):
     @abstractmethod
     def open_table_reader(self, table: TableSchema) -> AbstractContextManager[TableReader]:
         """Read the live table without a session. Each read includes every commit that is visible by now."""
+
+    @abstractmethod
+    def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
+        """Return a test of whether a position includes every commit to `table` that is visible by now.
+
+        It serves a process that has no session. `position` is the durable one of the process that does.
+        """
 
     def drop(self) -> None:
         """Remove everything that sessions of this pipeline have created in the source."""

@@ -36,6 +36,7 @@ def test_every_type_matches_and_distinct_values_do_not(database):
     ("key_type", "key", "has_ranges"),
     [
         ("bigint", "n * 7 - 500", True),
+        ("bigint", "(n - 500)::int8 << 53", True),
         ("uuid", "md5(n::text)::uuid", True),
         ('text COLLATE "und-x-icu"', "chr(65 + n % 58) || n", False),
         ("numeric", "n / 10.0", False),

@@ -1,10 +1,11 @@
 """The entry point of the ClickHouse connector."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.positions import Position
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
 from crossfeed.sources.warehouse import resolve_primary_key
@@ -51,3 +52,7 @@ class ClickHouseSource(Source[ClickHouseConfig]):
     def open_table_reader(self, table: TableSchema) -> Iterator[LiveChecksums]:
         with closing(Client(self.context)) as client:
             yield LiveChecksums(client, table)
+
+    def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
+        # The poll after `position` may have started already.
+        return lambda later: later.offset >= position.offset + 2

@@ -1,7 +1,7 @@
 """The entry point of the Delta Lake connector."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 import pyarrow as pa
@@ -10,6 +10,7 @@ from deltalake.exceptions import TableNotFoundError
 from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError
 from crossfeed.model.names import match_name
+from crossfeed.model.positions import Position
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
 from crossfeed.sources.delta.data_files import DataFileReader
@@ -56,6 +57,10 @@ class DeltaSource(Source[DeltaConfig]):
         with snapshot.directory.translate_errors():
             reader = DataFileReader(snapshot.directory, table, snapshot.columns)
             yield (rows for file, _ in snapshot.list_files() for rows in reader.read_rows(file, 0, None))
+
+    def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
+        head = self._load_snapshot(TableDirectory(self.context, table.name)).version
+        return lambda later: int(later.table_texts.get(table.name, -1)) >= head
 
     def _find_directory(self, name: str) -> TableDirectory:
         if "://" in self.context.url and not _URL_PATTERN.fullmatch(self.context.url):

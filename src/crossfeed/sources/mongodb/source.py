@@ -1,13 +1,13 @@
 """The MongoDB connector's entry points and prerequisites."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.names import match_name
-from crossfeed.model.positions import Checkpoint, LogOffset
+from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.sources.base import (
     DEFAULT_CHUNK_ROW_COUNT,
@@ -30,6 +30,8 @@ _MIN_WIRE_VERSION = 21  # MongoDB 7.0, the first major release with `disambiguat
 
 class MongoSource(Source[MongoConfig]):
     """One database of one replica set. Capture creates nothing in it."""
+
+    logs_every_write = True
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         schema = build_schema(self.context, self._find_declared_name(".".join(name_parts)))
@@ -58,6 +60,11 @@ class MongoSource(Source[MongoConfig]):
     def open_table_reader(self, table: TableSchema) -> Iterator[MongoChecksums]:
         with Client(self.context) as client:
             yield MongoChecksums(client, CollectionLayout(self.context, table), DEFAULT_CHUNK_ROW_COUNT)
+
+    def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
+        with Client(self.context) as client:
+            head = client.fetch_head(table.name)
+        return lambda later: later.offset >= head
 
     def _find_declared_name(self, name: str) -> str:
         declared = self.context.config.tables

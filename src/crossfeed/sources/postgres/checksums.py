@@ -62,7 +62,10 @@ _INTERVAL_FIELDS = (
     "{'microseconds': (hour(value) * 60 + minute(value)) * 60000000 + microsecond(value), "
     "'days': day(value), 'months': year(value) * 12 + month(value)}"
 )
-_ORDERED_FORMATS = ("int2", "int4", "int8", "oid", "uuid")
+_INTEGER_FORMATS = ("int2", "int4", "int8", "oid")
+_ORDERED_FORMATS = (*_INTEGER_FORMATS, "uuid")
+# A key's hash need only spread keys evenly, so integers take a multiplication instead of MD5.
+_MULTIPLIER, _MODULUS = 1_583_458_089, 2**31 - 1
 _TIMEOUT_SECONDS_PER_ROW = 50e-6
 
 
@@ -86,6 +89,9 @@ class PostgresChecksums(TableChecksums):
                 descriptors = backfill.plan_chunks(connection, self._range_table, leaf_oids, range_row_count)
                 self._ranges = [msgspec.json.decode(data, type=backfill.KeyRange) for data in descriptors]
         self.range_count = len(self._ranges)
+        self._has_integer_key = all(
+            self._types[name].wire_format in _INTEGER_FORMATS for name in table.primary_key
+        )
 
     def assign_ranges(self, rows: pa.Table) -> Indexes:
         if self.range_count == 1:
@@ -95,14 +101,20 @@ class PostgresChecksums(TableChecksums):
         return count_preceding_bounds(values, bounds.cast(values.type))
 
     def hash_keys(self, rows: pa.Table) -> Hashes:
-        return self._hash_columns(rows, self._table.primary_key)
+        if not self._has_integer_key:
+            return self._hash_columns(rows, self._table.primary_key)
+        hashes = np.zeros(rows.num_rows, np.int64)
+        for column in get_arrays(rows, self._table.primary_key):
+            keys = column.cast(pa.int64()).to_numpy()
+            hashes = (hashes + ((keys ^ (keys >> 31)) & _MODULUS)) * _MULTIPLIER % _MODULUS
+        return hashes.astype(np.uint64)
 
     def hash_rows(self, rows: pa.Table) -> Hashes:
         return self._hash_columns(rows, self._table.arrow_schema.names)
 
     def fetch_differing_buckets(self, range_index: int, sums: Hashes, add_rows: AddRows) -> Mask:
         table = self._table
-        bucket = f"mod({self._format_hash(table.primary_key)}, {len(sums)})"
+        bucket = f"mod({self._format_key_hash()}, {len(sums)})"
         timeout = LONG_TIMEOUT_SECONDS + len(sums) * BUCKET_ROW_COUNT * _TIMEOUT_SECONDS_PER_ROW
         packed_sums = (sums % np.uint64(1 << SUM_BITS)).astype(">u8").tobytes()
         with self._pool.acquire() as connection:
@@ -130,6 +142,15 @@ class PostgresChecksums(TableChecksums):
                 for rows in backfill.copy_rows(connection, decoder, condition, timeout):
                     add_rows(rows)
         return differs
+
+    def _format_key_hash(self) -> str:
+        if not self._has_integer_key:
+            return self._format_hash(self._table.primary_key)
+        text = "0"
+        for name in self._table.primary_key:
+            key = f"{quote_identifier(name)}::int8"
+            text = f"mod(({text} + (({key} # ({key} >> 31)) & {_MODULUS})) * {_MULTIPLIER}, {_MODULUS})"
+        return text
 
     def _format_hash(self, names: Sequence[str]) -> str:
         fields = ", ".join(_format_field(quote_identifier(name), self._types[name]) for name in names)

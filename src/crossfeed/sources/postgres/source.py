@@ -1,9 +1,10 @@
 """The connector's entry point."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import PostgresConfig
+from crossfeed.model.positions import Position
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Source, SourceSession
 from crossfeed.sources.postgres.catalog import fetch_catalog
@@ -14,10 +15,13 @@ from crossfeed.sources.postgres.publication import drop_publication
 from crossfeed.sources.postgres.session import PostgresSession
 from crossfeed.sources.postgres.slot import drop_slot
 from crossfeed.sources.postgres.tables import describe_table
+from crossfeed.sources.postgres.transactions import fetch_head_lsn
 
 
 class PostgresSource(Source[PostgresConfig]):
     """One PostgreSQL database, captured through a publication and a logical replication slot."""
+
+    logs_every_write = True
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         with self._connect() as connection:
@@ -35,6 +39,11 @@ class PostgresSource(Source[PostgresConfig]):
     def open_table_reader(self, table: TableSchema) -> Iterator[PostgresChecksums]:
         with closing(ConnectionPool(self.context)) as pool:
             yield PostgresChecksums(pool, table, DEFAULT_CHUNK_ROW_COUNT)
+
+    def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
+        with self._connect() as connection:
+            head = fetch_head_lsn(connection)
+        return lambda later: later.offset >= head
 
     def drop(self) -> None:
         with self._connect() as connection:

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import hiredis
 import pyarrow as pa
@@ -10,6 +10,7 @@ import pyarrow as pa
 from crossfeed.config.sources import ValkeyConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.names import find_name_matches
+from crossfeed.model.positions import Position
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
 from crossfeed.sources.valkey.client import Client
@@ -47,6 +48,12 @@ class ValkeySource(Source[ValkeyConfig]):
     def open_table_reader(self, table: TableSchema) -> Iterator[Iterator[pa.Table]]:
         with contextlib.closing(Client(self.context)) as client:
             yield _scan_rows(client, TableLayout(self.context, table.name, table.columns))
+
+    def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
+        with contextlib.closing(Client(self.context)) as client:
+            info = client.fetch_info("replication")
+        prefix, head = f"{info['master_replid']}:", int(info["master_repl_offset"])
+        return lambda later: later.text.startswith(prefix) and later.offset >= head
 
     def _resolve_table_name(self, name: str) -> str:
         declared = self.context.config.tables

@@ -1,0 +1,110 @@
+"""A local copy of the segments that capture stores while a verification runs.
+
+Capture deletes a segment a second or more after every view has applied it. Verification does not hold that
+up. It copies segments as they are registered, and reports a gap if it was too late for one that it needs.
+"""
+
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from crossfeed.model.changes import Changes
+from crossfeed.model.errors import TransientError
+from crossfeed.model.positions import Position
+from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
+from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import CaptureRecord, Cursor, ShardId
+from crossfeed.storage.segments import read_changes, read_segment
+
+_POLL_INTERVAL = 0.1
+
+
+class IncompleteLogError(TransientError):
+    """The copy does not have every change since a cursor. A newer version may not need the missing ones."""
+
+
+class LogCopy:
+    """Copies one shard's segments in a thread, from construction until `close`."""
+
+    def __init__(self, storage: PipelineStorage, shard_id: ShardId, directory: Path, label: str) -> None:
+        self._storage = storage
+        self._shard_id = shard_id
+        self._label = label
+        self._objects = LocalObjectStore(directory)
+        self._names: dict[int, str] = {}
+        self._next_sequence = 0
+        self._position: Position | None = None  # All segments up to it are copied or lost.
+        self._is_closed = threading.Event()
+        self._copy_new_segments()
+        self._thread = threading.Thread(target=self._copy_until_closed, daemon=True)
+        self._thread.start()
+
+    def fetch_position(self) -> Position:
+        """Return capture's durable position."""
+        checkpoint = self._fetch_record().checkpoint
+        if checkpoint is None:
+            raise IncompleteLogError(f"{self._label} is not being captured")
+        return checkpoint.position
+
+    def wait_until(
+        self, cursor: Cursor, has_reached: Callable[[Position], bool], stall_timeout: float
+    ) -> None:
+        """Wait until the log of `cursor` is copied up to a position that satisfies `has_reached`."""
+        position, deadline = None, 0.0
+        while True:
+            if self._position != position or not deadline:
+                position, deadline = self._position, time.monotonic() + stall_timeout
+            if position and position.generation > cursor.position.generation:
+                raise IncompleteLogError(f"the log of {self._label} has been replaced")
+            if position and position.log_offset >= cursor.position.log_offset and has_reached(position):
+                return
+            if time.monotonic() > deadline:
+                raise TransientError(
+                    f"{self._label} differs from its mirror, but capture has not advanced for "
+                    f"{stall_timeout:g} seconds, so the changes may be waiting in the log",
+                    "Start the pipeline, or see why it has stopped with `crossfeed status`.",
+                )
+            time.sleep(_POLL_INTERVAL)
+
+    def read_changes(self, cursor: Cursor, table_name: str) -> Iterator[Changes]:
+        """Yield the copied changes to a table after `cursor`."""
+        for sequence in range(cursor.sequence, self._next_sequence):
+            if sequence not in self._names:
+                raise IncompleteLogError(f"a segment of {self._label} was deleted before it could be read")
+            if part := read_segment(self._objects, self._names[sequence]).parts.get(table_name):
+                yield read_changes(self._objects, part.extent)
+
+    def close(self) -> None:
+        self._is_closed.set()
+        self._thread.join()
+
+    def _fetch_record(self) -> CaptureRecord:
+        record = read_record(self._storage.metadata, self._shard_id.key, CaptureRecord)
+        if record is None:
+            raise TransientError(f"{self._label} has no capture record")
+        return record
+
+    def _copy_until_closed(self) -> None:
+        while not self._is_closed.wait(_POLL_INTERVAL):
+            with suppress(TransientError):
+                self._copy_new_segments()
+
+    def _copy_new_segments(self) -> None:
+        record = self._fetch_record()
+        log = record.log
+        # A released segment can be read until it is collected, if the record still has its writer.
+        first_sequence = max(self._next_sequence or log.first_sequence, min(log.writers, default=(0, 0))[0])
+        for sequence in range(first_sequence, log.next_sequence):
+            name = log.get_name(sequence)
+            try:
+                self._objects.put(name, self._storage.objects.get(name))
+                self._names[sequence] = name
+            except ObjectNotFoundError:
+                if sequence >= self._fetch_record().log.first_sequence:
+                    raise
+            self._next_sequence = sequence + 1
+        self._next_sequence = log.next_sequence
+        self._position = record.checkpoint.position if record.checkpoint else None

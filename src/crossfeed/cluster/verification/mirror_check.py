@@ -1,0 +1,174 @@
+"""The comparison of one shard of a mirror with its live source.
+
+The mirror is at a position P, and the source is read later. Let H be a position past those reads. A value
+that the log does not write in `(P, H]` was the same in the source all that time, so if it differs, the
+mirror is wrong. A value that the log does write is replaced in a later version, whatever the mirror holds.
+So a difference is dropped exactly if the log writes that column of that row, or inserts or deletes the row.
+
+A log of net changes omits a value that changes and changes back between two checkpoints, and a commit may
+be in a log before queries see it. Therefore the source is read again, and a row is reported only if it
+differs every time, until several reads in a row have cleared no further row.
+"""
+
+from collections.abc import Iterator
+from contextlib import closing
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.cluster.verification.database import define_columns, insert_rows
+from crossfeed.cluster.verification.log_copy import LogCopy
+from crossfeed.cluster.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
+from crossfeed.columnar.arrays import compare_arrays, get_arrays
+from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableSchema
+from crossfeed.sources.base import Source
+from crossfeed.sources.checksums import ReadRows
+from crossfeed.sources.comparison import RowComparison, RowDifferences
+from crossfeed.sources.diff import collect_rows
+from crossfeed.sources.warehouse import coalesce_tables
+from crossfeed.storage.records import Cursor
+
+_NET_LOG_CONFIRMATION_COUNT = 4
+_DESCRIPTIONS = {
+    "missing": "in the source but not in the mirror",
+    "extra": "in the mirror but not in the source",
+    "changed": "with other values in the mirror than in the source",
+    "repeated": "in the mirror more than once",
+}
+
+
+class MirrorCheck:
+    """Keeps the rows that may differ in the table `suspects` of `database`.
+
+    It has the `kind` of difference and, for the column with index i, the source's value `c{i}`, the
+    mirror's value `m{i}`, and `d{i}` for whether they differ. A row that only one side has differs in every
+    column, and `c{i}` holds it.
+    """
+
+    def __init__(self, database: duckdb.DuckDBPyConnection, source: Source, table: TableSchema) -> None:
+        self._database = database
+        self._source = source
+        self._table = table
+        self._names = table.arrow_schema.names
+        self._indexes = range(len(self._names))
+        self._key_indexes = [self._names.index(name) for name in table.primary_key]
+        self._keys = ", ".join(f"c{index}" for index in self._key_indexes)
+
+    def find_differences(
+        self, read_mirror_rows: ReadRows, cursor: Cursor, log: LogCopy, stall_timeout: float
+    ) -> tuple[Difference, ...]:
+        required_count = 1 if self._source.logs_every_write else _NET_LOG_CONFIRMATION_COUNT
+        suspect_count, confirmation_count = None, 0
+        while confirmation_count < required_count:
+            self._read_suspects(read_mirror_rows, is_first_read=suspect_count is None)
+            if self._count_suspects():
+                has_reached = self._source.create_head_check(self._table, log.fetch_position())
+                log.wait_until(cursor, has_reached, stall_timeout)
+                self._drop_written(log.read_changes(cursor, self._table.name))
+            previous_count, suspect_count = suspect_count, self._count_suspects()
+            if suspect_count == 0:
+                return ()
+            confirmation_count = confirmation_count + 1 if suspect_count == previous_count else 0
+        return tuple(filter(None, map(self._describe_suspects, _DESCRIPTIONS)))
+
+    def _read_suspects(self, read_mirror_rows: ReadRows, is_first_read: bool) -> None:
+        """Set `suspects` to the rows that differ now and, after the first read, differed before."""
+        columns = [
+            "kind VARCHAR",
+            *define_columns(self._table.columns),
+            *define_columns(self._table.columns, "m"),
+            *(f"d{index} BOOLEAN" for index in self._indexes),
+        ]
+        self._database.execute(f"CREATE OR REPLACE TABLE latest ({', '.join(columns)})")
+        with closing(RowComparison(self._table)) as comparison:
+            with self._source.open_table_reader(self._table) as reader:
+                thread_count = self._source.context.config.backfill_parallelism
+                collect_rows(reader, read_mirror_rows, comparison, thread_count)
+            parts = (rows for part in comparison.read_differences() for rows in self._build_suspects(part))
+            insert_rows(self._database, "latest", coalesce_tables(parts))
+        earlier = "" if is_first_read else f"SEMI JOIN suspects USING ({self._keys})"
+        self._database.execute(f"CREATE OR REPLACE TABLE suspects AS SELECT * FROM latest {earlier}")
+
+    def _build_suspects(self, part: RowDifferences) -> Iterator[pa.Table]:
+        source, stored = get_arrays(part.changed, self._names), get_arrays(part.changed_stored, self._names)
+        differs = ~np.array(list(map(compare_arrays, source, stored)))
+        is_changed = differs.any(axis=0)
+        groups = [
+            (np.where(is_changed, "changed", "repeated"), part.changed, part.changed_stored, differs),
+            *(
+                (np.full(len(rows), kind), rows, rows, np.ones((len(self._names), len(rows)), np.bool_))
+                for kind, rows in (("missing", part.missing), ("extra", part.extra))
+            ),
+        ]
+        for kinds, source_rows, stored_rows, flags in groups:
+            yield _build_table(
+                [pa.array(kinds, pa.string()), *source_rows.columns, *stored_rows.columns, *flags]
+            )
+
+    def _drop_written(self, log: Iterator[Changes]) -> None:
+        """Drop the differences in values that `log` writes. No write corrects a repeated row."""
+        definitions = define_columns(self._table.columns)
+        columns = [definitions[index] for index in self._key_indexes]
+        columns += [f"w{index} BOOLEAN" for index in self._indexes]
+        self._database.execute(f"CREATE OR REPLACE TABLE writes ({', '.join(columns)})")
+        insert_rows(self._database, "writes", coalesce_tables(self._list_writes(log)))
+        written = ", ".join(f"bool_or(w{index}) AS w{index}" for index in self._indexes)
+        remaining = ", ".join(f"d{index} AND w{index} IS NOT TRUE AS d{index}" for index in self._indexes)
+        self._database.execute(
+            f"""
+            CREATE OR REPLACE TABLE suspects AS SELECT * FROM (
+                SELECT suspects.* REPLACE ({remaining})
+                FROM suspects LEFT JOIN (SELECT {self._keys}, {written} FROM writes GROUP BY ALL)
+                USING ({self._keys})
+            ) WHERE kind = 'repeated' OR {" OR ".join(f"d{index}" for index in self._indexes)}
+            """
+        )
+
+    def _list_writes(self, log: Iterator[Changes]) -> Iterator[pa.Table]:
+        """Yield keys, each followed by whether a change writes each column of its row."""
+        for changes in log:
+            if changes.truncate:
+                self._database.execute("DELETE FROM suspects")
+            is_move = changes.operations == Operation.MOVE
+            is_update = changes.operations == Operation.UPSERT
+            is_kept = [is_update & changes.unchanged.get(name, False) for name in self._names]
+            yield _build_table([*changes.rows.select(self._table.primary_key).columns, *~np.array(is_kept)])
+            if changes.old_keys is not None:
+                old_keys = changes.old_keys.select(self._table.primary_key).filter(is_move)
+                yield _build_table([*old_keys.columns, *np.ones((len(self._names), len(old_keys)), np.bool_)])
+
+    def _count_suspects(self, condition: str = "true") -> int:
+        return self._database.sql(f"SELECT count(*) FROM suspects WHERE {condition}").fetchall()[0][0]
+
+    def _describe_suspects(self, kind: str) -> Difference | None:
+        condition = f"kind = '{kind}'"
+        fields = ", ".join(
+            f"({format_value_sql(f'c{index}')}, {format_value_sql(f'm{index}')}, d{index})"
+            for index in self._indexes
+        )
+        rows = self._database.sql(
+            f"SELECT {fields} FROM suspects WHERE {condition} ORDER BY {self._keys} LIMIT {EXAMPLE_COUNT}"
+        ).fetchall()
+        examples = []
+        for row in rows:
+            key_indexes = [
+                i for i in self._key_indexes if not self._names[i].startswith(HIDDEN_COLUMN_PREFIX)
+            ]
+            key = ", ".join(f"{self._names[index]} = {row[index][0]}" for index in key_indexes)
+            values = "; ".join(
+                f"{name} is {stored} in the mirror and {source} in the source"
+                for name, (source, stored, differs) in zip(self._names, row, strict=True)
+                if differs and kind == "changed"
+            )
+            examples.append(f"{key}: {values}" if values else key)
+        return (
+            Difference(_DESCRIPTIONS[kind], self._count_suspects(condition), tuple(examples))
+            if rows
+            else None
+        )
+
+
+def _build_table(columns: list) -> pa.Table:
+    return pa.table(columns, names=[f"c{index}" for index in range(len(columns))])

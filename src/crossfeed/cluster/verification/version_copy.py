@@ -1,0 +1,121 @@
+"""A local copy of one version of a view and of its mirrors.
+
+Garbage collection may delete an object a few seconds after compaction has replaced it. A download that
+misses one goes on with the newest manifest, and keeps the objects that it has. Old, large layers are rarely
+merged, so each attempt has less to do. The newest layers, which are replaced soonest, are copied first.
+"""
+
+import shutil
+import time
+from collections.abc import Collection, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pyarrow as pa
+
+from crossfeed.engine.layout import SHARD_COLUMN, build_layouts
+from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.errors import TransientError
+from crossfeed.model.partitions import PartitionRange
+from crossfeed.model.plan import Mirror
+from crossfeed.sources.warehouse import coalesce_tables
+from crossfeed.storage.layers import Layer, LayerFold
+from crossfeed.storage.manifest import read_manifest
+from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError, ObjectStore
+from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import ViewDefinition, ViewRecord, get_view_key
+
+_DOWNLOAD_THREAD_COUNT = 8
+_MISSING_OBJECT_TIMEOUT = 10.0
+_WRITE_OPTIONS = pa.ipc.IpcWriteOptions(compression="lz4")
+
+
+class VersionCopy:
+    """The newest version of `definition`, in files below `directory`. Rows have only their data columns."""
+
+    def __init__(self, storage: PipelineStorage, definition: ViewDefinition, directory: Path) -> None:
+        self._directory = directory
+        plan = definition.plan
+        self._layouts = build_layouts(plan)
+        shard_counts = {mirror.name: mirror.shard_count for mirror in plan.mirrors} | {
+            plan.stages[-1].name: 1
+        }
+        objects = LocalObjectStore(directory / "objects")
+        self.record, layers = _download_version(storage, definition, shard_counts, objects)
+        assert self.record.version is not None
+        self.version = self.record.version
+        self.row_counts: dict[tuple[str, int], int] = {}
+        for relation, shard_count in shard_counts.items():
+            fold = LayerFold(objects, layers, relation, PartitionRange())
+            self._write_shards(relation, shard_count, fold.read_all_rows())
+        shutil.rmtree(directory / "objects", ignore_errors=True)
+
+    def read_view_rows(self) -> Iterator[pa.Table]:
+        return self._read_shard(self.record.relation, 0)
+
+    def read_mirror_rows(self, mirror: Mirror, shard: int) -> Iterator[pa.Table]:
+        """Yield one shard's rows, with `mirror.table.arrow_schema`."""
+        for rows in self._read_shard(mirror.name, shard):
+            yield rows.rename_columns(mirror.table.arrow_schema.names)
+
+    def _write_shards(self, relation: str, shard_count: int, tables: Iterator[pa.Table]) -> None:
+        layout = self._layouts[relation]
+        schema = pa.schema(map(layout.schema.field, layout.stored_names.values()))
+        with ExitStack() as files:
+            writers = []
+            for shard in range(shard_count):
+                path = self._get_path(relation, shard)
+                writers.append(files.enter_context(pa.ipc.new_stream(path, schema, options=_WRITE_OPTIONS)))
+                self.row_counts[relation, shard] = 0
+            for table in tables:
+                for shard, writer in enumerate(writers):
+                    rows = table.filter(table[SHARD_COLUMN].to_numpy() == shard) if shard_count > 1 else table
+                    writer.write_table(rows.select(schema.names))
+                    self.row_counts[relation, shard] += rows.num_rows
+
+    def _read_shard(self, relation: str, shard: int) -> Iterator[pa.Table]:
+        with pa.OSFile(self._get_path(relation, shard)) as file:
+            yield from coalesce_tables(map(pa.table, pa.ipc.open_stream(file)))
+
+    def _get_path(self, relation: str, shard: int) -> str:
+        return str(self._directory / f"{relation}-{shard}.arrows")
+
+
+def _download_version(
+    storage: PipelineStorage, definition: ViewDefinition, relations: Collection[str], target: ObjectStore
+) -> tuple[ViewRecord, tuple[Layer, ...]]:
+    copied_names: set[str] = set()
+    first_failure_times: dict[str, float] = {}
+
+    def copy_object(name: str) -> ObjectNotFoundError | None:
+        try:
+            target.put(name, storage.objects.get(name))
+        except ObjectNotFoundError as error:
+            return error
+        copied_names.add(name)
+        return None
+
+    while True:
+        record = read_record(storage.metadata, get_view_key(definition.build), ViewRecord)
+        if record is None:
+            raise TransientError(f"view {definition.name!r} was replaced or dropped during verification")
+        try:
+            layers = read_manifest(storage.objects, record.manifest).layers
+            names = dict.fromkeys(
+                piece.extent.object_name
+                for layer in reversed(layers)
+                for piece in layer
+                if piece.relation in relations and piece.extent.object_name not in copied_names
+            )
+            errors = list(filter(None, map_in_threads(copy_object, names, _DOWNLOAD_THREAD_COUNT)))
+        except ObjectNotFoundError as error:
+            errors = [error]
+        if not errors:
+            return record, layers
+        # No later manifest refers to a collected object, so one that stays missing has been lost.
+        for missing in errors:
+            now = time.monotonic()
+            if now - first_failure_times.setdefault(missing.message, now) > _MISSING_OBJECT_TIMEOUT:
+                raise missing
+        time.sleep(0.1)
