@@ -68,7 +68,7 @@ def check_query(query: Node) -> None:
             raise build_refusal(_CONSTRUCTS_BY_CLASS[node["class"]], _QUERY_HINT)
     for node in nodes:
         if construct := _find_unsupported_construct(node):
-            raise build_refusal(construct)
+            raise build_refusal(construct, "Rewrite the view without it. Queries on the view may use it.")
         if node["type"] == "SELECT_NODE":
             _check_expanded_size(node)
 
