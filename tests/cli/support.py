@@ -24,9 +24,9 @@ def run_command(*arguments, environment=None, input_text=""):
     )
 
 
-def write_config(directory, sources, views, storage='[storage]\nurl = "./data"'):
+def write_config(directory, sources, views, settings='[storage]\nurl = "./data"'):
     """`sources` maps names to PostgreSQL URLs, and `views` maps names to SQL."""
-    sections = [storage]
+    sections = [settings]
     sections += [f'[sources.{name}]\ntype = "postgres"\nurls = ["{url}"]' for name, url in sources.items()]
     sections += [f"[views.{name}]\nsql = '''{sql}'''" for name, sql in views.items()]
     path = directory / "crossfeed.toml"

@@ -83,7 +83,10 @@ def _resolve_view_name(config: Config, storage: PipelineStorage, name: str, stor
     if known_name := match_name(name, {*stored, *config.views}):
         return known_name
     # An interrupted drop has removed the view from the catalog, but has not released its sources.
-    if _list_unread_shards(storage):
+    records = [
+        read_record(storage.metadata, item.key, CaptureRecord) for item in _list_unread_shards(storage)
+    ]
+    if any(record and record.checkpoint for record in records):
         return name
     raise ConfigError(f"there is no view named {name!r}", f"Stored views: {', '.join(stored) or 'none'}.")
 

@@ -4,6 +4,7 @@ import difflib
 import os
 import re
 import tomllib
+import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,11 @@ _MAX_FILE_SIZE = 1 << 20
 _VARIABLE_PATTERN = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
 _URL_UP_TO_PASSWORD_PATTERN = re.compile(r"[a-z+]+://[^:@/]*:")
 _URL_UP_TO_PARAMETER_PATTERN = re.compile(r"[a-z+]+://.*[?&]\w*password=", re.IGNORECASE)
+_PATTERN_REQUIREMENTS = {
+    "sources": "a source's name has at most 63 ASCII letters, digits, _ and -, and starts with a letter or _",
+    "metadata": "must be etcd://HOST:PORT, or etcds://HOST:PORT for TLS",
+    "gateway": 'must be a size or a share of memory, such as "4GB" or "40%"',
+}
 
 
 def load_config(path: Path) -> Config:
@@ -27,7 +33,10 @@ def load_config(path: Path) -> Config:
     try:
         if path.stat().st_size > _MAX_FILE_SIZE:
             raise ConfigError(f"{path} is larger than the limit of {_MAX_FILE_SIZE} bytes")
-        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        text = path.read_text(encoding="utf-8-sig")
+        document = tomllib.loads(text)
+        if not document:
+            raise ConfigError(f"{path} has no settings", "`crossfeed init URL...` writes a starting file.")
         document = {key: expand_variables(value, key) for key, value in document.items()}
         return _resolve_paths(Config.model_validate(document), path.absolute())
     except OSError as error:
@@ -35,13 +44,33 @@ def load_config(path: Path) -> Config:
     except UnicodeDecodeError as error:
         raise ConfigError(f"{path} is not UTF-8 text: {error}", "Save the file as UTF-8.") from None
     except tomllib.TOMLDecodeError as error:
-        raise ConfigError(f"{path} is not valid TOML: {error}") from None
+        raise ConfigError(f"{path} is not valid TOML: {error}", _suggest_syntax_fix(text, error)) from None
     except RecursionError:
         raise ConfigError(f"{path} nests arrays or tables too deeply") from None
     except pydantic.ValidationError as error:
         # A misspelled key is also reported as a missing one, so unknown keys come first.
         details = min(error.errors(), key=lambda item: item["type"] != "extra_forbidden")
         raise _describe_validation_error(path, document, details) from None
+
+
+def _suggest_syntax_fix(text: str, error: tomllib.TOMLDecodeError) -> str | None:
+    """Name the character at fault. The line is never quoted, because it may hold a password."""
+    if not (position := re.search(r"at line (\d+), column (\d+)", str(error))):
+        return None
+    line, column = text.split("\n")[int(position[1]) - 1], int(position[2]) - 1
+    character = line[column : column + 1]
+    if line.lstrip().startswith("```"):
+        return "Remove the Markdown code fence."
+    if not character.isascii():
+        name = unicodedata.name(character, "unnamed")
+        return f"Replace the character U+{ord(character):04X} ({name}) there by its ASCII form."
+    if "\\" in line[:column]:
+        return "A backslash starts an escape sequence between double quotes. Use 'single quotes' instead."
+    if character == ",":
+        return "Write numbers as 2000 or 0.09, and put no comma after a value."
+    if str(error).startswith("Invalid value"):
+        return 'Write text between quotes, as in type = "postgres".'
+    return None
 
 
 def expand_variables(value: Any, key_path: str) -> Any:
@@ -71,7 +100,10 @@ def expand_variables(value: Any, key_path: str) -> Any:
 
 def _resolve_paths(config: Config, config_path: Path) -> Config:
     def resolve(path: str | Path) -> Path:
-        return (config_path.parent / Path(path).expanduser()).resolve()
+        try:
+            return (config_path.parent / Path(path).expanduser()).resolve()
+        except (RuntimeError, ValueError) as error:
+            raise ConfigError(f"{config_path}: the path {str(path)!r} is invalid: {error}") from None
 
     def resolve_url(url: str) -> str:
         return url if "://" in url else str(resolve(url))
@@ -81,6 +113,12 @@ def _resolve_paths(config: Config, config_path: Path) -> Config:
         return section.model_copy(update=updates | paths)
 
     storage = config.storage
+    if not storage.is_local and re.search("[@?]", storage.url):
+        # The URL is stored in the metadata, and shown in messages.
+        raise ConfigError(
+            f"{config_path}: storage.url contains credentials or options",
+            "Write s3://BUCKET/PREFIX, and put access_key_id and secret_access_key in [storage.options].",
+        )
     local_directory = resolve(storage.url if storage.is_local else f"{config_path.stem}.state")
     sources = {
         name: source.model_copy(update={"urls": [resolve_url(url) for url in source.urls]})
@@ -122,5 +160,7 @@ def _describe_validation_error(path: Path, document: dict[str, Any], details: Er
             return ConfigError(f"{path}: {key}.type {problem}", hint)
         case "list_type":
             return ConfigError(f"{path}: {key} must be a list", f'Write {location[-1]} = ["..."].')
+        case "string_pattern_mismatch" if location[0] in _PATTERN_REQUIREMENTS:
+            return ConfigError(f"{path}: {key}: {_PATTERN_REQUIREMENTS[location[0]]}")
     message = details["msg"].removeprefix("Value error, ")
     return ConfigError(f"{path}: {key}: {message}" if key else f"{path}: {message}")
