@@ -103,19 +103,29 @@ def _add_charts(parent: Element, sources: Sequence[str], history: Sequence[Histo
     byte_rates = [(point.time, point.written_bytes_per_second) for point in history]
     _add_chart(charts, "Lag of committed versions", sources, lags, lambda value: f"{value:g} s")
     _add_chart(charts, "Changes captured per second", sources, change_rates, lambda value: f"{value:,.8g}")
-    _add_chart(charts, "Bytes written by capture per second", sources, byte_rates, format_bytes)
+    # A backfill writes hundreds of times more than the log, which a linear axis would draw as zero.
+    _add_chart(charts, "Bytes written per second (log scale)", sources, byte_rates, format_bytes, True)
     legend = _add(parent, "p", css_class="legend")
     for index, source in enumerate(sources):
         _add(legend, "span", source, f"color{index % _COLOR_COUNT}")
 
 
-def _round_axis_limit(maximum: float) -> float:
+def _choose_ticks(maximum: float, is_logarithmic: bool) -> list[float]:
+    """Return round values from 0 to at least `maximum`."""
+    if is_logarithmic:
+        return [0, *(100**power for power in range(1, math.ceil(math.log(max(maximum, 100), 100)) + 1))]
     magnitude = 10 ** math.floor(math.log10(max(maximum, 1)))
-    return next(step * magnitude for step in (1, 2, 4, 6, 8, 10) if step * magnitude >= maximum)
+    limit = next(step * magnitude for step in (1, 2, 4, 6, 8, 10) if step * magnitude >= maximum)
+    return [0, limit / 2, limit]
 
 
 def _add_chart(
-    parent: Element, title: str, sources: Sequence[str], series: _Series, format_value: Callable[[float], str]
+    parent: Element,
+    title: str,
+    sources: Sequence[str],
+    series: _Series,
+    format_value: Callable[[float], str],
+    is_logarithmic: bool = False,
 ) -> None:
     section = _add(parent, "section")
     _add(section, "h2", title)
@@ -125,12 +135,14 @@ def _add_chart(
         return
     end = series[-1][0]
     duration = max(end - series[0][0], _MIN_CHART_SECONDS)
-    limit = _round_axis_limit(max((value for _, values in series for value in values.values()), default=0))
+    maximum = max((value for _, values in series for value in values.values()), default=0)
+    ticks = _choose_ticks(maximum, is_logarithmic)
 
     def scale_value(value: float) -> float:
-        return _PLOT_BOTTOM - (_PLOT_BOTTOM - _PLOT_TOP) * value / limit
+        share = math.log1p(value) / math.log1p(ticks[-1]) if is_logarithmic else value / ticks[-1]
+        return _PLOT_BOTTOM - (_PLOT_BOTTOM - _PLOT_TOP) * share
 
-    for value in (0, limit / 2, limit):
+    for value in ticks:
         y = scale_value(value)
         _add(svg, "line", x1=_PLOT_LEFT, x2=_PLOT_RIGHT, y1=y, y2=y)
         _add(svg, "text", format_value(value), "end", x=_PLOT_LEFT - 6, y=y + 4)

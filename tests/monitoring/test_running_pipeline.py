@@ -1,0 +1,82 @@
+import json
+import re
+import signal
+import subprocess
+import sys
+
+import pytest
+import urllib3
+from prometheus_client.parser import text_string_to_metric_families
+
+from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.testbed.servers import PostgresServer
+from tests.cli.support import execute_sql, fetch_view_rows, run_command, wait_until, write_config
+
+SETTINGS = '[storage]\nurl = "./data"\n[monitoring]\nlisten = "127.0.0.1:0"\nlog_format = "json"'
+
+
+def fetch_metrics(page_url):
+    text = urllib3.request("GET", f"{page_url}metrics").data.decode()
+    samples = [sample for family in text_string_to_metric_families(text) for sample in family.samples]
+    return {(sample.name, *sample.labels.values()): sample.value for sample in samples}
+
+
+def fetch_health(page_url, name):
+    response = urllib3.request("GET", f"{page_url}health/{name}", retries=False)
+    return response.status, response.data.decode()
+
+
+def watch_until_healthy(config_path):
+    """Return the first status of `--watch` with a fresh view and all nodes, and end it as Ctrl-C does."""
+    command = [sys.executable, "-m", "crossfeed", "status", config_path, "--json", "--watch"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            statuses = map(json.loads, process.stdout)
+            return next(
+                s for s in statuses if [v["state"] for v in s["views"]] == ["fresh"] and len(s["nodes"]) == 5
+            )
+        finally:
+            process.send_signal(signal.SIGINT)
+
+
+def test_status_follows_changes_an_outage_and_a_stop(tmp_path):
+    with PostgresServer(tmp_path / "postgres") as server:
+        execute_sql(server.url, "CREATE TABLE orders (id int PRIMARY KEY)")
+        config_path = write_config(tmp_path, {"erp": server.url}, {"ids": "FROM erp.orders"}, SETTINGS)
+        config_path.write_text(config_path.read_text().replace("urls =", "egress_cost_per_gb = 2\nurls ="))
+        assert "has never run" in run_command("status", config_path).stdout
+        with Pipeline(config_path, worker_count=1) as pipeline:
+            fetch_view_rows(pipeline, "ids")
+            status = watch_until_healthy(config_path)
+            page_url = status["page_url"]
+            roles = {"coordinator", "capture", "worker", "gateway", "compactor"}
+            assert {node["role"] for node in status["nodes"]} == roles
+            assert re.fullmatch(r"[0-9A-F]+/[0-9A-F]+", status["views"][0]["positions"][0]["position"])
+            assert {fetch_health(page_url, name) for name in ("live", "active", "fresh")} == {(200, "ok\n")}
+
+            execute_sql(server.url, "INSERT INTO orders SELECT generate_series(1, 1000)")
+            wait_until(lambda: fetch_metrics(page_url)["crossfeed_capture_changes_total", "0", "erp"] == 1000)
+            metrics = fetch_metrics(page_url)
+            byte_count = metrics["crossfeed_capture_written_bytes_total", "0", "erp"]
+            assert byte_count > 1000
+            assert metrics["crossfeed_capture_written_cost_total", "0", "erp"] == pytest.approx(
+                2e-9 * byte_count
+            )
+
+            server.stop()
+            wait_until(lambda: "has stopped: source 'erp'" in fetch_health(page_url, "fresh")[1])
+            assert (fetch_health(page_url, "fresh")[0], fetch_health(page_url, "live")[0]) == (503, 200)
+            metrics = fetch_metrics(page_url)
+            assert metrics["crossfeed_capture_up", "0", "erp"] == 0
+            assert metrics["crossfeed_view_state", "stale", "ids"] == 1
+            result = run_command("status", config_path)
+            assert result.returncode == 1
+            assert re.search(r"ids +\d+ +erp/0 +stale", result.stdout)
+            assert re.search(r"source erp/0 +source 'erp'", result.stdout)
+
+    entries = [json.loads(line) for line in pipeline.log_path.read_text().splitlines()]
+    assert any((entry["role"], entry["level"]) == ("capture:erp:0", "error") for entry in entries)
+    result = run_command("status", config_path)
+    assert result.returncode == 1
+    assert "has no active coordinator" in result.stdout
+    assert re.search(r"ids +\d+ +erp/0 +stale", result.stdout)
