@@ -1,6 +1,7 @@
 """A test database, and the connector that reads it."""
 
 import contextlib
+import subprocess
 import threading
 import time
 
@@ -10,6 +11,7 @@ from crossfeed.config.sources import PostgresConfig
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.postgres.names import get_object_name, quote_table_name
 from crossfeed.sources.registry import create_source
+from crossfeed.testbed.servers import PostgresServer, get_executable
 from tests.sources.replica import Replica
 
 FAST_SETTINGS = {"fsync": "off", "autovacuum": "off"}
@@ -19,6 +21,17 @@ LARGE_TEXT = "(SELECT string_agg(md5(random()::text || n), '') FROM generate_ser
 
 def create_postgres_source(url, source_name="erp"):
     return create_source(source_name, 0, PostgresConfig(type="postgres", urls=[url]), "0123456789ab")
+
+
+def create_standby(primary, directory):
+    """Return a server, not yet started, that follows the database `primary` through the slot `standby`."""
+    primary.execute("SELECT pg_create_physical_replication_slot('standby')")
+    settings = {"primary_conninfo": primary.url, "primary_slot_name": "standby", "hot_standby_feedback": "on"}
+    server = PostgresServer(directory, FAST_SETTINGS | settings)
+    options = ["-d", primary.url, "-D", server.data_directory, "--checkpoint=fast", "--no-sync"]
+    subprocess.run([get_executable("pg_basebackup"), *options], check=True)
+    (server.data_directory / "standby.signal").touch()
+    return server
 
 
 def wait_until(predicate, timeout=60):

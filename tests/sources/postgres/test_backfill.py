@@ -161,3 +161,14 @@ def wait_for_snapshot_polling(database):
     statement = "SELECT query_start FROM pg_stat_activity WHERE query = 'SELECT pg_current_snapshot()::text'"
     start_times = set()
     wait_until(lambda: start_times.update(database.execute(statement)) or len(start_times) >= 3)
+
+
+def test_chunk_that_waits_for_a_table_rewrite_has_its_rows(orders):
+    table = orders.describe("orders")
+    with orders.replicate(table) as replica, orders.connect() as migration, ThreadPoolExecutor(1) as executor:
+        [descriptor] = replica.session.plan_backfill(table, replica.checkpoint)
+        migration.execute("BEGIN; ALTER TABLE orders ADD COLUMN volatile float DEFAULT random()")
+        chunk = executor.submit(replica.session.read_chunk, table, descriptor)
+        wait_until(lambda: orders.fetch_value("SELECT count(*) FROM pg_locks WHERE NOT granted"))
+        migration.execute("COMMIT")
+        assert chunk.result().rows.num_rows == 100

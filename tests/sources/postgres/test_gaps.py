@@ -1,13 +1,20 @@
 import shutil
-import subprocess
 
 import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
-from crossfeed.testbed.servers.binaries import get_executable
-from tests.sources.postgres.database import FAST_SETTINGS, Database, create_postgres_source, wait_until
+from crossfeed.testbed.servers.ports import LOOPBACK_HOST
+from tests.sources.postgres.database import (
+    FAST_SETTINGS,
+    Database,
+    create_postgres_source,
+    create_standby,
+    wait_until,
+)
+
+FILL_LOG = "CREATE TABLE other AS SELECT generate_series(1, 100000)"
 
 
 @pytest.fixture
@@ -20,13 +27,7 @@ def primary(tmp_path):
 
 @pytest.fixture
 def standby(primary, tmp_path):
-    primary.execute("SELECT pg_create_physical_replication_slot('standby')")
-    settings = {"primary_conninfo": primary.url, "primary_slot_name": "standby", "hot_standby_feedback": "on"}
-    server = PostgresServer(tmp_path / "standby", FAST_SETTINGS | settings)
-    options = ["-d", primary.url, "-D", server.data_directory, "--checkpoint=fast", "--no-sync"]
-    subprocess.run([get_executable("pg_basebackup"), *options], check=True)
-    (server.data_directory / "standby.signal").touch()
-    with server, Database(server.url) as database:
+    with create_standby(primary, tmp_path / "standby") as server, Database(server.url) as database:
         yield database
 
 
@@ -137,7 +138,15 @@ def test_slot_recreated_after_failover_is_a_gap(primary, standby):
             replica.reopen()
 
 
-def test_server_restored_from_an_older_copy_is_a_gap(primary, tmp_path):
+@pytest.mark.parametrize(
+    ("lost_write", "later_write"),
+    [
+        ("UPDATE orders SET amount = 0", "SELECT 1"),
+        ("UPDATE orders SET amount = 0", FILL_LOG),
+        (FILL_LOG, f"DELETE FROM orders; COMMIT; {FILL_LOG}; INSERT INTO other TABLE other"),
+    ],
+)
+def test_server_restored_from_an_older_copy_is_a_gap(primary, tmp_path, lost_write, later_write):
     with primary.replicate("orders") as replica:
         replica.session.close()
         primary.server.stop()
@@ -145,12 +154,31 @@ def test_server_restored_from_an_older_copy_is_a_gap(primary, tmp_path):
         shutil.copytree(primary.server.data_directory, restored.data_directory)
         primary.server.start()
         with Database(primary.url) as database:
-            database.execute("UPDATE orders SET amount = 0")
+            database.execute(lost_write)
             replica.reopen()
             database.assert_replicated(replica)
-        with restored, pytest.raises(LogGapError, match="diverged"):
-            replica.source = create_postgres_source(restored.url)
-            replica.reopen()
+        with restored, Database(restored.url) as database:
+            database.execute(later_write)
+            replica.source = database.source
+            with pytest.raises(LogGapError, match="diverged"):
+                replica.reopen()
+
+
+def test_chunk_is_not_read_from_another_primary_than_the_log(primary, standby):
+    with Proxy(primary.server.port) as proxy:
+        hosts = f"{LOOPBACK_HOST}:{proxy.port},{LOOPBACK_HOST}:{standby.connection.info.port}"
+        source = create_postgres_source(f"postgresql://postgres@{hosts}/postgres")
+        with primary.replicate("orders", source=source) as replica:
+            table = replica.tables["orders"]
+            [descriptor] = replica.session.plan_backfill(table, replica.checkpoint)
+            standby.execute("SELECT pg_promote()")
+            standby.execute("DELETE FROM orders")
+            proxy.cut("reset")
+            # The first call finds the pooled connection closed, and the second opens another.
+            for _ in range(2):
+                with pytest.raises(TransientError) as error:
+                    replica.session.read_chunk(table, descriptor)
+            assert "another server" in str(error.value)
 
 
 @pytest.mark.parametrize("method", ["stop", "kill"])

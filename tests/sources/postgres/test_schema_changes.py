@@ -5,6 +5,8 @@ from tests.sources.postgres.database import wait_until
 
 INSERT_ROW = "INSERT INTO parts (id) VALUES (15)"
 CREATE_PARTITION = "CREATE TABLE parts_2 PARTITION OF parts FOR VALUES FROM (20) TO (30)"
+CREATE_UNLOGGED_PARTITION = CREATE_PARTITION.replace("TABLE", "UNLOGGED TABLE")
+UNLOGGED_DELETE = "ALTER TABLE {0} SET UNLOGGED; DELETE FROM {0}; ALTER TABLE {0} SET LOGGED"
 ATTACH_PARTITION = "ALTER TABLE parts ATTACH PARTITION spare FOR VALUES FROM (20) TO (30)"
 RENAME_ENUM_VALUE = "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'"
 REWRITE_COLUMN = "ALTER TABLE orders ALTER amount TYPE int USING amount + 1"
@@ -12,7 +14,7 @@ REWRITE_COLUMN = "ALTER TABLE orders ALTER amount TYPE int USING amount + 1"
 
 @pytest.fixture
 def replica(database):
-    """A replica of a table without a TOAST table, a partitioned table, and all columns but `unused`."""
+    """A replica of all columns but `unused`. Only the partitions of `parts` have TOAST tables."""
     database.execute("""
         CREATE TYPE mood AS ENUM ('sad', 'glad');
         CREATE TABLE orders (id int PRIMARY KEY, unused int, amount int, code varchar(5), mood mood);
@@ -22,9 +24,13 @@ def replica(database):
         CREATE TABLE parts_0 PARTITION OF parts FOR VALUES FROM (0) TO (10);
         CREATE TABLE parts_1 PARTITION OF parts FOR VALUES FROM (10) TO (20);
         INSERT INTO parts VALUES (1, 'a'), (11, 'b');
+        CREATE TABLE counts (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (id * 2) STORED)
+            PARTITION BY RANGE (id);
+        CREATE TABLE counts_0 PARTITION OF counts DEFAULT;
+        INSERT INTO counts VALUES (1);
         CREATE TABLE spare (LIKE parts INCLUDING ALL)""")
     orders = database.describe("orders").select_columns(["amount", "code", "mood", "added"])
-    with database.replicate(orders, "parts") as replica:
+    with database.replicate(orders, "parts", "counts") as replica:
         yield replica
 
 
@@ -39,7 +45,8 @@ HARMLESS_CHANGES = [
     "ALTER TYPE mood ADD VALUE 'calm'",
     "CREATE INDEX ON orders (amount)",
     "REINDEX TABLE CONCURRENTLY orders",
-    "VACUUM (FULL, FREEZE, ANALYZE)",
+    "VACUUM (FULL, FREEZE, ANALYZE) orders, parts",
+    "TRUNCATE counts; INSERT INTO counts VALUES (2)",
     "CLUSTER orders USING orders_pkey",
     "ALTER TABLE parts_1 RENAME TO renamed",
     f"{CREATE_PARTITION}; INSERT INTO parts VALUES (21, 'c')",
@@ -89,12 +96,34 @@ HARMFUL_CHANGES = [
     ),
     (f"{CREATE_PARTITION}; INSERT INTO parts VALUES (21); DROP TABLE parts_2", "parts_2 was detached"),
     ("TRUNCATE parts_0", "a partition of table 'parts' was truncated"),
-    ("ALTER TABLE parts_0 SET UNLOGGED", "parts_0 was rewritten"),
+    ("ALTER TABLE parts_0 SET UNLOGGED", "parts_0 is unlogged"),
+    (UNLOGGED_DELETE.format("parts_0"), "parts_0 was rewritten"),
+    (f"{UNLOGGED_DELETE.format('parts_0')}; ALTER TABLE parts ADD COLUMN other int", "parts_0 was rewritten"),
+    (UNLOGGED_DELETE.format("counts_0"), "counts_0 was rewritten"),
     (
-        "ALTER TABLE parts_0 SET UNLOGGED; DELETE FROM parts_0; ALTER TABLE parts_0 SET LOGGED",
-        "was rewritten",
+        "TRUNCATE counts; ALTER TABLE counts_0 SET UNLOGGED; INSERT INTO counts VALUES (2);"
+        "ALTER TABLE counts_0 SET LOGGED",
+        "counts_0 was rewritten",
     ),
-    (CREATE_PARTITION.replace("TABLE", "UNLOGGED TABLE"), "parts_2 is unlogged"),
+    (CREATE_UNLOGGED_PARTITION, "parts_2 is unlogged"),
+    (
+        f"{CREATE_UNLOGGED_PARTITION}; INSERT INTO parts VALUES (21); ALTER TABLE parts_2 SET LOGGED",
+        "parts_2 was added and rewritten",
+    ),
+    ("ALTER TABLE counts ALTER doubled SET EXPRESSION AS (id * 3)", "was altered and the table rewritten"),
+    (
+        "ALTER TABLE orders DROP CONSTRAINT orders_pkey, REPLICA IDENTITY FULL;"
+        "INSERT INTO orders (id) VALUES (1); DELETE FROM orders WHERE amount IS NULL;"
+        "ALTER TABLE orders ADD PRIMARY KEY (id), REPLICA IDENTITY DEFAULT",
+        "key was dropped and created again",
+    ),
+    (
+        "ALTER TABLE orders RENAME amount TO old_amount; ALTER TABLE orders ADD amount int;"
+        "UPDATE orders SET amount = 99; ALTER TABLE orders DROP amount;"
+        "ALTER TABLE orders RENAME old_amount TO amount",
+        "another column may have had the name 'amount'",
+    ),
+    (f"{RENAME_ENUM_VALUE}; ALTER TYPE mood RENAME VALUE 'blue' TO 'sad'", "enum value 'sad'"),
     (
         "ALTER PUBLICATION {name} DROP TABLE orders; DELETE FROM orders;"
         "ALTER PUBLICATION {name} ADD TABLE orders",
@@ -143,6 +172,36 @@ def test_enum_value_that_is_added_and_renamed_between_sessions_is_detected(datab
     replica.reopen()
     with pytest.raises(DataError, match="enum value 'clam'"):
         replica.catch_up()
+
+
+@pytest.mark.parametrize(
+    ("table_name", "unlogged_write", "removal"),
+    [
+        ("counts", UNLOGGED_DELETE.format("counts_0"), ["TRUNCATE counts"]),
+        (
+            "parts",
+            f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}",
+            ["DELETE FROM spare", "VACUUM spare"],
+        ),
+    ],
+)
+def test_no_checkpoint_precedes_the_removal_of_rows_that_the_log_omits(
+    database, replica, table_name, unlogged_write, removal
+):
+    replica.session.close()
+    lsn_before_change = database.fetch_value("SELECT pg_current_wal_insert_lsn() - '0/0'")
+    database.execute(unlogged_write)
+    # More than one batch of the log lies between the two statements.
+    database.execute("ALTER TABLE orders ADD COLUMN padding text")
+    for _ in range(5):
+        database.execute("UPDATE orders SET padding = repeat('x', 10000000)")
+    lsn_before_removal = database.fetch_value("SELECT pg_current_wal_insert_lsn() - '0/0'")
+    for statement in removal:
+        database.execute(statement)
+    replica.reopen()
+    replica.read_until(lambda: replica.checkpoint.position.offset > lsn_before_change)
+    assert replica.rows[table_name] == database.read_rows(replica.tables[table_name])
+    assert replica.checkpoint.position.offset > lsn_before_removal
 
 
 def test_rolled_back_ddl_only_delays_the_checkpoint(database, replica):

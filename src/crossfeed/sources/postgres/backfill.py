@@ -89,6 +89,8 @@ def copy_rows(
 ) -> Iterator[pa.Table]:
     """Yield the rows that satisfy the SQL `condition`, as of one snapshot."""
     table = decoder.table
+    # COPY takes its snapshot before its locks. A table that is rewritten in between would appear empty.
+    connection.query(f"BEGIN; SELECT FROM {quote_table_name(table.name)} LIMIT 0")
     connection.start_copy(
         f"COPY (SELECT {', '.join(quote_identifier(column.name) for column in table.columns)} "
         f"FROM {quote_table_name(table.name)} WHERE {condition}) "
@@ -107,6 +109,7 @@ def copy_rows(
         elif not has_more:
             time.sleep(_READ_INTERVAL_SECONDS)
         connection.check_deadline(stream.last_receive_time + silence_timeout)
+    connection.query("COMMIT")
 
 
 def _format_sample(table: TableSchema, fraction: float) -> str:

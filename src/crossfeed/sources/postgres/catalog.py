@@ -47,6 +47,8 @@ WITH RECURSIVE roots AS (
             'link_xmin', tree.xmin::text::int8, 'link_xmax', tree.xmax::text::int8,
             'indexes', (SELECT coalesce(json_agg(json_build_object(
                 'is_primary', indisprimary, 'is_identity', indisreplident,
+                'oid', coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid
+                    AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8,
                 'columns', ARRAY(SELECT attname FROM generate_series(0, indnkeyatts - 1) AS position
                     JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[position] ORDER BY position)
             ) ORDER BY indexrelid), '[]') FROM pg_index WHERE indrelid = c.oid
@@ -63,6 +65,8 @@ WITH RECURSIVE roots AS (
         'base_modifier', typtypmod,
         'element_oid', CASE WHEN typreceive = 'array_recv'::regproc THEN typelem::int8 ELSE 0 END,
         'enum_xmaxes', ARRAY(SELECT e.xmax::text::int8 FROM pg_enum e WHERE enumtypid = t.oid ORDER BY e.oid),
+        'enum_xmins', (SELECT coalesce(json_object_agg(e.oid, e.xmin::text::int8 ORDER BY e.oid), '{}')
+                       FROM pg_enum e WHERE enumtypid = t.oid),
         'enum_labels', (SELECT coalesce(json_object_agg(e.oid, enumlabel ORDER BY e.oid), '{}')
                         FROM pg_enum e WHERE enumtypid = t.oid)
     ) ORDER BY oid), '{}') FROM pg_type t WHERE oid = ANY(ARRAY(SELECT oid FROM type_oids))),
@@ -92,11 +96,15 @@ class CatalogColumn(msgspec.Struct, frozen=True):
 
 
 class CatalogIndex(msgspec.Struct, frozen=True):
-    """A primary key or replica identity index that is valid and not deferrable."""
+    """A primary key or replica identity index that is valid and not deferrable.
+
+    `oid` is that of its constraint if it has one, because REINDEX CONCURRENTLY replaces the index.
+    """
 
     is_primary: bool
     is_identity: bool
     columns: tuple[str, ...]
+    oid: int = 0
 
 
 class CatalogRelation(msgspec.Struct, frozen=True):
@@ -163,6 +171,11 @@ class CatalogTable(msgspec.Struct, frozen=True):
         if identity_key and not (primary_key and set(primary_key) <= set(identity_key)):
             return identity_key
         return primary_key
+
+    @property
+    def key_index_oids(self) -> set[int]:
+        """The indexes that keep `key` unique."""
+        return {index.oid for index in self.root.indexes if set(index.columns) == set(self.key)}
 
 
 class Catalog(msgspec.Struct, frozen=True):

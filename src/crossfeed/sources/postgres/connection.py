@@ -111,7 +111,7 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
             return stop.value
 
 
-def connect(context: ShardContext, cancelled: threading.Event, **overrides: Any) -> Connection:
+def _open_connection(context: ShardContext, cancelled: threading.Event, **overrides: Any) -> Connection:
     """Connect to the shard's primary server. `overrides` are libpq parameters."""
     defaults = {
         "connect_timeout": RESPONSE_TIMEOUT_SECONDS,
@@ -130,11 +130,6 @@ def connect(context: ShardContext, cancelled: threading.Event, **overrides: Any)
         hint = "Check that the source's URL has the host and port of a running primary server."
         raise TransientError(message, hint) from None
     connection.context, connection.cancelled = context, cancelled
-    try:
-        connection.query(_SESSION_SETTINGS)
-    except BaseException:
-        connection.close()
-        raise
     return connection
 
 
@@ -181,12 +176,13 @@ def _translate_error(context: ShardContext, error: psycopg.Error) -> CrossfeedEr
 
 
 class ConnectionPool:
-    """Lends each thread a connection of its own."""
+    """Lends each thread a connection of its own. All connections lead to one run of one server."""
 
     def __init__(self, context: ShardContext) -> None:
         self.context = context
         self.cancelled = threading.Event()
         self._idle: list[Connection] = []
+        self._server_start_time: object = None
         self._lock = threading.Lock()
 
     @contextmanager
@@ -197,7 +193,7 @@ class ConnectionPool:
                 if self.cancelled.is_set():
                     raise TransientError(f"{self.context.label}: the session is closed")
                 idle = self._idle.pop() if self._idle else None
-            connection = idle or self._connect()
+            connection = idle or self.connect()
             is_reusable = False
             try:
                 yield connection
@@ -209,16 +205,32 @@ class ConnectionPool:
                     else:
                         connection.close()
 
-    def _connect(self) -> Connection:
-        connection = connect(self.context, self.cancelled)
+    def connect(self, **overrides: Any) -> Connection:
+        """Open a connection that the caller closes. `overrides` are libpq parameters."""
+        connection = _open_connection(self.context, self.cancelled, **overrides)
+        try:
+            connection.query(_SESSION_SETTINGS)
+            self._check_server(connection)
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def _check_server(self, connection: Connection) -> None:
         if connection.info.server_version < 140000:
             version = connection.info.parameter_status("server_version")
-            connection.close()
             raise ConfigError(
                 f"{self.context.label}: PostgreSQL {version} has no binary logical replication",
                 "Upgrade the server to PostgreSQL 14 or later.",
             )
-        return connection
+        # During a failover the URL can lead to two primaries, and an LSN of one says nothing about the other.
+        [(start_time,)] = connection.query("SELECT pg_postmaster_start_time()")
+        with self._lock:
+            self._server_start_time = self._server_start_time or start_time
+        if start_time != self._server_start_time:
+            raise TransientError(
+                f"{self.context.label}: the URL leads to another server, or it has restarted"
+            )
 
     def close(self) -> None:
         """Close the idle connections. Each other one is closed by the thread that is using it."""

@@ -73,6 +73,13 @@ class Messages:
         begins = np.flatnonzero(self.kinds == BEGIN)
         return begins, self._read_uint32(begins, 16)
 
+    def read_last_begin(self) -> bytes | None:
+        """Return the last Begin message, whose commit LSN, time and xid identify its transaction."""
+        begins = np.flatnonzero(self.kinds == BEGIN)
+        if not len(begins):
+            return None
+        return self.data[self.offsets[begins[-1]] + _BODY_OFFSET - 1 : self.offsets[begins[-1] + 1]].tobytes()
+
     def read_row_changes(self) -> tuple[Integers, Integers]:
         """Return the indexes of the Insert, Update and Delete messages, and their relations' OIDs."""
         indexes = np.flatnonzero((self.kinds == INSERT) | (self.kinds == UPDATE) | (self.kinds == DELETE))

@@ -12,7 +12,6 @@ from crossfeed.sources.postgres.connection import (
     RESPONSE_TIMEOUT_SECONDS,
     Connection,
     ConnectionPool,
-    connect,
 )
 from crossfeed.sources.postgres.copy_stream import CopyStream
 from crossfeed.sources.postgres.names import get_object_name
@@ -22,14 +21,12 @@ MAX_BATCH_BYTES = 64 << 20
 _READ_INTERVAL_SECONDS = 0.01
 """A reader that wakes for each message triples the CPU time that the server spends on sending it."""
 _STATUS_INTERVAL_SECONDS = 1.0
-_BUSY_SENDER_QUERY = """
-SELECT 1 FROM pg_stat_activity WHERE pid = %s AND coalesce(wait_event, '') NOT LIKE 'WalSenderW%%'
-"""
+_SENDER_QUERY = "SELECT 1 FROM pg_stat_activity WHERE pid = %s"
 
 
 def connect_replication(pool: ConnectionPool) -> Connection:
     """Open a connection that accepts replication commands."""
-    connection = connect(pool.context, pool.cancelled, replication="database", prepare_threshold=None)
+    connection = pool.connect(replication="database", prepare_threshold=None)
     try:
         # While the server skips a large transaction, it answers only after half of wal_sender_timeout.
         connection.query(f"SET lock_timeout = 0; SET wal_sender_timeout = '{RESPONSE_TIMEOUT_SECONDS}s'")
@@ -88,9 +85,10 @@ class ReplicationStream:
     def _check_liveness(self) -> None:
         if time.monotonic() - self.messages.last_receive_time < RESPONSE_TIMEOUT_SECONDS:
             return
-        # A sender can be silent while it spills a large transaction. A reconnection would repeat that work.
+        # The server ends a sender that gets no status message for wal_sender_timeout. So one that still
+        # exists is spilling a large transaction, or its stream is late. Reconnecting would help neither.
         with self._pool.acquire() as connection:
-            if not connection.query(_BUSY_SENDER_QUERY, [self._sender_pid], timeout=2):
+            if not connection.query(_SENDER_QUERY, [self._sender_pid], timeout=2):
                 raise TransientError(
                     f"{self._pool.context.label}: the replication stream has been silent for "
                     f"{RESPONSE_TIMEOUT_SECONDS} seconds"

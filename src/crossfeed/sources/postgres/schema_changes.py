@@ -7,9 +7,12 @@ That is sufficient for two reasons:
 - The catalog is read after the log, so it shows each DDL statement before the checkpoint, unless that
   statement's commit is logged but not yet visible. The checkpoint is therefore delayed while a transaction
   that could be in that state has modified a relevant catalog row.
+
+A partition can be made unlogged, written and made logged again, which leaves only a new file. So a
+partition's new file counts as harmful unless it provably comes from VACUUM FULL, CLUSTER or TRUNCATE.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
 
@@ -23,8 +26,10 @@ from crossfeed.sources.postgres.catalog import (
     fetch_catalog,
 )
 from crossfeed.sources.postgres.connection import Connection
-from crossfeed.sources.postgres.transactions import Snapshot
-from crossfeed.sources.postgres.types import get_enum_labels
+from crossfeed.sources.postgres.pgoutput import Relation
+from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION
+from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
+from crossfeed.sources.postgres.types import find_enum_type
 
 RELOAD_HINT = "Start the pipeline with an empty storage directory to load the table again."
 
@@ -40,11 +45,24 @@ HAVING bool_or(relation = ANY(%s::oid[]) AND mode IN ('ShareUpdateExclusiveLock'
 _UNFINISHED_QUERY = "SELECT 1 FROM unnest(%s::text[]) AS xid WHERE pg_xact_status(xid::xid8) <> 'aborted'"
 # ATTACH PARTITION updates every user column's row. So a table was created as a partition if one of those
 # rows is from the same command as the row of the system column ctid.
-_EMPTY_PARTITION_QUERY = """
-SELECT coalesce(pg_relation_size(%(oid)s::oid), 0) = 0 OR EXISTS (
+_NEW_PARTITION_QUERY = """
+SELECT EXISTS (
     SELECT FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
     WHERE attrelid = %(oid)s AND u.attnum > 0 AND NOT u.attisdropped AND s.attname = 'ctid'
-      AND u.xmin = s.xmin AND u.cmin = s.cmin)
+      AND u.xmin = s.xmin AND u.cmin = s.cmin),
+    coalesce(pg_relation_size(%(oid)s::oid), 0) = 0,
+    EXISTS (SELECT FROM pg_class WHERE oid = %(oid)s AND reltuples < 0)
+"""
+# File nodes come from the OID counter. TRUNCATE gives consecutive ones to a table without a TOAST table and
+# to its first index. Between those two, every other rewrite creates the row type of a transient table.
+_TRUNCATED_QUERY = """
+SELECT 1 FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+WHERE indrelid = %s AND i.relfilenode::int8 = %s::int8 + 1
+"""
+_PUBLISHED_COLUMNS_QUERY = """
+SELECT attname FROM pg_attribute
+WHERE attrelid = %s AND attnum > 0 AND NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND %s)
+ORDER BY attnum
 """
 
 
@@ -54,18 +72,26 @@ class CapturedSchema(msgspec.Struct):
     Attributes:
         columns: The captured columns, by table name.
         empty_partitions: OIDs of partitions that were added empty and have had no row in the log yet.
+        altered_until: By table name, an LSN that follows the last change to a captured column's catalog row.
     """
 
     catalog: Catalog = Catalog()
     columns: dict[str, list[str]] = {}
     empty_partitions: set[int] = set()
+    altered_until: dict[str, int] = {}
 
 
 class SchemaMonitor:
-    """Keeps `schema` up to date for `tables`, as long as their values are unaffected."""
+    """Keeps `schema` up to date for `tables`, as long as their values are unaffected.
+
+    Attributes:
+        min_checkpoint_lsn: Before this LSN, a table may have had rows that are in neither the log nor the
+            table's present state.
+    """
 
     def __init__(self, connection: Connection, tables: Sequence[TableSchema], schema: CapturedSchema) -> None:
         self.schema = schema
+        self.min_checkpoint_lsn = 0
         self._tables = tables
         self._reading = fetch_catalog(connection, [table.name for table in tables])
         self._accept_catalog(connection)
@@ -92,6 +118,20 @@ class SchemaMonitor:
         recent_xids = [str(xid) for xid in xids if xid >= snapshot.xmin]
         return None if recent_xids and connection.query(_UNFINISHED_QUERY, [recent_xids]) else snapshot
 
+    def check_column_order(
+        self, connection: Connection, relation: Relation, column_names: Collection[str]
+    ) -> None:
+        """Detect that the log has another column under a name, which has been given back since."""
+        has_generated_columns = connection.info.server_version >= GENERATED_COLUMNS_VERSION
+        current = connection.query(_PUBLISHED_COLUMNS_QUERY, [relation.oid, has_generated_columns])
+        for index, column in enumerate(relation.columns):
+            if column.name in column_names and current[index : index + 1] != [(column.name,)]:
+                raise DataError(
+                    f"{connection.context.label}: table {relation.name} was altered, and another column "
+                    f"may have had the name {column.name!r}",
+                    RELOAD_HINT,
+                )
+
     def _refresh_catalog(self, connection: Connection) -> None:
         self._reading = fetch_catalog(connection, [table.name for table in self._tables], self._reading)
         self._accept_catalog(connection)
@@ -117,7 +157,7 @@ class SchemaMonitor:
                 continue
             column_names = [c.name for c in table.columns if c.name in self.schema.columns[table.name]]
             cause = next(_find_harmful_changes(old, new, table.name, column_names), None)
-            cause = cause or self._accept_new_partitions(
+            cause = cause or self._accept_partitions(
                 connection, old.tables[table.name], new.tables[table.name]
             )
             if cause:
@@ -126,21 +166,38 @@ class SchemaMonitor:
                     f"does not describe: {cause}",
                     RELOAD_HINT,
                 )
+            old_columns, new_columns = old.tables[table.name].columns, new.tables[table.name].columns
+            if any(old_columns[name].xmin != new_columns[name].xmin for name in column_names):
+                self.schema.altered_until[table.name] = fetch_head_lsn(connection)
         self.schema.catalog = new
 
-    def _accept_new_partitions(
-        self, connection: Connection, old: CatalogTable, new: CatalogTable
-    ) -> str | None:
-        """Record the partitions that were added empty. Return the cause of an error for any other."""
-        old_oids = {relation.oid for relation in old.relations}
-        for relation in new.relations:
-            if relation.oid in old_oids:
-                continue
+    def _accept_partitions(self, connection: Connection, old: CatalogTable, new: CatalogTable) -> str | None:
+        """Accept the partitions whose rows are all in the log. Return the cause of an error for any other."""
+        old_relations = {relation.oid: relation for relation in old.relations}
+        for relation in new.relations[1:]:
             if new.root.kind != "p":
                 return f"{relation.name} now inherits from it"
-            if not connection.query(_EMPTY_PARTITION_QUERY, {"oid": relation.oid})[0][0]:
-                return f"partition {relation.name} was attached with rows"
-            self.schema.empty_partitions.add(relation.oid)
+            if relation.oid not in old_relations:
+                if cause := self._accept_new_partition(connection, relation):
+                    return cause
+            elif _may_be_rewritten(old_relations[relation.oid], relation):
+                if not connection.query(_TRUNCATED_QUERY, [relation.oid, relation.file_node]):
+                    return f"partition {relation.name} was rewritten, and may have been unlogged meanwhile"
+                self.min_checkpoint_lsn = fetch_head_lsn(connection)
+        return None
+
+    def _accept_new_partition(self, connection: Connection, relation: CatalogRelation) -> str | None:
+        [(is_created, is_empty, is_unvacuumed)] = connection.query(
+            _NEW_PARTITION_QUERY, {"oid": relation.oid}
+        )
+        has_first_file = relation.file_node in (0, relation.oid)
+        if not is_empty and not is_created:
+            return f"partition {relation.name} was attached with rows"
+        if not is_empty and not has_first_file:
+            return f"partition {relation.name} was added and rewritten, and may have been unlogged meanwhile"
+        if not (has_first_file and (is_created or is_unvacuumed)):
+            self.min_checkpoint_lsn = fetch_head_lsn(connection)
+        self.schema.empty_partitions.add(relation.oid)
         return None
 
 
@@ -164,10 +221,6 @@ def _find_harmful_changes(
         relation = new_relations.get(old_relation.oid)
         if relation is None or relation.link_xmin != old_relation.link_xmin:
             yield f"partition {old_relation.name} was detached or dropped"
-        elif relation is not new_table.root and _was_rewritten_alone(
-            old_relation, relation, old_table, new_table
-        ):
-            yield f"partition {relation.name} was rewritten, as by SET UNLOGGED or SET LOGGED"
         else:
             is_rewritten |= _may_be_rewritten(old_relation, relation)
     for relation in new_table.leaves:
@@ -183,25 +236,20 @@ def _find_harmful_changes(
             yield f"column {name!r} changed from {old_column.type_name} to {column.type_name}"
         elif is_rewritten and _may_be_retyped(old_column, column):
             yield f"column {name!r} was altered and the table rewritten, as by ALTER COLUMN TYPE ... USING"
-        else:
-            labels = get_enum_labels(column.type_oid, new.types)
-            for oid, label in get_enum_labels(old_column.type_oid, old.types).items():
-                if labels.get(oid) != label:
-                    yield f"enum value {label!r} of column {name!r} was renamed"
+        elif old_enum := find_enum_type(old_column.type_oid, old.types):
+            new_enum = find_enum_type(column.type_oid, new.types)
+            for oid, xmin in old_enum.enum_xmins.items():
+                if new_enum is None or new_enum.enum_xmins.get(oid) != xmin:
+                    yield f"enum value {old_enum.enum_labels[oid]!r} of column {name!r} was renamed"
     if set(new_table.key) != set(old_table.key):
         yield f"its key changed from ({', '.join(old_table.key)}) to ({', '.join(new_table.key)})"
+    elif old_table.key_index_oids.isdisjoint(new_table.key_index_oids):
+        yield "its key was dropped and created again, so it may have had duplicates"
 
 
 def _may_be_rewritten(old: CatalogRelation, new: CatalogRelation) -> bool:
     """ALTER TABLE's rewrite replaces the TOAST table. VACUUM FULL, CLUSTER and TRUNCATE keep its OID."""
     return old.file_node != new.file_node and not (old.toast_oid and old.toast_oid == new.toast_oid)
-
-
-def _was_rewritten_alone(
-    old: CatalogRelation, new: CatalogRelation, old_table: CatalogTable, new_table: CatalogTable
-) -> bool:
-    """Return whether ALTER TABLE rewrote a partition although no column of its table changed."""
-    return bool(old.toast_oid) and _may_be_rewritten(old, new) and old_table.columns == new_table.columns
 
 
 def _may_be_retyped(old: CatalogColumn, new: CatalogColumn) -> bool:

@@ -34,11 +34,17 @@ _FORMAT_VERSION = 1
 
 
 class ResumeToken(msgspec.Struct, frozen=True):
-    """`invisible_xids` committed before the checkpoint, but were not yet visible to queries."""
+    """What identifies the log up to a checkpoint.
+
+    Attributes:
+        invisible_xids: These committed before the checkpoint, but were not yet visible to queries.
+        last_begin: The Begin message of the last transaction before the checkpoint, if there was one.
+    """
 
     format_version: int
     log_identity: slot.LogIdentity
     invisible_xids: list[int]
+    last_begin: bytes = b""
 
 
 class SessionState(msgspec.Struct, frozen=True):
@@ -60,6 +66,7 @@ class PostgresSession(SourceSession):
         self._is_in_transaction = False
         self._current_xid = 0
         self._invisible_xids: list[int] = []
+        self._last_begin = b""
         self._stored_state = request.state[-1] if request.state else b""
         self._moved_rows: dict[str, MovedRows] = {}
         self._resources = ExitStack()
@@ -91,7 +98,9 @@ class PostgresSession(SourceSession):
             buffer.discard(count)
             self._is_in_transaction = boundary is None
             self._lsn = max(self._lsn, lsn)
-            if self._is_in_transaction or self._lsn < self._first_checkpoint_lsn:
+            if self._is_in_transaction or self._lsn < max(
+                self._first_checkpoint_lsn, self._monitor.min_checkpoint_lsn
+            ):
                 self._checkpoint = None
                 return LogBatch(changes, None)
             return self._build_checkpoint_batch(changes)
@@ -176,7 +185,7 @@ class PostgresSession(SourceSession):
         """Check that the log continues from the checkpoint. Return the replication connection."""
         assert self._request.checkpoint
         token = _decode_token(self._request.checkpoint)
-        self._invisible_xids = token.invisible_xids
+        self._invisible_xids, self._last_begin = token.invisible_xids, token.last_begin
         replication = self._resources.enter_context(closing(connect_replication(self._pool)))
         self._log_identity, end_lsn = slot.identify_log(replication)
         slot.check_log_identity(
@@ -186,6 +195,7 @@ class PostgresSession(SourceSession):
         self._monitor = SchemaMonitor(connection, self._request.tables, state.schema)
         check_prerequisites(connection, state.schema.catalog, self._request.tables)
         slot.release_slot(connection)
+        slot.check_last_transaction(connection, self._lsn, self._last_begin)
         self._publish_tables(connection)
         return replication
 
@@ -204,8 +214,10 @@ class PostgresSession(SourceSession):
         self._invisible_xids = candidates[~snapshot.is_visible(candidates)].tolist()
         xids = np.concatenate([[self._current_xid], xids])
         self._current_xid = int(xids[-1])
+        self._last_begin = messages.read_last_begin() or self._last_begin
         indexed, schema = IndexedMessages.build(messages), self._monitor.schema
         self._check_relations(indexed)
+        self._check_altered_tables(indexed)
         changes = {}
         for name, table_log in self._table_logs.items():
             leaf_oids = {leaf.oid for leaf in schema.catalog.tables[name].leaves}
@@ -235,6 +247,16 @@ class PostgresSession(SourceSession):
                     f"{self._context.label}: partition {relation.name} was detached or dropped", RELOAD_HINT
                 )
 
+    def _check_altered_tables(self, indexed: IndexedMessages) -> None:
+        schema = self._monitor.schema
+        for name in schema.altered_until.keys() & self._table_logs.keys():
+            leaf_oids = {leaf.oid for leaf in schema.catalog.tables[name].leaves}
+            column_names = set(schema.columns[name]).difference(self._table_logs[name].new_columns)
+            for _, relation in indexed.relations:
+                if relation.oid in leaf_oids:
+                    with self._pool.acquire() as connection:
+                        self._monitor.check_column_order(connection, relation, column_names)
+
     def _is_published(self, oid: int) -> bool:
         with self._pool.acquire() as connection:
             return is_published(connection, oid)
@@ -247,9 +269,10 @@ class PostgresSession(SourceSession):
                     concatenate_changes([changes[name], completions]) if name in changes else completions
                 )
         self._are_tables_changing = False
+        schema.altered_until = {name: lsn for name, lsn in schema.altered_until.items() if lsn > self._lsn}
         for table_log in self._table_logs.values():
             table_log.new_columns = ()
-        token = ResumeToken(_FORMAT_VERSION, self._log_identity, self._invisible_xids)
+        token = ResumeToken(_FORMAT_VERSION, self._log_identity, self._invisible_xids, self._last_begin)
         position = Position(self._generation, self._lsn, format_lsn(self._lsn))
         self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(token))
         inexact_keys = {name: moved_rows.list_keys() for name, moved_rows in self._moved_rows.items()}

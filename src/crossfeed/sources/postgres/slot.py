@@ -1,7 +1,8 @@
 """The replication slot, and the checks that its log continues from a checkpoint.
 
 PostgreSQL starts a stream at the slot's `confirmed_flush_lsn` if that is past the requested LSN, and
-reports no error. An LSN also identifies a state only within one cluster and one history of timelines.
+reports no error. An LSN also identifies a state only within one cluster and one history of timelines. A
+server restored from a file system snapshot keeps both, and its slot, and then reuses LSNs for other commits.
 """
 
 import time
@@ -19,6 +20,14 @@ _FAILOVER_HINT = (
     f"{_RELOAD_HINT} To survive a failover, set sync_replication_slots on the standby and "
     "synchronized_standby_slots on the primary (PostgreSQL 17 or later)."
 )
+
+_LAST_BEGIN_QUERY = """
+SELECT data FROM pg_logical_slot_peek_binary_changes(
+    %(name)s::name, %(lsn)s::pg_lsn, NULL,
+    'proto_version', '1', 'publication_names', %(name)s::text, 'binary', 'true')
+WHERE substr(data, 1, 1) = 'B' AND substr(data, 2, 8) < pg_lsn_send(%(lsn)s::pg_lsn)
+ORDER BY data DESC LIMIT 1
+"""
 
 
 class LogIdentity(msgspec.Struct, frozen=True):
@@ -58,8 +67,8 @@ def check_log_identity(label: str, stored: LogIdentity, lsn: int, current: LogId
         )
 
 
-def check_slot(connection: Connection, lsn: int) -> None:
-    """Raise `LogGapError` unless the slot offers every transaction after `lsn`."""
+def check_slot(connection: Connection, lsn: int) -> int:
+    """Return the slot's confirmed LSN. Raise `LogGapError` unless it offers every transaction after `lsn`."""
     name = get_object_name(connection.context)
     prefix = f"{connection.context.label}: replication slot {name}"
     rows = connection.query(
@@ -80,6 +89,25 @@ def check_slot(connection: Connection, lsn: int) -> None:
         raise LogGapError(
             f"{prefix} continues from {confirmed_lsn}, past the checkpoint {format_lsn(lsn)}: it was "
             "recreated, or another client has advanced it",
+            _RELOAD_HINT,
+        )
+    return parse_lsn(confirmed_lsn)
+
+
+def check_last_transaction(connection: Connection, lsn: int, last_begin: bytes) -> None:
+    """Raise `LogGapError` unless the inactive slot's last transaction before `lsn` has `last_begin`.
+
+    Only the log after the confirmed LSN can differ, because a snapshot has the log that its slot confirmed.
+    """
+    confirmed_lsn = check_slot(connection, lsn)
+    if confirmed_lsn == lsn:
+        return
+    expected = [(last_begin,)] if int.from_bytes(last_begin[1:9]) >= confirmed_lsn else []
+    parameters = {"name": get_object_name(connection.context), "lsn": format_lsn(lsn)}
+    if connection.query(_LAST_BEGIN_QUERY, parameters, LONG_TIMEOUT_SECONDS) != expected:
+        raise LogGapError(
+            f"{connection.context.label}: the server's log has diverged between {format_lsn(confirmed_lsn)} "
+            f"and the checkpoint {format_lsn(lsn)}, as it does when a snapshot is restored",
             _RELOAD_HINT,
         )
 

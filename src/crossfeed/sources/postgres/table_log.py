@@ -13,7 +13,7 @@ from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, list_distinct_texts
 from crossfeed.sources.postgres.kernels import Integers
 from crossfeed.sources.postgres.pgoutput import DELETE, Messages, Relation
-from crossfeed.sources.postgres.types import CatalogType, get_enum_labels, resolve_type
+from crossfeed.sources.postgres.types import CatalogType, find_enum_type, resolve_type
 
 
 @dataclass(frozen=True)
@@ -104,11 +104,11 @@ class TableLog:
         """Detect an enum value that was added, used and renamed between two readings of the `catalog`."""
         table_name = self.decoder.table.name
         for name, fields in changes.columns.items():
-            labels = get_enum_labels(catalog.tables[table_name].columns[name].type_oid, catalog.types)
-            if not labels or name in self.new_columns:
+            enum_type = find_enum_type(catalog.tables[table_name].columns[name].type_oid, catalog.types)
+            if not enum_type or name in self.new_columns:
                 continue
             texts = list_distinct_texts(fields, self.decoder.column_types[name])
-            if renamed := set(texts) - set(labels.values()):
+            if renamed := set(texts) - set(enum_type.enum_labels.values()):
                 raise DataError(
                     f"{self.decoder.label}: enum value {min(renamed)!r} of column {name!r} of table "
                     f"{table_name!r} was renamed"

@@ -12,7 +12,7 @@ _NUMERIC_OID = 1700
 
 
 class CatalogType(msgspec.Struct, frozen=True):
-    """A row of `pg_type`. `kind` is `typtype`, and `enum_labels` are by `pg_enum.oid`."""
+    """A row of `pg_type`. `kind` is `typtype`, and `enum_labels` and `enum_xmins` are by `pg_enum.oid`."""
 
     oid: int
     name: str
@@ -22,6 +22,7 @@ class CatalogType(msgspec.Struct, frozen=True):
     element_oid: int
     enum_labels: dict[int, str]
     enum_xmaxes: tuple[int, ...]
+    enum_xmins: dict[int, int] = {}
 
 
 class ColumnType(msgspec.Struct, frozen=True):
@@ -82,11 +83,12 @@ def resolve_type(oid: int, modifier: int, types: Mapping[int, CatalogType]) -> C
     return ColumnType(normalize_type(f"{element.sql_type}[]"), "array", element)
 
 
-def get_enum_labels(oid: int, types: Mapping[int, CatalogType]) -> dict[int, str]:
-    """Return the labels of the enum type that the type `oid` is, or is a domain or an array of."""
-    if oid not in types:
-        return {}
-    return types[oid].enum_labels or get_enum_labels(types[oid].base_oid or types[oid].element_oid, types)
+def find_enum_type(oid: int, types: Mapping[int, CatalogType]) -> CatalogType | None:
+    """Return the enum type that the type `oid` is, or is a domain or an array of."""
+    found = types.get(oid)
+    if found is None or found.kind == "e":
+        return found
+    return find_enum_type(found.base_oid or found.element_oid, types)
 
 
 def _get_decimal_type(modifier: int) -> str:
