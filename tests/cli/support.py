@@ -34,6 +34,15 @@ def write_config(directory, sources, views, settings='[storage]\nurl = "./data"'
     return path
 
 
+def format_cluster_settings(minio, etcd):
+    """Return the storage and metadata sections. The S3 secret is the variable `S3_SECRET`."""
+    return (
+        f'[storage]\nurl = "{minio.url}/shared"\n[storage.options]\nendpoint = "{minio.endpoint}"\n'
+        'region = "us-east-1"\naccess_key_id = "testbed"\nsecret_access_key = "${S3_SECRET}"\n'
+        f"[metadata]\nurls = {etcd.urls}"
+    )
+
+
 def execute_sql(url, sql):
     with psycopg.connect(url, autocommit=True) as connection:
         cursor = connection.execute(sql)

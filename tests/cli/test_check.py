@@ -2,7 +2,13 @@ import re
 
 from crossfeed.testbed.servers import EtcdCluster, MinioServer
 from crossfeed.testbed.servers.ports import PortReservation
-from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
+from tests.cli.support import (
+    execute_sql,
+    format_cluster_settings,
+    list_replication_objects,
+    run_command,
+    write_config,
+)
 
 ORDERS_VIEW = {"totals": "SELECT id, amount FROM erp.orders"}
 
@@ -86,11 +92,7 @@ def test_printed_statements_fix_the_missing_grants(tmp_path, create_database):
 def test_object_store_credentials_are_tested(tmp_path, create_database):
     url = create_database()
     with MinioServer(tmp_path / "minio") as minio, EtcdCluster(tmp_path / "etcd", 1) as etcd:
-        storage = (
-            f'[storage]\nurl = "{minio.url}/pipeline"\n[storage.options]\nendpoint = "{minio.endpoint}"\n'
-            'region = "us-east-1"\naccess_key_id = "testbed"\nsecret_access_key = "${S3_SECRET}"\n'
-            f"[metadata]\nurls = {etcd.urls}"
-        )
+        storage = format_cluster_settings(minio, etcd)
         config_path = write_config(tmp_path, {"erp": url}, ORDERS_VIEW, storage)
         right = run_command("check", config_path, environment={"S3_SECRET": "testbed-secret"})
         wrong = run_command("check", config_path, environment={"S3_SECRET": "wrong-secret"})

@@ -12,6 +12,7 @@ from crossfeed.testbed.servers.ports import PortReservation
 from tests.cli.support import (
     execute_sql,
     fetch_view_rows,
+    format_cluster_settings,
     list_replication_objects,
     run_command,
     wait_until,
@@ -61,14 +62,11 @@ def test_drop_of_view_then_of_pipeline_with_unreachable_source(tmp_path, create_
     assert "Nothing to drop" in run_command("drop", config_path).stdout
 
 
-def test_drop_of_cluster_keeps_other_pipelines_keys_and_objects(tmp_path, create_database):
+def test_drop_of_cluster_keeps_other_pipelines_keys_and_objects(tmp_path, create_database, monkeypatch):
+    monkeypatch.setenv("S3_SECRET", "testbed-secret")
     url = create_database()
     with MinioServer(tmp_path / "minio") as minio, EtcdCluster(tmp_path / "etcd", 1) as etcd:
-        storage = (
-            f'[storage]\nurl = "{minio.url}/shared"\n[storage.options]\nendpoint = "{minio.endpoint}"\n'
-            'region = "us-east-1"\naccess_key_id = "testbed"\nsecret_access_key = "testbed-secret"\n'
-            f"[metadata]\nurls = {etcd.urls}"
-        )
+        storage = format_cluster_settings(minio, etcd)
         config_path = write_config(tmp_path, {"east": url}, {"east_orders": VIEWS["east_orders"]}, storage)
         config = load_config(config_path)
         bucket, metadata = S3ObjectStore(minio.url, minio.options), EtcdMetadataStore(etcd.urls, "crossfeed")
