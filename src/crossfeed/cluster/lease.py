@@ -20,6 +20,8 @@ from crossfeed.storage.records import LeaseRecord
 
 COORDINATOR_LEASE_KEY = "leases/coordinator"
 LEASE_DURATION = 3.0
+HANDOVER_DELAY = 1.0
+"""How long a process waits after `abandon` before it competes again, so that a standby wins."""
 _RENEWAL_INTERVAL = 0.5
 _logger = logging.getLogger(__name__)
 

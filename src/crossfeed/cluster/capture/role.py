@@ -13,7 +13,7 @@ from crossfeed.cluster.capture.counters import CountingObjectStore, get_counters
 from crossfeed.cluster.capture.retention import find_garbage, find_missing_backfills, find_readers
 from crossfeed.cluster.capture.session import CaptureSession
 from crossfeed.cluster.catalog import SourceCatalog, compute_table_digests, merge_tables
-from crossfeed.cluster.lease import Lease
+from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import CaptureReport
 from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog, ignore_message
 from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, TransientError
@@ -24,6 +24,7 @@ from crossfeed.storage.segments import Stream
 
 _TRANSIENT_RETRY_DELAY = 0.5
 _PERMANENT_RETRY_DELAY = 10.0
+_HANDOVER_TIMEOUT = 10.0
 _CATALOG_POLL_INTERVAL = 1.0
 _GARBAGE_COLLECTION_INTERVAL = 5.0
 _logger = logging.getLogger(__name__)
@@ -42,6 +43,7 @@ class _ActiveCapture:
         self._source = SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id)
         self._errors = RepeatedErrorLog("capture")
         self._complete_at = 0.0
+        self._last_success_at = time.monotonic()
         self._has_stopped = threading.Event()
         empty = CaptureRecord(0, Stream(f"{shard_id.key}/log"), Stream(f"{shard_id.key}/state"))
         self._record = OwnedRecord.acquire(
@@ -63,6 +65,9 @@ class _ActiveCapture:
                     raise
                 except CrossfeedError as error:
                     self._send_report(str(error))
+                    has_lasted = time.monotonic() - self._last_success_at > _HANDOVER_TIMEOUT
+                    if has_lasted and isinstance(error, TransientError) and self._node.config.metadata:
+                        raise  # A standby may be able to reach what this process cannot.
                     time.sleep(
                         _TRANSIENT_RETRY_DELAY
                         if isinstance(error, TransientError)
@@ -86,7 +91,7 @@ class _ActiveCapture:
             while True:
                 self._lease.check()
                 session.capture_batch(interval, views)
-                self._complete_at = session.complete_at
+                self._complete_at, self._last_success_at = session.complete_at, time.monotonic()
                 self._send_report(None)
                 if views is not self._views:
                     views = self._views
@@ -168,6 +173,8 @@ async def run_capture(node: Node, shard_id: ShardId) -> None:
 
     def capture_while_elected() -> None:
         nonlocal last_report
+        # A standby imports the connector now, which would otherwise delay its takeover by seconds.
+        SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id)
         while True:
             lease = Lease(node.storage.metadata, f"leases/{shard_id.key}")
             try:
@@ -177,5 +184,6 @@ async def run_capture(node: Node, shard_id: ShardId) -> None:
             finally:
                 last_report = None
                 lease.abandon()
+            time.sleep(HANDOVER_DELAY)
 
     await asyncio.gather(link.run(), asyncio.to_thread(capture_while_elected))

@@ -25,6 +25,7 @@ from crossfeed.storage.records import ShardId
 _WORKER_ARRIVAL_TIMEOUT = 3.0
 _CAPTURE_ABSENCE_TIMEOUT = 10.0
 _QUARANTINE_DURATION = 20.0
+_FIRST_CONNECTION_TIMEOUT = 10.0
 _logger = logging.getLogger(__name__)
 
 
@@ -108,6 +109,14 @@ class Membership:
             _logger.info("placing %d partition ranges on %d workers", self.range_count, len(usable))
             self.placement = place_ranges(self.placement, usable, self._standby_count)
             self._placed_workers = usable
+
+    def is_isolated(self) -> bool:
+        """Return whether no node is connected, although one has been or has had the time."""
+        has_captures = any(not item.closed.is_set() for item in self.capture_connections.values())
+        if self.workers or self.compactors or self.gateways or has_captures:
+            return False
+        has_timed_out = time.monotonic() - self._started_at > _FIRST_CONNECTION_TIMEOUT
+        return self._first_worker_at is not None or has_timed_out
 
     def quarantine_worker(self, address: Address) -> None:
         """Move ranges away from a worker that another one cannot reach, although the coordinator can."""

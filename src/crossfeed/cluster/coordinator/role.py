@@ -12,7 +12,7 @@ from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.maintainer import ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
-from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, Lease
+from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import Message
 from crossfeed.cluster.node import Node
 from crossfeed.model.addresses import Address
@@ -40,6 +40,7 @@ class _ActiveCoordinator:
         self._storage = node.storage
         self._lease = lease
         self._membership = membership
+        self._may_have_standby = node.config.metadata is not None
 
         def claim_catalog(stored: Catalog | None) -> Catalog:
             if stored and stored.epoch > lease.epoch:
@@ -74,6 +75,8 @@ class _ActiveCoordinator:
             while True:
                 self._lease.check()
                 self._membership.refresh()
+                if self._may_have_standby and self._membership.is_isolated():
+                    raise TransientError("no other node can reach this coordinator")
                 self._release_unknown_replicas()
                 for maintainer in list(running):
                     maintainer.publish_report()
@@ -140,6 +143,7 @@ async def run_coordinator(
         lease.abandon()
         while connections:
             connections.pop().close()
+        await asyncio.sleep(HANDOVER_DELAY)
 
 
 def _get_first_error(error: BaseException) -> BaseException:
