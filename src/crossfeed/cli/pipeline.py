@@ -83,7 +83,7 @@ def run_node(
     # A node has no shutdown work: its recovery path is the same after any exit.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     from crossfeed.cluster.network import Network
-    from crossfeed.cluster.node import Node
+    from crossfeed.cluster.node import Node, retry_transient_errors
     from crossfeed.cluster.supervisor import exit_with_supervisor
     from crossfeed.config.loader import load_config
     from crossfeed.storage.pipeline_storage import open_storage
@@ -93,7 +93,7 @@ def run_node(
     process_name = f"capture:{source}:{shard}" if role is Role.CAPTURE else role
     configure_logging(process_name, config.monitoring.log_format)
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
-    storage = open_storage(config)
+    storage = asyncio.run(retry_transient_errors(lambda: asyncio.to_thread(open_storage, config)))
     node = Node(config, storage, Network(config.cluster, storage.pipeline_id), address, advertise)
     asyncio.run(_exit_on_error(_start_role(role, node, source, shard, workers)))
 

@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import TypeVar
 
 from crossfeed.cluster.connection import Connection, Handler
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY
@@ -17,6 +18,7 @@ from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import LeaseRecord
 
+ResultT = TypeVar("ResultT")
 _logger = logging.getLogger(__name__)
 
 
@@ -56,6 +58,17 @@ class RepeatedErrorLog:
                 logging.ERROR if message else logging.INFO, "%s: %s", self._prefix, message or "recovered"
             )
         self.message = message
+
+
+async def retry_transient_errors(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    """Repeat a step of a node's start until it succeeds. After a power loss, nodes may start before etcd."""
+    errors = RepeatedErrorLog("waiting to start")
+    while True:
+        try:
+            return await operation()
+        except TransientError as error:
+            errors.set_error(errors.message or str(error))
+            await asyncio.sleep(0.5)
 
 
 class CoordinatorLink:

@@ -6,7 +6,7 @@ import shutil
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import GatewayReport, Message, ViewReport
 from crossfeed.cluster.network import describe_bind_error
-from crossfeed.cluster.node import CoordinatorLink, Node
+from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.model.status import ViewStatus
 from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.follower import Follower
@@ -31,7 +31,7 @@ async def run_gateway(node: Node) -> None:
     for view_name in config.views:
         database.set_status(ViewStatus(view_name, None, (), "starting"))
     follower = Follower(database, node.storage, config.views)
-    await follower.read_committed_records()
+    await retry_transient_errors(follower.read_committed_records)
 
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:
         assert isinstance(message, ViewReport)
