@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from crossfeed.cli import operations, pipeline, testbed, verify
+from crossfeed.cli import faults, operations, pipeline, testbed, verify
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
 
 app = typer.Typer(
@@ -24,6 +24,7 @@ app.command("verify")(verify.verify_views)
 app.command("drop")(operations.drop_pipeline)
 app.command("demo")(testbed.run_demo)
 app.command("benchmark")(testbed.run_benchmark)
+app.command("fault-test")(faults.run_fault_test)
 
 
 def main() -> None:

@@ -59,7 +59,12 @@ class CrossfeedNode(Server):
 class ErasureCodedMinioServer(MinioServer):
     """One of `peers`, which form a distributed MinIO. Runs only inside `enter_private_network`."""
 
-    default_settings = {**MinioServer.default_settings, "MINIO_CI_CD": "1"}  # Allows drives on the root disk.
+    default_settings = {
+        **MinioServer.default_settings,
+        "MINIO_CI_CD": "1",  # Allows drives on the root disk.
+        # With the default, large writes through every node hang for as long as one node is partitioned.
+        "MINIO_CONN_USER_TIMEOUT": "3s",
+    }
     peers: Sequence[MinioServer] = ()
 
     def _prepare_data_directory(self) -> None:

@@ -98,6 +98,7 @@ class FaultInjector:
                 self._partition_hosts(spec.kind, hosts, repairs)
             elif spec.kind in ("pause", "full-disk"):
                 for host in hosts:
+                    repairs.callback(host.launch)  # etcd exits when it cannot write.
                     repairs.enter_context(_pause_host(host) if spec.kind == "pause" else _fail_writes(host))
             else:
                 for host in hosts:

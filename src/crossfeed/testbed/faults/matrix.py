@@ -57,7 +57,9 @@ class FaultSpec(NamedTuple):
             return Fault(name, started_at, ended_at, unreachable_source=self.target)
         if self.target == "all-minio":
             return Fault(name, started_at, ended_at, None, stops_all_views=True)
-        is_one_node = self.target in NODE_TARGETS
+        # Such a capture is not lost: it renews its lease, and its source's timeouts must expire first.
+        keeps_lease = self.kind == "partition-except-etcd" and self.target.startswith("capture")
+        is_one_node = self.target in NODE_TARGETS and not keeps_lease
         return Fault(
             name, started_at, ended_at, _ONE_NODE_MAX_LAG_SECONDS if is_one_node else MAX_LAG_SECONDS
         )

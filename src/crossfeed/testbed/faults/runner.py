@@ -12,7 +12,7 @@ import msgspec
 import psutil
 import psycopg
 
-from crossfeed.model.errors import CrossfeedError
+from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.testbed.faults.checker import CheckResult, check_history
 from crossfeed.testbed.faults.cluster import ENTRY_POINT, LocalCluster
 from crossfeed.testbed.faults.history import Violation
@@ -82,6 +82,9 @@ def run_fault_test(
     with contextlib.ExitStack() as resources:
         packet_filter = None
         if any(spec.needs_private_network for spec in settings.faults):
+            if any(spec.kind == "full-disk" for spec in settings.faults):
+                # In a private network each host has its own group, whose limits this process may not set.
+                raise ConfigError("full-disk cannot share a run with partitions or faults of one MinIO node.")
             for name in ("postgres", "mongod", "valkey-server", "etcd", "minio"):
                 get_executable(name)  # Installs it while the package registry is reachable.
             packet_filter = resources.enter_context(enter_private_network())
