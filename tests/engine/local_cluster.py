@@ -1,19 +1,25 @@
 """Runs the dataflows of all partition ranges in one process, with lists in place of sockets."""
 
+import functools
+
 import pyarrow as pa
 
+from crossfeed.columnar.patches import apply_patches
 from crossfeed.engine.dataflow import Dataflow, Step
 from crossfeed.model.partitions import PARTITION_COLUMN, split_partitions
 
 
 class LocalCluster:
-    def __init__(self, plan, worker_count):
+    def __init__(self, plan, worker_count, min_patched_row_count=10**9):
         self.plan = plan
         ranges = split_partitions(worker_count)
-        self.dataflows = [Dataflow(plan, ranges, index) for index in range(worker_count)]
+        self.dataflows = [
+            Dataflow(plan, ranges, index, min_patched_row_count) for index in range(worker_count)
+        ]
         self._layout = self.dataflows[0].layouts[plan.stages[-1].name]
         self._key_names = self._layout.schema.names[: 1 + self._layout.key_count]
         self._next_row_id = 1
+        self.patch_count = 0
         self._view = self._committed_view = self._layout.schema.empty_table()
 
     def apply(self, changes, is_exact=True):
@@ -54,7 +60,7 @@ class LocalCluster:
     def read_view(self):
         """Return the view's columns, in their carried types."""
         names = [column.name for column in self.plan.columns]
-        return self._view.drop_columns(self._key_names).rename_columns(names)
+        return self._view.select(list(self._layout.stored_names.values())).rename_columns(names)
 
     def _get_keys(self, table, names):
         return list(zip(*(table.column(name).to_pylist() for name in names), strict=True))
@@ -65,6 +71,9 @@ class LocalCluster:
         is_kept = [key not in deleted_set for key in self._get_keys(self._view, self._key_names)]
         assert is_kept.count(False) == len(deleted), "a deleted key is repeated or is not in the view"
         kept = self._view.filter(pa.array(is_kept, pa.bool_()))
+        patches = [table for delta in deltas for table in delta.patches]
+        self.patch_count += len(patches)
+        kept = functools.reduce(apply_patches, patches, kept)
         self._view = pa.concat_tables([kept, *(delta.inserted for delta in deltas)])
         keys = self._get_keys(self._view, [name for name in self._key_names if name != PARTITION_COLUMN])
         assert len(set(keys)) == len(keys), "two view rows have the same key"

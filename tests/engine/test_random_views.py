@@ -22,7 +22,7 @@ def test_view_equals_query_from_scratch(seed):
     view_name, _ = generator.generate_view(random.choice([1, 2, 2, 3, 3, 3, 4, 4, 5]))
     plan = plan_view(view_name, generator.view_sql, lambda _, parts: tables[parts[0]].description)
     print(generator.view_sql, format_plan(plan), sep="\n")
-    cluster = LocalCluster(plan, worker_count=random.randint(1, 4))
+    cluster = LocalCluster(plan, worker_count=random.randint(1, 4), min_patched_row_count=1)
     reference = ReferenceDatabase()
     for table in tables.values():
         reference.store_table(table.schema, table.read_rows())

@@ -20,6 +20,7 @@ from tests.pipeline.checks import SampleLog, wait_until
 @pytest.fixture(scope="module")
 def environment():
     with FreightEnvironment(FreightSize(orders=20_000, shipments=6_000)) as environment:
+        environment.write_config("[cluster]\noverlay_threshold_rows = 1000")
         yield environment
 
 

@@ -13,8 +13,9 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.schema import Column
 from crossfeed.model.status import ShardStatus, ViewStatus
 from crossfeed.model.types import get_carried_type, quote_identifier
-from crossfeed.serving.database import QueryDatabase
+from crossfeed.serving.database import QueryDatabase, TableDelta
 from crossfeed.serving.server import serve_clients
+from crossfeed.serving.tables import TableLayout
 from crossfeed.testbed.servers.ports import PortReservation
 
 FREIGHT_SQL = """
@@ -45,6 +46,16 @@ def build_keys(first_keys, second_keys=None):
     return pa.table([pa.array(first_keys, pa.int64()), pa.array(second_keys, pa.int64())], ["a", "b"])
 
 
+def replace_view(database, status, columns, key_count, batches, overlay_columns=()):
+    database.expose_table(
+        status, database.load_table(TableLayout(tuple(columns), key_count, overlay_columns), batches)
+    )
+
+
+def apply_delta(database, status, deleted_keys, batches, patches=()):
+    database.apply_delta(status, TableDelta(deleted_keys, batches, patches))
+
+
 def load_view(database, name, sql, version=1):
     """Load the result of the DuckDB query `sql` as a view, with the keys (row number, 0)."""
     with duckdb.connect() as connection:
@@ -55,7 +66,7 @@ def load_view(database, name, sql, version=1):
         rows = relation.select(
             ", ".join(["row_number() OVER () - 1", "0::BIGINT", *carried])
         ).to_arrow_table()
-    database.replace_view(build_status(name, version), columns, 2, [rows])
+    replace_view(database, build_status(name, version), columns, 2, [rows])
 
 
 class Gateway:

@@ -1,5 +1,6 @@
 """Versions, atomicity and compaction, as a SQL client sees them."""
 
+import itertools
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,15 @@ import pytest
 
 from crossfeed.model.errors import ConfigError, DataError, TransientError
 from crossfeed.model.schema import Column
-from tests.serving.gateway import build_keys, build_status, fetch_count, load_view, wait_until
+from tests.serving.gateway import (
+    apply_delta,
+    build_keys,
+    build_status,
+    fetch_count,
+    load_view,
+    replace_view,
+    wait_until,
+)
 
 VALUE_COLUMNS = [Column("value", "BIGINT")]
 
@@ -80,7 +89,7 @@ def test_transaction_keeps_its_version(gateway, first_read, change):
         first_read(connection)
         match change:
             case "delta":
-                database.apply_delta(build_status(version=2), build_keys([1, 2]), [])
+                apply_delta(database, build_status(version=2), build_keys([1, 2]), [])
             case "status":
                 database.set_status(build_status(version=2))
             case "replace":
@@ -100,7 +109,7 @@ def test_transaction_keeps_its_version(gateway, first_read, change):
 
 def test_concurrent_readers_see_rows_and_positions_of_one_rising_version(gateway):
     database = gateway.database
-    database.replace_view(build_status("counter", 0), VALUE_COLUMNS, 2, [build_rows([0], [0], [0])])
+    replace_view(database, build_status("counter", 0), VALUE_COLUMNS, 2, [build_rows([0], [0], [0])])
     returned_versions = [0]
     is_finished = threading.Event()
 
@@ -122,8 +131,8 @@ def test_concurrent_readers_see_rows_and_positions_of_one_rising_version(gateway
         version = 0
         while len(returned_versions) < 200 and not any(reader.done() for reader in readers):
             version += 2
-            database.apply_delta(
-                build_status("counter", version), build_keys([0]), [build_rows([0], [0], [version])]
+            apply_delta(
+                database, build_status("counter", version), build_keys([0]), [build_rows([0], [0], [version])]
             )
             database.set_status(build_status("counter", version + 1))
         is_finished.set()
@@ -136,7 +145,7 @@ def test_random_deltas_match_a_dictionary(gateway):
     first_keys = [-(2**63), -1, 0, 1, 2**32, 2**62, 2**63 - 1]
     all_keys = [(first, second) for first in first_keys for second in (-(2**63), 0, 5)]
     expected = {}
-    gateway.database.replace_view(build_status("numbers"), VALUE_COLUMNS, 2, [])
+    replace_view(gateway.database, build_status("numbers"), VALUE_COLUMNS, 2, [])
     with gateway.connect() as connection:
         for version in range(2, 40):
             deleted = generator.choices(all_keys, k=generator.randint(0, 8))
@@ -149,7 +158,7 @@ def test_random_deltas_match_a_dictionary(gateway):
             expected |= inserted
             batches = [build_rows([first], [second], [value]) for (first, second), value in inserted.items()]
             keys = build_keys([key[0] for key in deleted], [key[1] for key in deleted])
-            gateway.database.apply_delta(build_status("numbers", version), keys, batches)
+            apply_delta(gateway.database, build_status("numbers", version), keys, batches)
             assert sorted(value for (value,) in connection.execute("FROM numbers")) == sorted(
                 expected.values()
             )
@@ -161,20 +170,20 @@ def test_failed_write_changes_nothing(gateway):
         raise TransientError("the store is unavailable")
 
     database = gateway.database
-    database.replace_view(build_status("numbers"), VALUE_COLUMNS, 2, [build_rows([1], [1], [1])])
+    replace_view(database, build_status("numbers"), VALUE_COLUMNS, 2, [build_rows([1], [1], [1])])
     with pytest.raises(TransientError):
-        database.apply_delta(build_status("numbers", 2), build_keys([1], [1]), yield_then_fail())
+        apply_delta(database, build_status("numbers", 2), build_keys([1], [1]), yield_then_fail())
     with pytest.raises(TransientError):
-        database.replace_view(build_status("numbers", 2), VALUE_COLUMNS, 2, yield_then_fail())
+        replace_view(database, build_status("numbers", 2), VALUE_COLUMNS, 2, yield_then_fail())
     with pytest.raises(DataError):
         rows = build_keys([1]).append_column("id", pa.array(["not a UUID"]))
-        database.replace_view(build_status("numbers", 2), [Column("id", "UUID")], 2, [rows])
+        replace_view(database, build_status("numbers", 2), [Column("id", "UUID")], 2, [rows])
     with gateway.connect() as connection:
         assert (fetch_version(connection, "numbers"), connection.execute("FROM numbers").fetchall()) == (
             1,
             [(1,)],
         )
-        database.apply_delta(build_status("numbers", 2), build_keys([1], [1]), [])
+        apply_delta(database, build_status("numbers", 2), build_keys([1], [1]), [])
         assert connection.execute("FROM numbers").fetchall() == []
 
 
@@ -188,8 +197,8 @@ def test_compaction_under_writes_keeps_new_rows_and_old_snapshots(gateway):
     generator = np.random.default_rng(1)
     keys = np.arange(1_200_000)
     values = keys.copy()
-    database.replace_view(
-        build_status("numbers"), VALUE_COLUMNS, 2, [build_rows(keys // 2, keys % 2, values)]
+    replace_view(
+        database, build_status("numbers"), VALUE_COLUMNS, 2, [build_rows(keys // 2, keys % 2, values)]
     )
     first_table = database.get_latest_views()["numbers"].table
 
@@ -197,7 +206,7 @@ def test_compaction_under_writes_keeps_new_rows_and_old_snapshots(gateway):
         changed = generator.choice(keys, row_count, replace=False)
         values[changed] = generator.integers(0, 10**9, row_count)
         rows = build_rows(changed // 2, changed % 2, values[changed])
-        database.apply_delta(build_status("numbers", 2), rows.select([0, 1]), [rows])
+        apply_delta(database, build_status("numbers", 2), rows.select([0, 1]), [rows])
         return database.get_latest_views()["numbers"].table is not first_table
 
     sql = "SELECT count(*), sum(value) FROM numbers"
@@ -240,7 +249,7 @@ def test_wait_for_returns_once_the_position_is_served(gateway, earlier, later):
             connection.execute("SELECT crossfeed.wait_for('erp', %s)", [later])
         connection.rollback()
         waiter = pool.submit(connection.execute, "SELECT crossfeed.wait_for('erp', %s)", [later])
-        gateway.database.apply_delta(build_status(version=2, position=later), build_keys([1]), [])
+        apply_delta(gateway.database, build_status(version=2, position=later), build_keys([1]), [])
         assert waiter.result().fetchone() == (True,)
         assert fetch_count(connection) == 999
 
@@ -266,3 +275,44 @@ def test_wait_for_without_a_position_waits_for_the_time_of_the_call(gateway):
 def test_wait_for_that_cannot_succeed_fails_at_once(connection, sql, message):
     with pytest.raises(psycopg.Error, match=message):
         connection.execute(sql)
+
+
+def test_overlays_stay_exact_through_rewrites_and_folding(gateway):
+    generator, database = random.Random(1), gateway.database
+    columns = [Column("id", "BIGINT"), Column("tier", "VARCHAR"), Column("rates", "DOUBLE[]")]
+    dimensions = [dict.fromkeys(range(4), "first"), dict.fromkeys(range(4), "[1.5]")]
+    references = {}
+
+    def build_view_rows(keys):
+        rows = [
+            (key, key, dimensions[0][a], dimensions[1][b], a, b) for key in keys for a, b in [references[key]]
+        ]
+        return [pa.table(list(map(list, zip(*rows, strict=True))), list("abcdef"))] if rows else []
+
+    replace_view(database, build_status("joined"), columns, 1, [], overlay_columns=((1,), (2,)))
+    tables = set()
+    with gateway.connect() as connection:
+        for version in itertools.count(2):
+            overlay, reference = generator.randrange(2), generator.randrange(4)
+            value = dimensions[overlay][reference] = generator.choice([None, "[]", f"[{version}.0]"])
+            changed, patches = {generator.randrange(30)}, []
+            if generator.random() < 0.6:
+                values = pa.array([value], pa.large_string())
+                patches = [
+                    pa.table({f"ref{overlay}": [reference], "sequence": [version], f"c{overlay + 1}": values})
+                ]
+            else:
+                changed |= {key for key, pair in references.items() if pair[overlay] == reference}
+            references |= {
+                key: (generator.randrange(4), generator.randrange(4)) for key in changed - references.keys()
+            }
+            keys = pa.table({"key": list(changed)})
+            apply_delta(database, build_status("joined", version), keys, build_view_rows(changed), patches)
+            assert connection.execute(
+                "SELECT id, tier, rates::VARCHAR FROM joined ORDER BY id"
+            ).fetchall() == [
+                (key, dimensions[0][a], dimensions[1][b]) for key, (a, b) in sorted(references.items())
+            ]
+            tables.add(database.get_latest_views()["joined"].table)
+            if len(tables) > 4:
+                break

@@ -14,6 +14,7 @@ from tests.serving.gateway import (
     ENDLESS_SQL,
     FREIGHT_SQL,
     Gateway,
+    apply_delta,
     build_keys,
     build_status,
     fetch_count,
@@ -104,7 +105,7 @@ def test_failed_transaction_refuses_commands_and_undoes_set(connection):
 def test_savepoint_never_moves_to_a_newer_version(gateway):
     with gateway.connect() as connection, connection.transaction():
         assert fetch_count(connection) == 1000
-        gateway.database.apply_delta(build_status(version=2), build_keys([1]), [])
+        apply_delta(gateway.database, build_status(version=2), build_keys([1]), [])
         with pytest.raises(errors.UndefinedColumn), connection.transaction():
             connection.execute("SELECT missing FROM freight")
         assert fetch_count(connection) == 1000
@@ -120,7 +121,7 @@ def test_interleaved_cursors_return_every_row_in_order(gateway, is_binary):
         cursors = [connection.cursor(name, binary=is_binary) for name in ("first", "second")]
         for cursor in cursors:
             cursor.execute(f"FROM ({LARGE_SQL}) WHERE n >= %s ORDER BY n", [0])
-        gateway.database.apply_delta(build_status(version=2), build_keys([999]), [])
+        apply_delta(gateway.database, build_status(version=2), build_keys([999]), [])
         rows = [cursor.fetchmany(10) for cursor in cursors]
         assert fetch_count(connection) == 1000
         for cursor, first_rows in zip(cursors, rows, strict=True):
@@ -148,7 +149,7 @@ def test_prepared_statement_reads_the_version_and_types_current_at_execution(gat
     async def run_statement():
         connection = await asyncpg.connect(gateway.url)
         statement = await connection.prepare("SELECT * FROM freight")
-        gateway.database.apply_delta(build_status(version=2), build_keys([1]), [])
+        apply_delta(gateway.database, build_status(version=2), build_keys([1]), [])
         assert len(await statement.fetch()) == 999
         load_view(gateway.database, "freight", "SELECT 'text' AS order_id", version=3)
         with pytest.raises(asyncpg.FeatureNotSupportedError, match="must not change result type"):
@@ -173,7 +174,7 @@ def test_full_queue_blocks_neither_apply_nor_status_and_cancel_frees_it(tmp_path
         with gateway.connect() as busy, gateway.connect() as other:
             query = pool.submit(busy.execute, ENDLESS_SQL)
             wait_until(lambda: is_queue_full(other))
-            gateway.database.apply_delta(build_status(version=2), build_keys([1]), [])
+            apply_delta(gateway.database, build_status(version=2), build_keys([1]), [])
             assert other.execute("SELECT version FROM crossfeed.positions").fetchone() == (2,)
             wait_until(lambda: busy.cancel_safe() or query.done())
             with pytest.raises(errors.QueryCanceled, match="user request"):

@@ -9,22 +9,31 @@ import pytest
 from crossfeed.model.partitions import PARTITION_COUNT, PartitionRange, split_partitions
 from crossfeed.storage.compaction import choose_layers_to_merge, merge_layers
 from crossfeed.storage.encoding import Extent
-from crossfeed.storage.layers import LayerFold, LayerWriter, Piece
+from crossfeed.storage.layers import LayerFold, LayerWriter, Piece, PieceKind
 from crossfeed.storage.manifest import Manifest, ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 
-SCHEMA = pa.schema([("partition", pa.uint16()), ("id0", pa.int64()), ("id1", pa.int64()), ("c0", pa.int64())])
+SCHEMA = pa.schema(
+    [
+        ("partition", pa.uint16()),
+        ("id0", pa.int64()),
+        ("id1", pa.int64()),
+        ("c0", pa.int64()),
+        ("ref0", pa.int64()),
+    ]
+)
 EMPTY = Manifest(ManifestRef(), (), ())
 
 
-def write_layer(store, name, deleted, inserted, range_count):
+def write_layer(store, name, deleted, inserted, patches, ranges):
     pieces = []
-    for index, partitions in enumerate(split_partitions(range_count)):
+    for index, partitions in enumerate(ranges):
         writer = LayerWriter(store, f"{name}-{index}", partitions)
-        for rows, is_deleted in ((deleted, True), (inserted, False)):
+        for rows, kind in ((deleted, PieceKind.DELETED), (inserted, PieceKind.INSERTED)):
             table = pa.Table.from_pylist([dict(zip(SCHEMA.names, row, strict=True)) for row in rows], SCHEMA)
-            table = table.drop_columns("c0") if is_deleted else table
-            writer.add_tables("view", [partitions.filter_rows(table)], is_deleted=is_deleted)
+            table = table.drop_columns(["c0", "ref0"]) if kind == PieceKind.DELETED else table
+            writer.add_tables("view", kind, [partitions.filter_rows(table)])
+        writer.add_tables("view", PieceKind.PATCHES, patches.get(partitions, []))
         pieces += writer.finish()
     return tuple(pieces)
 
@@ -34,21 +43,44 @@ def read_rows(store, layers, partitions):
     return sorted(tuple(row.values()) for table in tables for row in table.to_pylist())
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(12))
 def test_rows_survive_merges_of_any_slice_and_changes_of_range_count(tmp_path, seed):
     generator, store, manifest, expected = random.Random(seed), LocalObjectStore(tmp_path), EMPTY, {}
+    values = [-1, -1, -1]
     for step in range(25):
         keys = generator.sample(list(itertools.product(range(6), range(6))), 10)
         deleted = [expected.pop(key) for key in keys if key in expected]
         # A key that is inserted again may land in another partition.
-        inserted = {key: (generator.randrange(PARTITION_COUNT), *key, step) for key in keys[:7]}
+        inserted = {
+            key: (generator.randrange(PARTITION_COUNT), *key, None, generator.randrange(3))
+            for key in keys[:7]
+        }
+        # One reference gets a new value. Each range publishes that as a patch, or rewrites its rows.
+        reference, ranges = generator.randrange(3), split_partitions(generator.randint(1, 3))
+        values[reference] = step
+        patch = pa.table({"ref0": [reference], "sequence": [step], "c0": [step]})
+        patches = {partitions: [patch] for partitions in ranges if generator.random() < 0.6}
+        for key, row in expected.items():
+            if row[4] == reference and not any(item.start <= row[0] < item.end for item in patches):
+                deleted.append(row)
+                inserted[key] = row
+        inserted, expected = (
+            {key: (*row[:3], values[row[4]], row[4]) for key, row in rows.items()}
+            for rows in (inserted, expected)
+        )
         expected |= inserted
-        layer = write_layer(store, f"step{step}", deleted, inserted.values(), generator.randint(1, 3))
+        layer = write_layer(store, f"step{step}", deleted, inserted.values(), patches, ranges)
         manifest = manifest.append_layers(store, f"node{step}", [layer])
         if step % 4 == 3:
             start, end = sorted(generator.sample(range(len(manifest.layers) + 1), 2))
             merged = [
-                merge_layers(store, manifest.layers[start:end], partitions, f"merge{step}-{partitions.start}")
+                merge_layers(
+                    store,
+                    manifest.layers[start:end],
+                    partitions,
+                    f"merge{step}-{partitions.start}",
+                    start > 0,
+                )
                 for partitions in split_partitions(generator.randint(1, 3))
             ]
             manifest = manifest.replace_layers(store, f"merged{step}", start, end, sum(merged, ()))
@@ -61,8 +93,8 @@ def test_rows_survive_merges_of_any_slice_and_changes_of_range_count(tmp_path, s
 
 def create_layer(inserted_count, deleted_count=0):
     extent = Extent("name", 0, 0, 0)
-    counts = ((False, inserted_count), (True, deleted_count))
-    return tuple(Piece("view", is_deleted, PartitionRange(), count, extent) for is_deleted, count in counts)
+    counts = ((PieceKind.INSERTED, inserted_count), (PieceKind.DELETED, deleted_count))
+    return tuple(Piece("view", kind, PartitionRange(), count, extent) for kind, count in counts)
 
 
 def test_follower_gets_the_layers_that_compaction_replaced(tmp_path):

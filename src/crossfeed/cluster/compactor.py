@@ -11,7 +11,13 @@ from crossfeed.storage.compaction import merge_layers
 async def run_compactor(node: Node) -> None:
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> LayersMerged:
         assert isinstance(message, MergeLayers)
-        arguments = (node.storage.objects, message.layers, message.partitions, message.name_prefix)
+        arguments = (
+            node.storage.objects,
+            message.layers,
+            message.partitions,
+            message.name_prefix,
+            message.has_older_layers,
+        )
         return LayersMerged(await asyncio.to_thread(merge_layers, *arguments))
 
     await CoordinatorLink(node, handle_message, CompactorHello).run()

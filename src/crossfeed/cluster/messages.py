@@ -146,6 +146,7 @@ class MergeLayers(_Message, frozen=True):
     layers: tuple[Layer, ...]
     partitions: PartitionRange
     name_prefix: str
+    has_older_layers: bool
 
 
 class LayersMerged(_Message, frozen=True):

@@ -49,6 +49,8 @@ class ClusterConfig(Section):
     Attributes:
         standby_count: Warm copies of each worker's state. Defaults to 1 with etcd, otherwise 0.
         version_interval_seconds: The shortest time between two versions of a view.
+        overlay_threshold_rows: The fan-out from which a dimension's update is published as an overlay,
+            instead of by rewriting the joined rows (journal/fan-out.md).
     """
 
     secret: SecretStr | None = Field(default=None, min_length=16)
@@ -57,6 +59,7 @@ class ClusterConfig(Section):
     tls_ca_file: Path | None = None
     standby_count: int | None = Field(default=None, ge=0, le=3)
     version_interval_seconds: float = Field(default=0.2, ge=0.01, le=30)
+    overlay_threshold_rows: int = Field(default=200_000, ge=1)
 
     @model_validator(mode="after")
     def check_tls_files(self) -> Self:

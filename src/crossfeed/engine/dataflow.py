@@ -40,7 +40,7 @@ class Step:
     """What all ranges must agree on in one step.
 
     Attributes:
-        first_row_id: Greater than every row id that the view has used.
+        first_row_id: Greater than every row id that the view has used, and than that of any earlier step.
         has_partial_moves: Whether any range's input has a `MOVE` with unchanged columns.
         is_exact: False until the log has been replayed over the backfill.
     """
@@ -59,9 +59,15 @@ class StepResult:
 
 
 class Dataflow:
-    """The state of `plan` for `ranges[range_index]`. For use by one thread at a time."""
+    """The state of `plan` for `ranges[range_index]`. For use by one thread at a time.
 
-    def __init__(self, plan: Plan, ranges: Sequence[PartitionRange], range_index: int) -> None:
+    Updates of a dimension become patches if they would rewrite `min_patched_row_count` rows in all ranges.
+    """
+
+    def __init__(
+        self, plan: Plan, ranges: Sequence[PartitionRange], range_index: int, min_patched_row_count: int
+    ) -> None:
+        self._min_patched_row_count = max(1, min_patched_row_count // len(ranges))
         self.layouts = build_layouts(plan)
         self._range = ranges[range_index]
         self._range_index = range_index
@@ -115,10 +121,11 @@ class Dataflow:
             self._apply_deltas(received)
 
         deltas = {name: self._read_owned_delta(name) for name in self.relations}
-        deltas[self._view_operator.name] = self._view_operator.compute_delta()
+        patches = self._view_operator.extract_patches(step.first_row_id, self._min_patched_row_count)
+        deltas[self._view_operator.name] = self._view_operator.compute_delta(patches)
         for relation in self.relations.values():
             relation.end_step()
-        return StepResult({name: delta for name, delta in deltas.items() if delta}, self._next_row_id)
+        return StepResult({name: delta for name, delta in deltas.items() if delta}, self._next_row_id + 1)
 
     def commit(self) -> None:
         for relation in self.relations.values():

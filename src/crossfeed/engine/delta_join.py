@@ -32,8 +32,10 @@ from crossfeed.model.plan import Expression, Stage
 Tuples = list[Indexes]
 """One array of slots per input joined so far, all of the same length."""
 
+_FIRST_PROBE_SIZE = 64
 
-def take_tuples(tuples: Tuples, selection: Indexes | Mask) -> Tuples:
+
+def _take_tuples(tuples: Tuples, selection: Indexes | Mask) -> Tuples:
     return [slots[selection] for slots in tuples]
 
 
@@ -73,11 +75,12 @@ class DeltaJoin:
         """Return the deleted tuples and the added tuples."""
         deleted, added = [self._relations[0].deleted], [self._relations[0].added]
         for right, join in self._joins.items():
+            deleted_slots, added_slots = self._relations[right].get_visible_changes()
             deleted_parts = [self._join_next_input(deleted, BEFORE_STEP)[1]]
             added_parts = [self._join_next_input(added, AFTER_STEP)[1]]
             for slots, parts, opposite_parts, opposite_states in (
-                (self._relations[right].deleted, deleted_parts, added_parts, AFTER_STEP),
-                (self._relations[right].added, added_parts, deleted_parts, BEFORE_STEP),
+                (deleted_slots, deleted_parts, added_parts, AFTER_STEP),
+                (added_slots, added_parts, deleted_parts, BEFORE_STEP),
             ):
                 if len(slots):
                     _, matches = self._match_unchanged_left(right, slots)
@@ -87,6 +90,20 @@ class DeltaJoin:
             deleted, added = _concatenate_tuples(deleted_parts), _concatenate_tuples(added_parts)
         return self._filter_tuples(deleted), self._filter_tuples(added)
 
+    def has_left_matches(self, right: int, slots: Indexes, count: int) -> bool:
+        """Estimate whether `slots` of the input `right` match `count` rows, without visiting many more."""
+        left, start, matches = self._joins[right].left_input, 0, []
+        while start < len(slots):
+            end = 2 * start + _FIRST_PROBE_SIZE
+            keys = self._relations[right].read_columns(self._right_names[right], slots[start:end])
+            matches.append(
+                self._relations[left].find_candidates(self._left_names[right], keys, UNCHANGED, count)[1]
+            )
+            if sum(map(len, matches)) >= count:
+                return True
+            start = end
+        return left > 0 and bool(matches) and self.has_left_matches(left, np.concatenate(matches), count)
+
     def create_reader(self, tuples: Tuples) -> ColumnReader:
         """Return a function that reads an input's column for each of `tuples`."""
         return lambda column: self._relations[column.input_index].read_column(
@@ -94,7 +111,7 @@ class DeltaJoin:
         )
 
     def _filter_tuples(self, tuples: Tuples) -> Tuples:
-        return take_tuples(tuples, self._test(self._stage.filter, tuples)) if self._stage.filter else tuples
+        return _take_tuples(tuples, self._test(self._stage.filter, tuples)) if self._stage.filter else tuples
 
     def _test(self, condition: Expression | None, tuples: Tuples) -> Mask:
         if condition is None or len(tuples[0]) == 0:
@@ -112,7 +129,7 @@ class DeltaJoin:
         if condition is None:
             return origins, matches
         is_kept = self._test(condition, matches)
-        return origins[is_kept], take_tuples(matches, is_kept)
+        return origins[is_kept], _take_tuples(matches, is_kept)
 
     def _join_next_input(self, tuples: Tuples, states: Mask) -> tuple[Indexes, Tuples]:
         """Join `tuples` to the next input's rows in `states`. Also return each result's index in `tuples`."""
@@ -121,13 +138,13 @@ class DeltaJoin:
             return tuples[0], _pad_tuples(tuples)
         keys = self._read_left_keys(tuples)
         origins, slots = self._relations[right].probe(self._right_names[right], keys, states)
-        origins, matches = self._apply_condition(origins, [*take_tuples(tuples, origins), slots])
+        origins, matches = self._apply_condition(origins, [*_take_tuples(tuples, origins), slots])
         if self._joins[right].kind == "inner":
             return origins, matches
         is_unmatched = np.ones(len(tuples[0]), np.bool_)
         is_unmatched[origins] = False
         unmatched = np.flatnonzero(is_unmatched)
-        padded = _pad_tuples(take_tuples(tuples, unmatched))
+        padded = _pad_tuples(_take_tuples(tuples, unmatched))
         return np.concatenate([origins, unmatched]), _concatenate_tuples([matches, padded])
 
     def _match_unchanged_left(self, right: int, right_slots: Indexes) -> tuple[Indexes, Tuples]:
@@ -144,7 +161,7 @@ class DeltaJoin:
             indexes, tuples = self._join_next_input(tuples, BEFORE_OR_AFTER_STEP)
             states = self._relations[len(tuples) - 1].states
             is_unchanged = (tuples[-1] < 0) | UNCHANGED[states[tuples[-1]]]
-            origins, tuples = origins[indexes[is_unchanged]], take_tuples(tuples, is_unchanged)
+            origins, tuples = origins[indexes[is_unchanged]], _take_tuples(tuples, is_unchanged)
         return self._apply_condition(origins, [*tuples, right_slots[origins]])
 
     def _pad_unmatched(self, tuples: Tuples, states: Mask) -> Tuples:
@@ -163,10 +180,10 @@ class DeltaJoin:
             is_exhausted = np.bincount(origins, minlength=len(tuples[0])) < limit
             is_key_equal = relation.verify_candidates(names, keys, origins, slots)
             origins, slots = origins[is_key_equal], slots[is_key_equal]
-            origins, _ = self._apply_condition(origins, [*take_tuples(tuples, origins), slots])
+            origins, _ = self._apply_condition(origins, [*_take_tuples(tuples, origins), slots])
             is_unmatched = np.bincount(origins, minlength=len(tuples[0])) == 0
-            unmatched_parts.append(take_tuples(tuples, is_unmatched & is_exhausted))
-            tuples, limit = take_tuples(tuples, is_unmatched & ~is_exhausted), limit * 8
+            unmatched_parts.append(_take_tuples(tuples, is_unmatched & is_exhausted))
+            tuples, limit = _take_tuples(tuples, is_unmatched & ~is_exhausted), limit * 8
             if len(tuples[0]) == 0:
                 return _pad_tuples(_concatenate_tuples(unmatched_parts))
 
@@ -175,4 +192,4 @@ class DeltaJoin:
         group_ids, group_count = assign_group_ids(key_columns)
         representatives = np.empty(group_count, np.int64)
         representatives[group_ids] = np.arange(len(group_ids))
-        return take_tuples(tuples, representatives)
+        return _take_tuples(tuples, representatives)

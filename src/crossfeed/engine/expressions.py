@@ -8,7 +8,8 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Mask, get_arrays
 from crossfeed.model.errors import DataError
-from crossfeed.model.plan import Expression, InputColumn
+from crossfeed.model.plan import Expression, InputColumn, Output
+from crossfeed.model.types import get_arrow_type
 
 ColumnReader = Callable[[InputColumn], pa.Array]
 
@@ -30,7 +31,20 @@ class ExpressionEvaluator:
     def _connection(self) -> duckdb.DuckDBPyConnection:
         return duckdb.connect(config=_DUCKDB_SETTINGS).execute("SET TimeZone = 'UTC'")
 
-    def evaluate(
+    def evaluate_outputs(
+        self, outputs: Sequence[Output], read_column: ColumnReader, row_count: int
+    ) -> list[pa.Array]:
+        """Return each output in its carried type."""
+        types = [get_arrow_type(output.column.type) for output in outputs]
+        if row_count == 0:
+            return [pa.nulls(0, arrow_type) for arrow_type in types]
+        arrays = self._evaluate([output.expression for output in outputs], read_column, row_count)
+        return [
+            array if array.type == arrow_type else array.cast(arrow_type)
+            for array, arrow_type in zip(arrays, types, strict=True)
+        ]
+
+    def _evaluate(
         self, expressions: Sequence[Expression], read_column: ColumnReader, row_count: int
     ) -> list[pa.Array]:
         """Return the value of each expression, in one DuckDB query at most."""
@@ -43,7 +57,7 @@ class ExpressionEvaluator:
     def evaluate_condition(self, condition: Expression, read_column: ColumnReader, row_count: int) -> Mask:
         """Return where `condition` is true. As in a WHERE clause, AND and OR skip decided rows."""
         expression = Expression(f"CASE WHEN ({condition.sql}) THEN true ELSE false END", condition.arguments)
-        return self.evaluate([expression], read_column, row_count)[0].to_numpy(zero_copy_only=False)
+        return self._evaluate([expression], read_column, row_count)[0].to_numpy(zero_copy_only=False)
 
     def _run_query(
         self, expressions: Sequence[Expression], columns: dict[InputColumn, pa.Array], row_count: int

@@ -12,8 +12,9 @@ from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PARTITION_COLUMN
 
 # A slot's state says whether its row exists before the step, after it, and in the committed version.
-_OLD, _NEW, _COMMITTED = 1, 2, 4
-_STATES = np.arange(8)
+# `_HIDDEN` keeps a slot occupied that has none of these.
+_OLD, _NEW, _COMMITTED, _HIDDEN = 1, 2, 4, 8
+_STATES = np.arange(16)
 
 BEFORE_STEP = (_STATES & _OLD) != 0
 AFTER_STEP = (_STATES & _NEW) != 0
@@ -57,6 +58,17 @@ class Relation(IndexedTable):
                 raise DataError(f"{delta.deleted.num_rows} deleted keys match {len(slots)} stored rows")
             self.delete_slots(slots)
         self.add_rows(delta.inserted)
+
+    def hide_updates(self, old_slots: Indexes, new_slots: Indexes) -> None:
+        """Let joins see the added `new_slots` as unchanged rows, in place of the deleted `old_slots`."""
+        self.states[old_slots] = self.states[old_slots] & _COMMITTED | _HIDDEN
+        self.states[new_slots] = _OLD | _NEW
+
+    def get_visible_changes(self) -> tuple[Indexes, Indexes]:
+        """Return the deleted and the added slots, without hidden updates."""
+        return self.deleted[BEFORE_STEP[self.states[self.deleted]]], self.added[
+            self.states[self.added] == _NEW
+        ]
 
     def read_delta(self) -> Delta:
         """Return the current step's changes."""

@@ -61,7 +61,9 @@ class MirrorResolver:
         rows = rows if is_added.all() else rows.filter(is_added)
         columns = {stored: rows.column(name) for name, stored in self._stored_names.items()}
         columns[PARTITION_COLUMN] = self.compute_partitions(rows)
-        columns[self._relation.key_names[0]] = allocate_row_ids(rows.num_rows)
+        row_ids = self._relation.read_column(self._relation.key_names[0], slots[is_added])
+        new_row_ids = pa.array(allocate_row_ids(row_ids.null_count))
+        columns[self._relation.key_names[0]] = pc.replace_with_mask(row_ids, row_ids.is_null(), new_row_ids)
         if self._has_shards:
             columns[SHARD_COLUMN] = np.full(rows.num_rows, shard, np.uint16)
         self._relation.add_rows(pa.table(columns))

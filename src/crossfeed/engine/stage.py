@@ -8,11 +8,11 @@ from crossfeed.columnar.hashing import compute_partitions
 from crossfeed.engine.delta_join import DeltaJoin, Tuples
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.layout import RelationLayout
+from crossfeed.engine.overlays import OverlayOperator
 from crossfeed.engine.relation import Relation
 from crossfeed.model.deltas import Delta
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Output, Stage
-from crossfeed.model.types import get_arrow_type
 
 
 class StageOperator:
@@ -37,8 +37,18 @@ class StageOperator:
         self._join = DeltaJoin(stage, self._inputs, [layouts[name] for name in stage.inputs], evaluator)
         self._evaluator = evaluator
         self._partition_by = partition_by
+        self._overlays = [
+            OverlayOperator(stage, index, overlay, relations[name], layouts[name], self._join, evaluator)
+            for index, overlay in enumerate(self._layout.overlays)
+            for name in [stage.inputs[overlay.input_index]]
+        ]
 
-    def compute_delta(self) -> Delta | None:
+    def extract_patches(self, sequence: int, min_row_count: int) -> list[pa.Table]:
+        """Return patches for the updates with a large fan-out, which `compute_delta` then leaves out."""
+        patches = (overlay.extract_patches(sequence, min_row_count) for overlay in self._overlays)
+        return [table for table in patches if table is not None]
+
+    def compute_delta(self, patches: Sequence[pa.Table] = ()) -> Delta | None:
         """Return the output's delta, or None if no input has changed."""
         if not any(len(relation.added) or len(relation.deleted) for relation in self._inputs):
             return None
@@ -47,23 +57,18 @@ class StageOperator:
         partition_outputs = [item for item in self._stage.outputs if item.column.name in self._partition_by]
         deleted_columns = self._read_keys(deleted, self._compute_outputs(partition_outputs, deleted))
         outputs = self._compute_outputs(self._stage.outputs, added)
-        added_columns = [*self._read_keys(added, outputs), *outputs.values()]
+        references = self._read_row_ids([overlay.input_index for overlay in self._overlays], added)
+        added_columns = [*self._read_keys(added, outputs), *outputs.values(), *references]
         names = self._layout.schema.names
         return Delta(
             pa.table(deleted_columns, names=names[: len(deleted_columns)]),
             pa.table(added_columns, names=names),
+            patches,
         )
 
     def _compute_outputs(self, outputs: Sequence[Output], tuples: Tuples) -> dict[str, pa.Array]:
-        types = {output.column.name: get_arrow_type(output.column.type) for output in outputs}
-        if len(tuples[0]) == 0:
-            return {name: pa.array([], arrow_type) for name, arrow_type in types.items()}
-        expressions = [output.expression for output in outputs]
-        arrays = self._evaluator.evaluate(expressions, self._join.create_reader(tuples), len(tuples[0]))
-        return {
-            name: array if array.type == arrow_type else array.cast(arrow_type)
-            for (name, arrow_type), array in zip(types.items(), arrays, strict=True)
-        }
+        arrays = self._evaluator.evaluate_outputs(outputs, self._join.create_reader(tuples), len(tuples[0]))
+        return {output.column.name: array for output, array in zip(outputs, arrays, strict=True)}
 
     def _read_keys(self, tuples: Tuples, outputs: Mapping[str, pa.Array]) -> list[pa.Array]:
         """Return the partition column and the key columns."""
@@ -71,9 +76,11 @@ class StageOperator:
             partitions = pa.array(compute_partitions([outputs[name] for name in self._partition_by]))
         else:
             partitions = self._inputs[0].read_column(PARTITION_COLUMN, tuples[0])
-        row_ids = (
+        return [partitions, *self._read_row_ids(self._stage.key_inputs, tuples)]
+
+    def _read_row_ids(self, input_indexes: Sequence[int], tuples: Tuples) -> list[pa.Array]:
+        return [
             array.fill_null(0) if array.null_count else array
-            for index in self._stage.key_inputs
+            for index in input_indexes
             for array in self._inputs[index].read_columns(self._inputs[index].key_names, tuples[index])
-        )
-        return [partitions, *row_ids]
+        ]

@@ -4,10 +4,13 @@ DuckDB reclaims deleted rows only in a checkpoint that no older snapshot overlap
 analysts are querying. A copy needs no such moment.
 
 The writer records the keys of each transaction after it commits, from before the copy's first snapshot.
-`catch_up` takes the recorded keys, then starts a snapshot and copies those keys again. So a key whose row
+`_catch_up` takes the recorded keys, then starts a snapshot and copies those keys again. So a key whose row
 differs between the tables is always either recorded, or in a transaction that has yet to record it. While
-the writer is locked out there is no such transaction, and one more `catch_up` makes the tables equal.
+the writer is locked out there is no such transaction, and one more `_catch_up` makes the tables equal.
 Nothing depends on the ranges being copied from one snapshot.
+
+The copy also folds in the overlays as they were at its start. Entries that differ from those at its end
+stay in the new table's overlays.
 """
 
 import itertools
@@ -17,6 +20,7 @@ from collections.abc import Iterator
 import duckdb
 import pyarrow as pa
 
+from crossfeed.serving.overlays import find_differing_entries
 from crossfeed.serving.tables import StoredTable
 
 _MIN_DEAD_ROW_COUNT = 500_000
@@ -54,6 +58,9 @@ class Compaction:
         Each transaction sorts one range of the first key column, which bounds the memory.
         """
         self.target.create(connection)
+        entries = self.source.get_overlay_entries()
+        self.target.write_overlays(connection, entries)
+        self.target.set_overlay_entries(entries)
         source = self.source.name
         [(row_count,)] = connection.execute(f"SELECT count(*) FROM {source}").fetchall()
         range_count = min(row_count // _ROWS_PER_RANGE + 1, _MAX_RANGE_COUNT)
@@ -63,17 +70,22 @@ class Compaction:
         bounds = [-(2**63), *sorted(key for (key,) in sample)[100::100], 2**63]
         for lower, upper in itertools.pairwise(bounds):
             if lower < upper:
-                connection.execute(
-                    f"INSERT INTO {self.target.name} FROM {source} "
-                    f"WHERE k0 BETWEEN {lower} AND {upper - 1} ORDER BY k0"
-                )
+                self.target.copy_rows(connection, self.source, f"k0 BETWEEN {lower} AND {upper - 1}")
                 yield
         for _ in range(_MAX_CATCH_UP_ROUNDS):
-            if self.catch_up(connection) < _FINAL_KEY_COUNT:
+            if self._catch_up(connection) < _FINAL_KEY_COUNT:
                 return
             yield
 
-    def catch_up(self, connection: duckdb.DuckDBPyConnection) -> int:
+    def finish(self, connection: duckdb.DuckDBPyConnection) -> list[pa.Table]:
+        """Make the tables equal while the writer is locked out. Return the target's new overlay entries."""
+        self._catch_up(connection)
+        folded = self.target.get_overlay_entries()
+        entries = list(map(find_differing_entries, self.source.get_overlay_entries(), folded))
+        self.target.write_overlays(connection, entries)
+        return entries
+
+    def _catch_up(self, connection: duckdb.DuckDBPyConnection) -> int:
         """Copy the rows of the recorded keys again, and return the number of keys."""
         recorded = [self._changed_keys.get() for _ in range(self._changed_keys.qsize())]
         keys = pa.concat_tables([self.source.key_schema.empty_table(), *recorded])

@@ -9,15 +9,17 @@ statuses within an epoch, only advance, so a later reader never sees an earlier 
 
 The database file is a cache. It has no write-ahead log and is never reopened. A maintenance thread writes
 checkpoints and compacts tables, and excludes the writer with `_write_lock` where it must.
-`set_status` needs only `_status_lock`, so it waits for neither.
+`load_table` takes only `_checkpoint_lock` and `set_status` only `_status_lock`, so neither waits for the
+writer.
 """
 
 import itertools
 import logging
 import threading
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 import duckdb
@@ -25,17 +27,18 @@ import pyarrow as pa
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError, DataError, TransientError
-from crossfeed.model.schema import Column
 from crossfeed.model.status import ViewStatus
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.compaction import Compaction, needs_compaction
 from crossfeed.serving.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
 from crossfeed.serving.lexer import fold_case
-from crossfeed.serving.tables import STORAGE_SCHEMA, VIEW_SCHEMA, StoredTable
+from crossfeed.serving.tables import STORAGE_SCHEMA, VIEW_SCHEMA, StoredTable, TableLayout
 
 _EPOCH_TABLE = f"{STORAGE_SCHEMA}.epoch"
 _CHECKPOINT_BYTES = 128 * 2**20
 _BYTES_PER_DELETE = 64
+# Overlays slow the queries that use them, but folding one in copies the table.
+_MAX_FOLD_TIME_SHARE = 0.25
 
 _logger = logging.getLogger(__name__)
 
@@ -55,8 +58,27 @@ class ViewState:
 ViewStates = Mapping[str, ViewState]
 
 
+@dataclass(frozen=True)
+class TableDelta:
+    """A `crossfeed.model.deltas.Delta` in the positional columns of a `TableLayout`."""
+
+    deleted_keys: pa.Table
+    inserted: Sequence[pa.Table] = ()
+    patches: Sequence[pa.Table] = ()
+
+
+@contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except duckdb.OutOfMemoryException as error:
+        raise TransientError("the gateway ran out of memory", "Raise gateway.memory_limit.") from error
+    except duckdb.ConversionException as error:
+        raise DataError(f"a value does not fit its type: {error}") from error
+
+
 class QueryDatabase:
-    """The gateway's copy of the views. One thread calls the methods that change it.
+    """The gateway's copy of the views. Each view is changed by one thread at a time.
 
     A method that raises changes nothing. TransientError means that DuckDB ran out of memory, so the
     same call may succeed later. After a `duckdb.Error`, the cache must be discarded: a DELETE that ran
@@ -71,6 +93,7 @@ class QueryDatabase:
         self._writer = self.open_cursor()
         self._writer.execute(f"CREATE TABLE {_EPOCH_TABLE} AS SELECT 0::BIGINT AS epoch")
         self._write_lock = threading.Lock()
+        self._checkpoint_lock = threading.Lock()
         self._status_lock = threading.Lock()
         self._epoch = 0
         self._views_by_epoch: dict[int, ViewStates] = {0: {}}
@@ -92,43 +115,62 @@ class QueryDatabase:
             state = ViewState(status, self._get_table(status.name))
             self._views_by_epoch[self._epoch] = {**self.get_latest_views(), status.name: state}
 
-    def replace_view(
-        self, status: ViewStatus, columns: Sequence[Column], key_count: int, batches: Iterable[pa.Table]
-    ) -> None:
-        """Load a whole view and swap it in atomically."""
+    def load_table(self, layout: TableLayout, batches: Iterable[pa.Table]) -> StoredTable:
+        """Return a new table that readers cannot see yet. Other views are updated meanwhile."""
+        table = StoredTable(next(self._table_ids), layout)
+        with self.open_cursor() as cursor:
+            try:
+                with self._checkpoint_lock, _translate_errors():
+                    table.create(cursor)
+                for rows in table.coalesce_batches(batches):
+                    with self._checkpoint_lock, _translate_errors():
+                        table.insert_rows(cursor, rows)
+                    self._count_unflushed_bytes(rows.nbytes)
+            except BaseException:
+                self.drop_table(table)
+                raise
+        return table
+
+    def update_table(self, table: StoredTable, delta: TableDelta) -> None:
+        """Apply `delta` to a table that has not been exposed."""
+        with self._write_lock:
+            with self._write_transaction():
+                entries = self._write_delta(table, delta)
+            table.set_overlay_entries(entries)
+
+    def expose_table(self, status: ViewStatus, table: StoredTable) -> None:
+        """Make `table` the view's rows, atomically, and drop its previous table."""
         self._check_name(status.name)
-        table = StoredTable(next(self._table_ids), tuple(columns), key_count)
         with self._write_lock:
             old_table = self._get_table(status.name)
             with self._write_view(status.name, table, status):
-                table.create(self._writer)
-                for rows in table.coalesce_batches(batches):
-                    table.insert_rows(self._writer, rows)
-                table.expose_as(self._writer, status.name)
+                table.expose_as(self._writer, status.name, table.get_overlay_entries())
                 if old_table:
                     old_table.drop(self._writer)
         self._checkpoint_due.set()
 
-    def apply_delta(self, status: ViewStatus, deleted_keys: pa.Table, batches: Iterable[pa.Table]) -> None:
-        """Atomically delete `deleted_keys`, insert `batches` and set `status`."""
+    def drop_table(self, table: StoredTable) -> None:
+        """Drop a table that has not been exposed."""
+        with self._write_lock:
+            table.drop(self._writer)
+
+    def apply_delta(self, status: ViewStatus, delta: TableDelta) -> None:
+        """Atomically apply `delta` to the view's table, and set `status`."""
         with self._write_lock:
             table = self._get_table(status.name)
             if table is None:
-                raise ValueError(f"apply_delta was called for view {status.name!r} before replace_view")
-            is_compacting = self._compaction is not None and self._compaction.source is table
-            changed_keys = [table.copy_key_columns(deleted_keys)]
+                raise ValueError(f"apply_delta was called for view {status.name!r} before expose_table")
             with self._write_view(status.name, table, status):
-                table.delete_keys(self._writer, changed_keys[0])
-                self._unflushed_bytes += deleted_keys.num_rows * _BYTES_PER_DELETE
-                for rows in table.coalesce_batches(batches):
-                    table.insert_rows(self._writer, rows)
-                    self._unflushed_bytes += rows.nbytes
-                    if is_compacting:
-                        changed_keys.append(table.copy_key_columns(rows))
-            if self._compaction and is_compacting:
-                self._compaction.record_keys(pa.concat_tables(changed_keys))
-            if self._unflushed_bytes >= _CHECKPOINT_BYTES:
-                self._checkpoint_due.set()
+                entries = self._write_delta(table, delta)
+                if any(
+                    new.num_rows and not old.entries.num_rows
+                    for new, old in zip(entries, table.overlays, strict=True)
+                ):
+                    table.expose_as(self._writer, status.name, entries)
+            table.set_overlay_entries(entries)
+            if self._compaction and self._compaction.source is table:
+                keys = map(table.copy_key_columns, [delta.deleted_keys, *delta.inserted])
+                self._compaction.record_keys(pa.concat_tables(keys))
 
     def remove_view(self, name: str) -> None:
         """Remove the view `name`, if it exists. Open transactions keep it."""
@@ -174,51 +216,87 @@ class QueryDatabase:
                     f"the view names {name!r} and {view_name!r} differ only in case", "rename one of them"
                 )
 
+    def _write_delta(self, table: StoredTable, delta: TableDelta) -> list[pa.Table]:
+        """Write `delta` in the current transaction, and return the table's new overlay entries."""
+        table.delete_keys(self._writer, table.copy_key_columns(delta.deleted_keys))
+        inserted = list(table.coalesce_batches(delta.inserted))
+        for rows in inserted:
+            table.insert_rows(self._writer, rows)
+        entries = [overlay.compute_entries(delta.patches, inserted) for overlay in table.overlays]
+        table.write_overlays(self._writer, entries)
+        self._count_unflushed_bytes(
+            delta.deleted_keys.num_rows * _BYTES_PER_DELETE + sum(r.nbytes for r in inserted)
+        )
+        return entries
+
+    def _count_unflushed_bytes(self, byte_count: int) -> None:
+        self._unflushed_bytes += byte_count
+        if self._unflushed_bytes >= _CHECKPOINT_BYTES:
+            self._checkpoint_due.set()
+
+    @contextmanager
+    def _write_transaction(self, commit: Callable[[], object] | None = None) -> Iterator[None]:
+        """Run the body in a transaction of the writer. The caller holds `_write_lock`."""
+        self._writer.begin()
+        with _translate_errors():
+            try:
+                yield
+            except BaseException:
+                self._writer.rollback()
+                raise
+            (commit or self._writer.commit)()
+
     @contextmanager
     def _write_view(
         self, name: str, table: StoredTable | None, status: ViewStatus | None = None
     ) -> Iterator[None]:
-        """Run the body in a transaction that commits the next epoch. The caller holds `_write_lock`.
+        """Run the body in a transaction that commits the next epoch.
 
         In that epoch the view `name` has `table`, or is absent if that is None. `status` defaults to the
         view's status at the commit.
         """
-        self._writer.begin()
-        try:
+        epoch = self._epoch + 1
+
+        def commit_epoch() -> None:
+            with self._status_lock:
+                views = dict(self.get_latest_views())
+                if table:
+                    views[name] = ViewState(status or views[name].status, table)
+                else:
+                    views.pop(name, None)
+                self._views_by_epoch[epoch] = views
+                self._writer.commit()
+                self._epoch = epoch
+                self._views_by_epoch.pop(epoch - 2, None)
+
+        with self._write_transaction(commit_epoch):
             yield
-            epoch = self._epoch + 1
             # An in-place UPDATE would block checkpoints while readers are open.
             self._writer.execute(f"DELETE FROM {_EPOCH_TABLE}; INSERT INTO {_EPOCH_TABLE} VALUES ({epoch})")
-        except BaseException as error:
-            self._writer.rollback()
-            if isinstance(error, duckdb.OutOfMemoryException):
-                raise TransientError(
-                    f"the gateway ran out of memory while writing view {name!r}", "raise gateway.memory_limit"
-                ) from error
-            if isinstance(error, duckdb.ConversionException):
-                raise DataError(f"a value of view {name!r} does not fit its type: {error}") from error
-            raise
-        with self._status_lock:
-            views = dict(self.get_latest_views())
-            if table:
-                views[name] = ViewState(status or views[name].status, table)
-            else:
-                views.pop(name, None)
-            self._views_by_epoch[epoch] = views
-            self._writer.commit()
-            self._epoch = epoch
-            self._views_by_epoch.pop(epoch - 2, None)
 
     def _get_table(self, name: str) -> StoredTable | None:
         state = self.get_latest_views().get(name)
         return state.table if state else None
 
     def _run_maintenance(self) -> None:
-        while self._checkpoint_due.wait() and not self._is_closed:
+        fold_not_before = 0.0
+        while not self._is_closed:
             try:
-                self._write_checkpoint()
-                for name in self.get_latest_views():
-                    self._compact_view(name)
+                if has_checkpoint := self._checkpoint_due.wait(1.0):
+                    self._write_checkpoint()
+                for name, state in self.get_latest_views().items():
+                    started_at, table = time.monotonic(), state.table
+                    has_overlay = table and any(entries.num_rows for entries in table.get_overlay_entries())
+                    if table and (
+                        (has_overlay and started_at >= fold_not_before)
+                        or (
+                            has_checkpoint
+                            and self._get_table(name) is table
+                            and needs_compaction(self._maintainer, table)
+                        )
+                    ):
+                        self._compact_view(name, table)
+                        fold_not_before = started_at + (time.monotonic() - started_at) / _MAX_FOLD_TIME_SHARE
             except (duckdb.Error, TransientError) as error:
                 if not self._is_closed:
                     _logger.warning(
@@ -227,20 +305,15 @@ class QueryDatabase:
 
     def _write_checkpoint(self) -> None:
         """Compress new rows to disk. DuckDB would block writes during a checkpoint anyway."""
-        with self._write_lock:
+        with self._checkpoint_lock, self._write_lock:
             self._checkpoint_due.clear()
             self._unflushed_bytes = 0
             self._maintainer.execute("CHECKPOINT cache")
 
-    def _compact_view(self, name: str) -> None:
-        """Replace the view's table with a compacted copy if it needs one, unless the writer drops it."""
-        source = self._get_table(name)
-        if source is None:
-            return
-        compaction = Compaction(source, replace(source, table_id=next(self._table_ids)))
+    def _compact_view(self, name: str, source: StoredTable) -> None:
+        """Replace the view's table with a compacted copy, unless the writer drops it."""
+        compaction = Compaction(source, StoredTable(next(self._table_ids), source.layout))
         try:
-            if not needs_compaction(self._maintainer, source):
-                return
             with self._write_lock:
                 self._compaction = compaction
             for _ in compaction.copy_rows(self._maintainer):
@@ -251,9 +324,10 @@ class QueryDatabase:
             with self._write_lock:
                 if self._get_table(name) is source:
                     with self._write_view(name, compaction.target):
-                        compaction.catch_up(self._writer)
-                        compaction.target.expose_as(self._writer, name)
+                        entries = compaction.finish(self._writer)
+                        compaction.target.expose_as(self._writer, name, entries)
                         source.drop(self._writer)
+                    compaction.target.set_overlay_entries(entries)
         except duckdb.CatalogException:
             if self._get_table(name) is source:
                 raise

@@ -1,191 +1,148 @@
-"""Keeps the gateway's database at the newest committed version of every view.
+"""Keeps the gateway's database at the newest committed version of every view in the catalog.
 
-Committed records reach the follower from the coordinator and from the metadata store, in any order. It
-keeps the newest of each view, so what it serves never goes back. A restarted gateway reads the metadata
-store before it serves, and so starts at or past everything that it served before.
+Committed records arrive from the coordinator and from the metadata store, in any order. Each build keeps
+its newest, and a build stops writing once a later one of the same view is known to be published, so what
+is served never goes back. A restarted gateway reads the metadata store before it serves, and so starts at
+or past everything that it served before.
 """
 
 import asyncio
-import time
-from collections.abc import Collection, Iterable, Iterator
-from dataclasses import dataclass
-
-import pyarrow as pa
+import logging
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 from crossfeed.cluster.messages import ViewReport
-from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
-from crossfeed.model.errors import CrossfeedError, TransientError
-from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
-from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
+from crossfeed.cluster.node import wait_for_event
+from crossfeed.model.errors import TransientError
+from crossfeed.model.status import ViewStatus
+from crossfeed.serving.build_follower import BuildFollower
 from crossfeed.serving.database import QueryDatabase
-from crossfeed.storage.layers import Layer, LayerFold
-from crossfeed.storage.manifest import read_added_layers, read_manifest
-from crossfeed.storage.object_store import ObjectNotFoundError
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewRecord, read_view_snapshot
+from crossfeed.storage.records import ViewSnapshot, read_view_snapshot
 
-_COORDINATOR_SILENCE_TIMEOUT = 10.0
+ResultT = TypeVar("ResultT")
+
+_CATALOG_POLL_INTERVAL = 0.5
+_STATUS_INTERVAL = 0.5
 _CONFIRMATION_TIMEOUT = 30.0
-_MAX_DELTA_ROW_COUNT = 20_000_000
-
-
-def _get_rank(record: ViewRecord) -> tuple[int, ...]:
-    """Order the records of one view name. A published build outranks its unpublished successor."""
-    return (record.version is not None, record.build, record.version or 0, record.manifest.sequence)
-
-
-def _drop_partitions(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
-    return (table.drop_columns(PARTITION_COLUMN) for table in tables)
-
-
-@dataclass
-class _FollowedView:
-    """`pinned` is the record that is applied, or the one that is being loaded in full."""
-
-    report: ViewReport
-    reported_at: float
-    errors: RepeatedErrorLog
-    applied: ViewRecord | None = None
-    pinned: ViewRecord | None = None
-
-    def build_status(self, record: ViewRecord, message: str = "") -> ViewStatus:
-        if time.monotonic() - self.reported_at > _COORDINATOR_SILENCE_TIMEOUT:
-            message = message or "the gateway cannot reach the coordinator"
-        elif self.report.is_stopped:
-            message = message or self.report.message
-        if record.version is None:
-            return ViewStatus(record.name, None, (), message or self.report.message)
-        lagging_before = time.time() - LAGGING_THRESHOLD
-        shards = tuple(
-            ShardStatus(
-                *cursor.shard_id,
-                cursor.position.generation,
-                cursor.text,
-                cursor.complete_at,
-                "stale" if message else "lagging" if cursor.complete_at < lagging_before else "fresh",
-                message,
-            )
-            for cursor in record.cursors
-        )
-        return ViewStatus(record.name, record.version, shards, message)
+_logger = logging.getLogger(__name__)
 
 
 class Follower:
-    """Follows the views named `view_names`."""
+    """Runs one task per build. A view's lock is held for each change that its readers can see."""
 
-    def __init__(
-        self, database: QueryDatabase, storage: PipelineStorage, view_names: Collection[str]
-    ) -> None:
-        self._view_names = view_names
+    def __init__(self, database: QueryDatabase, storage: PipelineStorage) -> None:
         self._database = database
         self._storage = storage
-        self._views: dict[str, _FollowedView] = {}
-        self._has_news = asyncio.Event()
-        self._applied = asyncio.Condition()
+        self._builds: dict[int, BuildFollower] = {}
+        self._removed_builds: set[int] = set()
+        self._has_news: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
+        self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._served_ranks: dict[str, tuple[int, int]] = {}
+        self._served_changed = asyncio.Condition()
 
     def get_pins(self) -> dict[int, int]:
-        return {
-            view.pinned.build: view.pinned.manifest.sequence for view in self._views.values() if view.pinned
-        }
+        return {build: follower.pinned_sequence for build, follower in self._builds.items()}
 
     def receive_report(self, report: ViewReport) -> None:
-        name = report.record.name
-        if name not in self._view_names:
-            return
-        view = self._views.setdefault(name, _FollowedView(report, 0.0, RepeatedErrorLog(f"view {name!r}")))
-        if _get_rank(report.record) >= _get_rank(view.report.record):
-            view.report, view.reported_at = report, time.monotonic()
-            self._has_news.set()
+        if follower := self._builds.get(report.record.build):
+            follower.receive_report(report)
+            self._has_news[report.record.build].set()
 
-    async def read_committed_records(self) -> dict[str, ViewRecord]:
-        """Learn the newest record of each view from the metadata store, and return them."""
+    async def read_committed_records(self) -> ViewSnapshot:
+        """Learn the builds and their newest records from the metadata store."""
         snapshot = await asyncio.to_thread(read_view_snapshot, self._storage.metadata)
-        builds = {item.build for item in snapshot.catalog.definitions if item.name in self._view_names}
-        records = {r.name: r for r in sorted(snapshot.records.values(), key=_get_rank) if r.build in builds}
-        for name, record in records.items():
-            if name not in self._views:
-                self.receive_report(ViewReport(record, "starting", False))
-            elif _get_rank(record) > _get_rank((report := self._views[name].report).record):
-                self._views[name].report = ViewReport(record, report.message, report.is_stopped)
-                self._has_news.set()
-        return records
+        definitions = {definition.build: definition for definition in snapshot.catalog.definitions}
+        # A build never returns to the catalog, so this holds even if a later snapshot has been handled.
+        self._removed_builds |= {b for b in range(snapshot.catalog.next_build) if b not in definitions}
+        for build in definitions.keys() - self._removed_builds:
+            name, record = definitions[build].name, snapshot.records.get(build)
+            if name not in self._database.get_latest_views():
+                self._database.set_status(ViewStatus(name, None, (), "starting"))
+            if record and build not in self._builds:
+                self._builds[build] = BuildFollower(self._database, self._storage.objects, record)
+            elif record and self._builds[build].receive_record(record):
+                self._has_news[build].set()
+        return snapshot
 
     async def wait_for_committed_versions(self) -> None:
-        """Return once every loaded view is at or past the version that was committed at the call.
+        """Return once every exposed view is at or past the version that was committed at the call.
 
         No gateway serves more than is committed, so a query that follows sees all that any has served.
         """
-        records = await self.read_committed_records()
-
-        def has_applied_all() -> bool:
-            applied = ((self._views[name].applied, record) for name, record in records.items())
-            return all(old is None or _get_rank(old)[:3] >= _get_rank(new)[:3] for old, new in applied)
-
+        records = (await self.read_committed_records()).records.values()
+        ranks = [(record.name, (record.build, record.version)) for record in records if record.version]
         try:
-            async with asyncio.timeout(_CONFIRMATION_TIMEOUT), self._applied:
-                await self._applied.wait_for(has_applied_all)
+            async with asyncio.timeout(_CONFIRMATION_TIMEOUT), self._served_changed:
+                await self._served_changed.wait_for(
+                    lambda: all(self._served_ranks.get(name, rank) >= rank for name, rank in ranks)
+                )
         except TimeoutError:
             raise TransientError(
                 "this gateway is behind the committed version", "Use another gateway."
             ) from None
 
     async def run(self) -> None:
-        while True:
-            await wait_for_event(self._has_news, 0.5)
-            self._has_news.clear()
-            # Views that only need their status declared come before any that takes long to load.
-            for view in [view for view in self._views.values() if view.applied is None]:
-                self._declare_view(view)
-            for view in list(self._views.values()):
-                if view.report.record.version is not None:
-                    await asyncio.to_thread(self._update_view, view)
-                    async with self._applied:
-                        self._applied.notify_all()
+        started_builds: set[int] = set()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for build in self._builds.keys() - started_builds:
+                    started_builds.add(build)
+                    tasks.create_task(self._follow_build(build, self._builds[build]))
+                await asyncio.sleep(_CATALOG_POLL_INTERVAL)
+                try:
+                    await self._remove_dropped_views(await self.read_committed_records())
+                except TransientError as error:
+                    _logger.debug("cannot read the catalog: %s", error)
 
-    def _declare_view(self, view: _FollowedView) -> None:
-        record = view.report.record
-        loading = ViewStatus(record.name, None, (), view.errors.message or "the gateway is loading it")
-        self._database.set_status(view.build_status(record) if record.version is None else loading)
+    async def _remove_dropped_views(self, snapshot: ViewSnapshot) -> None:
+        for name in self._database.get_latest_views().keys() - {d.name for d in snapshot.catalog.definitions}:
+            async with self._view_locks[name]:
+                if not any(follower.report.record.name == name for follower in self._builds.values()):
+                    await asyncio.to_thread(self._database.remove_view, name)
+                    self._served_ranks.pop(name, None)
 
-    def _update_view(self, view: _FollowedView) -> None:
-        record = view.report.record
-        try:
-            if not (
-                view.applied and view.applied.build == record.build and self._apply_new_layers(view, record)
-            ):
-                view.pinned = record
-                rows = self._fold_layers(record, read_manifest(self._storage.objects, record.manifest).layers)
-                batches = _drop_partitions(rows.read_all_rows())
-                self._database.replace_view(
-                    view.build_status(record), record.columns, record.key_count, batches
-                )
-            view.applied = view.pinned = record
-            view.errors.set_error(None)
-        except CrossfeedError as error:
-            view.errors.set_error(str(error))
-            if view.applied:
-                self._database.set_status(view.build_status(view.applied, str(error)))
-            time.sleep(0.5)
+    def _is_superseded(self, build: int, name: str) -> bool:
+        records = (follower.report.record for follower in self._builds.values())
+        return build in self._removed_builds or any(
+            r.name == name and r.build > build and r.version for r in records
+        )
 
-    def _apply_new_layers(self, view: _FollowedView, record: ViewRecord) -> bool:
-        """Apply the layers since the applied version. Return false if the view must be loaded in full."""
-        assert view.applied is not None
-        try:
-            _, layers = read_added_layers(self._storage.objects, record.manifest, [view.applied.manifest])
-            pieces = [piece for layer in layers for piece in layer if piece.relation == record.relation]
-            if sum(piece.row_count for piece in pieces) > _MAX_DELTA_ROW_COUNT:
-                return False
-            fold = self._fold_layers(record, layers)
-            inserted = list(_drop_partitions(fold.read_inserted()))
-        except ObjectNotFoundError:
-            return False
-        if pieces:
-            no_keys = pa.table({f"id{index}": pa.array([], pa.int64()) for index in range(record.key_count)})
-            deleted = next(_drop_partitions(fold.read_deleted()), no_keys)
-            self._database.apply_delta(view.build_status(record), deleted, inserted)
-        else:
-            self._database.set_status(view.build_status(record))
-        return True
+    async def _follow_build(self, build: int, follower: BuildFollower) -> None:
+        name, executor = follower.report.record.name, ThreadPoolExecutor(1)
 
-    def _fold_layers(self, record: ViewRecord, layers: tuple[Layer, ...]) -> LayerFold:
-        return LayerFold(self._storage.objects, layers, record.relation, PartitionRange())
+        async def call(function: Callable[[], ResultT]) -> ResultT:
+            return await asyncio.wrap_future(executor.submit(function))
+
+        async def change_view(function: Callable[[], ResultT]) -> ResultT | None:
+            async with self._view_locks[name]:
+                if self._is_superseded(build, name):
+                    return None
+                result = await call(function)
+                if follower.served:
+                    self._served_ranks[name] = (build, follower.served.version or 0)
+            async with self._served_changed:
+                self._served_changed.notify_all()
+            return result
+
+        while not self._is_superseded(build, name):
+            self._has_news[build].clear()
+            if name not in self._served_ranks:
+                await change_view(lambda: self._declare_pending_view(follower))
+            is_current = follower.served and await change_view(follower.update_served_table) is not False
+            if not is_current and await call(follower.update_hidden_table):
+                # From here on confirmations wait for this view. One more update covers all earlier ones.
+                self._served_ranks.setdefault(name, (0, 0))
+                if await call(follower.update_hidden_table):
+                    await change_view(follower.expose_hidden_table)
+            await wait_for_event(self._has_news[build], _STATUS_INTERVAL)
+        self._removed_builds.add(build)
+        await call(follower.drop_hidden_table)
+        del self._builds[build], self._has_news[build]
+        executor.shutdown()
+
+    def _declare_pending_view(self, follower: BuildFollower) -> None:
+        if follower.report.record.name not in self._served_ranks:
+            self._database.set_status(follower.build_pending_status())

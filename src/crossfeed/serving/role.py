@@ -6,8 +6,8 @@ import shutil
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import GatewayReport, Message, ViewReport
 from crossfeed.cluster.network import describe_bind_error
-from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
-from crossfeed.model.status import ViewStatus
+    follower = Follower(database, node.storage)
+    await retry_transient_errors(follower.read_committed_records)
 from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.follower import Follower
 from crossfeed.serving.server import check_listen_address, serve_clients
@@ -28,9 +28,7 @@ async def run_gateway(node: Node) -> None:
     cache_directory.mkdir(parents=True)
 
     database = QueryDatabase(config.gateway, cache_directory)
-    for view_name in config.views:
-        database.set_status(ViewStatus(view_name, None, (), "starting"))
-    follower = Follower(database, node.storage, config.views)
+    follower = Follower(database, node.storage)
     await retry_transient_errors(follower.read_committed_records)
 
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:

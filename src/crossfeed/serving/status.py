@@ -52,7 +52,9 @@ def encode_status_variable(views: ViewStates, now: float) -> str:
 def encode_relations_variable(views: ViewStates, catalog: SystemCatalog) -> str:
     """Return the JSON behind `pg_class` and `pg_attribute`."""
     relations = [(STATUS_SCHEMA, name, columns) for name, columns in catalog.status_columns.items()]
-    relations += [(VIEW_SCHEMA, name, state.table.columns) for name, state in views.items() if state.table]
+    relations += [
+        (VIEW_SCHEMA, name, state.table.layout.columns) for name, state in views.items() if state.table
+    ]
     return _encode_relations(tuple(sorted(relations, key=lambda relation: relation[:2])))
 
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import accumulate
 
 from crossfeed.model.partitions import PartitionRange
-from crossfeed.storage.layers import Layer, LayerFold, LayerWriter
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind
 from crossfeed.storage.object_store import ObjectStore
 
 _MAX_LAYER_COUNT = 96
@@ -20,8 +20,11 @@ def choose_layers_to_merge(layers: Sequence[Layer]) -> tuple[int, int] | None:
     layer removed.
     """
     row_counts = [sum(piece.row_count for piece in layer) for layer in layers]
-    dead_count = sum(piece.row_count for layer in layers for piece in layer if piece.is_deleted)
-    live_count = sum(row_counts) - 2 * dead_count
+    inserted_count, dead_count = (
+        sum(piece.row_count for layer in layers for piece in layer if piece.kind == kind)
+        for kind in (PieceKind.INSERTED, PieceKind.DELETED)
+    )
+    live_count = inserted_count - dead_count
     if dead_count >= max(live_count, _MIN_DEAD_ROW_COUNT):
         return 0, len(layers)
     if len(layers) <= _MAX_LAYER_COUNT:
@@ -40,12 +43,18 @@ def choose_layers_to_merge(layers: Sequence[Layer]) -> tuple[int, int] | None:
 
 
 def merge_layers(
-    store: ObjectStore, layers: Sequence[Layer], partitions: PartitionRange, name_prefix: str
+    store: ObjectStore,
+    layers: Sequence[Layer],
+    partitions: PartitionRange,
+    name_prefix: str,
+    has_older_layers: bool,
 ) -> Layer:
     """Write the net effect of consecutive `layers` on `partitions`, and return its pieces."""
     writer = LayerWriter(store, name_prefix, partitions)
     for relation in sorted({piece.relation for layer in layers for piece in layer}):
         fold = LayerFold(store, layers, relation, partitions)
-        writer.add_tables(relation, fold.read_inserted(), is_deleted=False)
-        writer.add_tables(relation, fold.read_deleted(), is_deleted=True)
+        writer.add_tables(relation, PieceKind.INSERTED, fold.read_inserted())
+        writer.add_tables(relation, PieceKind.DELETED, fold.read_deleted())
+        for patches in fold.get_patches() if has_older_layers else ():
+            writer.add_tables(relation, PieceKind.PATCHES, [patches])
     return writer.finish()

@@ -4,7 +4,9 @@ A view's state is a list of layers, oldest first. A layer holds a `Delta` of eac
 step writes one layer, and compaction replaces consecutive layers by their net effect.
 """
 
+import functools
 from collections.abc import Iterable, Iterator, Sequence
+from enum import IntEnum
 
 import msgspec
 import numpy as np
@@ -12,8 +14,9 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import get_arrays
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
+from crossfeed.columnar.patches import apply_patches, keep_last_patches
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.deltas import get_key_names
+from crossfeed.model.deltas import PATCH_SEQUENCE_COLUMN, get_key_names
 from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
@@ -25,11 +28,19 @@ _TARGET_OBJECT_SIZE = 32 << 20
 _READ_THREAD_COUNT = 4
 
 
+class PieceKind(IntEnum):
+    """The parts of a `Delta`, in the reverse of the order in which they apply."""
+
+    INSERTED = 0
+    PATCHES = 1
+    DELETED = 2
+
+
 class Piece(msgspec.Struct, frozen=True, array_like=True):
-    """Inserted rows or deleted keys of one relation, all of them within `partitions`."""
+    """A table of one relation's delta, for the rows within `partitions`."""
 
     relation: str
-    is_deleted: bool
+    kind: PieceKind
     partitions: PartitionRange
     row_count: int
     extent: Extent
@@ -48,30 +59,30 @@ class LayerWriter:
         self._pieces: list[Piece] = []
         self._builder = ObjectBuilder(f"{name_prefix}-0")
 
-    def add_tables(self, relation: str, tables: Iterable[pa.Table], *, is_deleted: bool) -> None:
-        """Store `tables`, merging small ones and splitting large ones."""
+    def add_tables(self, relation: str, kind: PieceKind, tables: Iterable[pa.Table]) -> None:
+        """Store `tables`, which have one schema, merging small ones and splitting large ones."""
         pending: list[pa.Table] = []
         pending_size = 0
         for table in tables:
             pending.append(table)
             pending_size += table.get_total_buffer_size()
             if pending_size >= _TARGET_PIECE_SIZE:
-                self._add_pieces(relation, pending, is_deleted)
+                self._add_pieces(relation, kind, pending)
                 pending, pending_size = [], 0
         if pending:
-            self._add_pieces(relation, pending, is_deleted)
+            self._add_pieces(relation, kind, pending)
 
     def finish(self) -> Layer:
         """Make all pieces durable, and return them."""
         self._flush_object()
         return tuple(self._pieces)
 
-    def _add_pieces(self, relation: str, tables: Sequence[pa.Table], is_deleted: bool) -> None:
+    def _add_pieces(self, relation: str, kind: PieceKind, tables: Sequence[pa.Table]) -> None:
         table = pa.concat_tables(tables)
         for start in range(0, table.num_rows, _MAX_PIECE_ROW_COUNT):
             rows = table.slice(start, _MAX_PIECE_ROW_COUNT)
             extent = self._builder.add_table(rows)
-            self._pieces.append(Piece(relation, is_deleted, self._partitions, rows.num_rows, extent))
+            self._pieces.append(Piece(relation, kind, self._partitions, rows.num_rows, extent))
             if self._builder.size >= _TARGET_OBJECT_SIZE:
                 self._flush_object()
 
@@ -85,7 +96,7 @@ class LayerFold:
     """The net effect of consecutive `layers` on the `partitions` of one relation.
 
     Layers are read newest first. Each deleted key cancels the nearest earlier insert of that key, so
-    memory holds only the keys that are not cancelled yet, never the rows.
+    memory holds only the keys that are not cancelled yet and the newest patches, never the rows.
     """
 
     def __init__(
@@ -94,24 +105,30 @@ class LayerFold:
         self._store = store
         self._relation = relation
         self._partitions = partitions
-        # Within a layer deletes come first, so in reverse they come last.
         self._pieces = [
             piece
             for layer in reversed(layers)
-            for piece in sorted(layer, key=lambda piece: piece.is_deleted)
+            for piece in sorted(layer, key=lambda piece: piece.kind)
             if piece.relation == relation and piece.partitions.overlaps(partitions)
         ]
         self._deleted_keys: IndexedTable | None = None
+        self._patches: dict[str, pa.Table] = {}
 
     def read_inserted(self) -> Iterator[pa.Table]:
-        """Yield the rows that are inserted and not deleted afterwards."""
+        """Yield the rows that are inserted and not deleted afterwards, with all later patches applied."""
         tables = map_in_threads(self._read_piece, self._pieces, _READ_THREAD_COUNT)
         for piece, table in zip(self._pieces, tables, strict=True):
-            if piece.is_deleted:
+            if piece.kind == PieceKind.DELETED:
                 self._deleted_keys = self._deleted_keys or IndexedTable(table.schema)
                 self._deleted_keys.insert(table, 1)
+            elif piece.kind == PieceKind.PATCHES:
+                self._add_patches(table)
             elif (rows := self._cancel_deleted_rows(table)).num_rows:
-                yield rows
+                yield functools.reduce(apply_patches, self._patches.values(), rows)
+
+    def get_patches(self) -> list[pa.Table]:
+        """Return the patches for rows that are older than the layers. Exhaust `read_inserted` first."""
+        return list(self._patches.values())
 
     def read_deleted(self) -> Iterator[pa.Table]:
         """Yield the deleted keys of rows that are older than the layers. Exhaust `read_inserted` first."""
@@ -129,7 +146,14 @@ class LayerFold:
 
     def _read_piece(self, piece: Piece) -> pa.Table:
         table = read_table(self._store, piece.extent)
-        return table if self._partitions.contains(piece.partitions) else self._partitions.filter_rows(table)
+        is_all_needed = piece.kind == PieceKind.PATCHES or self._partitions.contains(piece.partitions)
+        return table if is_all_needed else self._partitions.filter_rows(table)
+
+    def _add_patches(self, table: pa.Table) -> None:
+        # Ranges of one merged layer may hold different patches of a reference, so read order is not enough.
+        name = table.column_names[0]
+        patches = pa.concat_tables([self._patches.get(name, table[:0]), table])
+        self._patches[name] = keep_last_patches(patches.sort_by(PATCH_SEQUENCE_COLUMN))
 
     def _cancel_deleted_rows(self, table: pa.Table) -> pa.Table:
         if self._deleted_keys is None or table.num_rows == 0:

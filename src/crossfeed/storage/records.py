@@ -16,6 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from crossfeed.model.addresses import Address
+from crossfeed.model.deltas import OverlayColumns
 from crossfeed.model.plan import Plan
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import Column, TableSchema
@@ -128,6 +129,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
     relation: str
     columns: tuple[Column, ...]
     key_count: int
+    overlay_columns: OverlayColumns
     version: int | None = None
     manifest: ManifestRef = ManifestRef()
     next_row_id: int = 1

@@ -43,12 +43,18 @@ def claim_view_record(
 ) -> OwnedRecord[ViewRecord]:
     """Create the build's record, or take it over and so fence every earlier coordinator."""
     relation = definition.plan.stages[-1].name
-    key_count = build_layouts(definition.plan)[relation].key_count
+    layout = build_layouts(definition.plan)[relation]
 
     def claim(stored: ViewRecord | None) -> ViewRecord:
         if stored is None:
             return ViewRecord(
-                definition.name, definition.build, epoch, relation, definition.plan.columns, key_count
+                definition.name,
+                definition.build,
+                epoch,
+                relation,
+                definition.plan.columns,
+                layout.key_count,
+                layout.overlay_columns,
             )
         if stored.epoch > epoch:
             raise FencedError(f"a later coordinator owns the view {definition.name!r}")
@@ -122,7 +128,7 @@ class ViewStore:
                 continue
             with self.start_attempt() as attempt:
                 try:
-                    layer = await self._merge_layers(attempt, self._manifest.layers[slice(*bounds)])
+                    layer = await self._merge_layers(attempt, *bounds)
                 except CrossfeedError as error:
                     _logger.warning("compaction of view %r failed: %s", self.record.name, error)
                     await asyncio.sleep(2.0)
@@ -149,15 +155,16 @@ class ViewStore:
         await self.commit_record(replace(record, manifest=manifest.head))
         self._manifest = manifest
 
-    async def _merge_layers(self, attempt: Attempt, layers: Sequence[Layer]) -> Layer:
+    async def _merge_layers(self, attempt: Attempt, start: int, end: int) -> Layer:
         """Merge range by range, so that each worker later reads only its own pieces."""
+        layers = self._manifest.layers[start:end]
         remaining = iter(split_partitions(self._membership.range_count))
 
         async def merge_ranges(compactor: Connection) -> list[Piece]:
             pieces: list[Piece] = []
             for partitions in remaining:
                 name_prefix = attempt.get_object_name(self._build, f"merged-{partitions.start}")
-                request = MergeLayers(_select_pieces(layers, partitions), partitions, name_prefix)
+                request = MergeLayers(_select_pieces(layers, partitions), partitions, name_prefix, start > 0)
                 pieces += (await compactor.request(request, LayersMerged)).pieces
             return pieces
 

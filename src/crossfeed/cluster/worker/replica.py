@@ -11,7 +11,7 @@ from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
-from crossfeed.storage.layers import Layer, LayerFold, LayerWriter
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.segments import read_changes
@@ -26,7 +26,10 @@ class Replica:
     learns the outcome from the manifest that it is next asked to start from.
     """
 
-    def __init__(self, replica_id: ReplicaId, plan: Plan, store: ObjectStore) -> None:
+    def __init__(
+        self, replica_id: ReplicaId, plan: Plan, store: ObjectStore, min_patched_row_count: int
+    ) -> None:
+        self._min_patched_row_count = min_patched_row_count
         self._id = replica_id
         self._plan = plan
         self._store = store
@@ -69,14 +72,16 @@ class Replica:
         name = request.attempt.get_object_name(self._id.build, f"{request.step_index}-{self._id.range_index}")
         writer = LayerWriter(self._store, name, self._ranges[self._id.range_index])
         for relation, delta in result.deltas.items():
-            writer.add_tables(relation, [delta.deleted], is_deleted=True)
-            writer.add_tables(relation, [delta.inserted], is_deleted=False)
+            writer.add_tables(relation, PieceKind.DELETED, [delta.deleted])
+            writer.add_tables(relation, PieceKind.INSERTED, [delta.inserted])
+            for patches in delta.patches:
+                writer.add_tables(relation, PieceKind.PATCHES, [patches])
         done = StepDone(writer.finish(), result.next_row_id)
         self._uncommitted_head, self.has_run_last_version = request.target, True
         return done
 
     def _create_dataflow(self) -> Dataflow:
-        return Dataflow(self._plan, self._ranges, self._id.range_index)
+        return Dataflow(self._plan, self._ranges, self._id.range_index, self._min_patched_row_count)
 
     def _read_inputs(self, request: RunStep) -> dict[Channel, Changes]:
         parts = defaultdict(list)

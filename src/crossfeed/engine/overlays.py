@@ -1,0 +1,85 @@
+"""Turning a dimension's large fan-outs into patches, instead of rewriting every joined row.
+
+An update keeps its row's id. If it also keeps every column that decides which rows join, or that is
+combined with another input's columns, then the view keeps the same rows under the same keys. Only the
+outputs computed from that dimension row alone change, and a patch says exactly that.
+
+A patch is true of all partitions, so each worker decides alone whether to patch or to rewrite.
+"""
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, compare_arrays
+from crossfeed.engine.delta_join import DeltaJoin
+from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.layout import OverlayLayout, RelationLayout
+from crossfeed.engine.relation import Relation
+from crossfeed.model.deltas import PATCH_SEQUENCE_COLUMN, get_data_name, get_reference_name
+from crossfeed.model.errors import DataError
+from crossfeed.model.plan import Stage
+
+_MIN_ROWS_PER_PATCH = 4
+
+
+class OverlayOperator:
+    """The overlay `overlay_index` of the view `stage`, whose dimension is `relation`."""
+
+    def __init__(
+        self,
+        stage: Stage,
+        overlay_index: int,
+        overlay: OverlayLayout,
+        relation: Relation,
+        layout: RelationLayout,
+        join: DeltaJoin,
+        evaluator: ExpressionEvaluator,
+    ) -> None:
+        self.input_index = overlay.input_index
+        self._reference_name = get_reference_name(overlay_index)
+        self._outputs = {get_data_name(index): stage.outputs[index] for index in overlay.output_indexes}
+        self._fixed_names = layout.get_stored_names(overlay.fixed_columns)
+        self._relation = relation
+        self._stored_names = layout.stored_names
+        self._join = join
+        self._evaluator = evaluator
+
+    def extract_patches(self, sequence: int, min_row_count: int) -> pa.Table | None:
+        """If the step's updates touch `min_row_count` rows, hide them from the join and return patches."""
+        relation = self._relation
+        if not self._join.has_left_matches(self.input_index, relation.deleted, min_row_count):
+            return None
+        old_slots, new_slots = self._find_updates()
+        min_row_count = max(min_row_count, _MIN_ROWS_PER_PATCH * len(new_slots))
+        if not self._join.has_left_matches(self.input_index, old_slots, min_row_count):
+            return None
+        try:
+            values = self._evaluator.evaluate_outputs(
+                list(self._outputs.values()),
+                lambda column: relation.read_column(self._stored_names[column.name], new_slots),
+                len(new_slots),
+            )
+        except DataError:
+            return None  # The join decides whether the failing row is in the view at all.
+        relation.hide_updates(old_slots, new_slots)
+        references = relation.read_column(relation.key_names[0], new_slots)
+        return pa.table(
+            [references, np.full(len(new_slots), sequence), *values],
+            names=[self._reference_name, PATCH_SEQUENCE_COLUMN, *self._outputs],
+        )
+
+    def _find_updates(self) -> tuple[Indexes, Indexes]:
+        """Return the old and the new slots of the updates that keep all fixed columns."""
+        relation = self._relation
+        old_ids, new_ids = (
+            relation.read_column(relation.key_names[0], slots).to_numpy()
+            for slots in (relation.deleted, relation.added)
+        )
+        _, old_rows, new_rows = np.intersect1d(old_ids, new_ids, assume_unique=True, return_indices=True)
+        old_slots, new_slots = relation.deleted[old_rows], relation.added[new_rows]
+        for name in self._fixed_names:
+            is_equal = compare_arrays(
+                relation.read_column(name, old_slots), relation.read_column(name, new_slots)
+            )
+            old_slots, new_slots = old_slots[is_equal], new_slots[is_equal]
+        return old_slots, new_slots

@@ -1,0 +1,168 @@
+"""The gateway's copy of one build of a view.
+
+A build is loaded and followed in a hidden table while it is still backfilling, so publishing it costs only
+a swap, both for a new view and for the successor of an edited one.
+"""
+
+import time
+from collections.abc import Iterable, Iterator, Sequence
+
+import pyarrow as pa
+
+from crossfeed.cluster.messages import ViewReport
+from crossfeed.cluster.node import RepeatedErrorLog
+from crossfeed.model.errors import CrossfeedError
+from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
+from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
+from crossfeed.serving.database import QueryDatabase, TableDelta
+from crossfeed.serving.tables import StoredTable, TableLayout
+from crossfeed.storage.layers import Layer, LayerFold
+from crossfeed.storage.manifest import read_added_layers, read_manifest
+from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
+from crossfeed.storage.records import ViewRecord
+
+_COORDINATOR_SILENCE_TIMEOUT = 10.0
+# In compressed bytes. A delta is held in memory, while a full load is streamed.
+_MAX_DELTA_SIZE = 256 << 20
+_RETRY_DELAY = 0.5
+
+
+def _drop_partitions(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
+    return (table.drop_columns(PARTITION_COLUMN) for table in tables)
+
+
+def _get_rank(record: ViewRecord) -> tuple[int, int]:
+    return (record.version or 0, record.manifest.sequence)
+
+
+class BuildFollower:
+    """`receive_report` runs in the event loop, and the methods that write run in one thread at a time.
+
+    Attributes:
+        served: The record that readers see, once the build is exposed.
+        pinned_sequence: The oldest manifest whose objects may still be read.
+    """
+
+    def __init__(self, database: QueryDatabase, store: ObjectStore, record: ViewRecord) -> None:
+        self.report = ViewReport(record, "starting", False)
+        self.served: ViewRecord | None = None
+        self.pinned_sequence = record.manifest.sequence
+        self._database = database
+        self._store = store
+        self._reported_at = time.monotonic()
+        self._errors = RepeatedErrorLog(f"view {record.name!r}")
+        self._hidden: tuple[StoredTable, ViewRecord] | None = None
+
+    def receive_report(self, report: ViewReport) -> None:
+        if _get_rank(report.record) >= _get_rank(self.report.record):
+            self.report, self._reported_at = report, time.monotonic()
+
+    def receive_record(self, record: ViewRecord) -> bool:
+        """Take a record from the metadata store, and return whether it is newer than the last report."""
+        if is_newer := _get_rank(record) > _get_rank(self.report.record):
+            self.report = ViewReport(record, self.report.message, self.report.is_stopped)
+        return is_newer
+
+    def build_pending_status(self) -> ViewStatus:
+        """Return the view's status while no build of it is exposed."""
+        record = self.report.record
+        progress = self.report.message if record.version is None else "the gateway is loading it"
+        return ViewStatus(record.name, None, (), self._find_stop_cause() or progress)
+
+    def update_hidden_table(self) -> bool:
+        """Bring the hidden table to the newest record. Return whether it is ready to be exposed."""
+        record = self.report.record
+        try:
+            if self._hidden and (delta := self._read_delta(self._hidden[1], record)):
+                if record.manifest != self._hidden[1].manifest:
+                    self._database.update_table(self._hidden[0], delta)
+                self._hidden = (self._hidden[0], record)
+            else:
+                self.drop_hidden_table()
+                self.pinned_sequence = record.manifest.sequence
+                fold = self._fold_layers(record, read_manifest(self._store, record.manifest).layers)
+                layout = TableLayout(record.columns, record.key_count, record.overlay_columns)
+                self._hidden = (
+                    self._database.load_table(layout, _drop_partitions(fold.read_all_rows())),
+                    record,
+                )
+        except CrossfeedError as error:
+            self._handle_error(error)
+            return False
+        self.pinned_sequence = record.manifest.sequence
+        self._errors.set_error(None)
+        return record.version is not None
+
+    def expose_hidden_table(self) -> None:
+        assert self._hidden is not None
+        table, record = self._hidden
+        try:
+            self._database.expose_table(self._build_status(record), table)
+            self.served, self._hidden = record, None
+        except CrossfeedError as error:
+            self._handle_error(error)
+
+    def drop_hidden_table(self) -> None:
+        if self._hidden:
+            self._database.drop_table(self._hidden[0])
+            self._hidden = None
+
+    def update_served_table(self) -> bool:
+        """Apply the newest record to the exposed table. Return false if that takes a full load."""
+        assert self.served is not None
+        record = self.report.record
+        try:
+            if self._hidden or (delta := self._read_delta(self.served, record)) is None:
+                self._database.set_status(self._build_status(self.served))
+                return False
+            self._errors.set_error(None)
+            if delta.deleted_keys.num_rows or delta.inserted or delta.patches:
+                self._database.apply_delta(self._build_status(record), delta)
+            else:
+                self._database.set_status(self._build_status(record))
+            self.served, self.pinned_sequence = record, record.manifest.sequence
+        except CrossfeedError as error:
+            self._handle_error(error)
+            self._database.set_status(self._build_status(self.served))
+        return True
+
+    def _handle_error(self, error: CrossfeedError) -> None:
+        self._errors.set_error(str(error))
+        time.sleep(_RETRY_DELAY)
+
+    def _find_stop_cause(self) -> str:
+        if time.monotonic() - self._reported_at > _COORDINATOR_SILENCE_TIMEOUT:
+            return self._errors.message or "the gateway cannot reach the coordinator"
+        return self._errors.message or (self.report.message if self.report.is_stopped else "")
+
+    def _build_status(self, record: ViewRecord) -> ViewStatus:
+        cause, lagging_before = self._find_stop_cause(), time.time() - LAGGING_THRESHOLD
+        shards = tuple(
+            ShardStatus(
+                *cursor.shard_id,
+                cursor.position.generation,
+                cursor.text,
+                cursor.complete_at,
+                "stale" if cause else "lagging" if cursor.complete_at < lagging_before else "fresh",
+                cause,
+            )
+            for cursor in record.cursors
+        )
+        return ViewStatus(record.name, record.version, shards, cause)
+
+    def _read_delta(self, old: ViewRecord, new: ViewRecord) -> TableDelta | None:
+        """Return the net change between two records, or None if it is too large or has been collected."""
+        try:
+            _, layers = read_added_layers(self._store, new.manifest, [old.manifest])
+            pieces = (piece for layer in layers for piece in layer if piece.relation == new.relation)
+            if sum(piece.extent.size for piece in pieces) > _MAX_DELTA_SIZE:
+                return None
+            fold = self._fold_layers(new, layers)
+            inserted = list(_drop_partitions(fold.read_inserted()))
+        except ObjectNotFoundError:
+            return None
+        no_keys = pa.table({f"id{index}": pa.nulls(0, pa.int64()) for index in range(new.key_count)})
+        return TableDelta(next(_drop_partitions(fold.read_deleted()), no_keys), inserted, fold.get_patches())
+
+    def _fold_layers(self, record: ViewRecord, layers: Sequence[Layer]) -> LayerFold:
+        return LayerFold(self._store, layers, record.relation, PartitionRange())
