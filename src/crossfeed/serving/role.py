@@ -6,8 +6,7 @@ import shutil
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import GatewayReport, Message, ViewReport
 from crossfeed.cluster.network import describe_bind_error
-    follower = Follower(database, node.storage)
-    await retry_transient_errors(follower.read_committed_records)
+from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.follower import Follower
 from crossfeed.serving.server import check_listen_address, serve_clients
