@@ -5,6 +5,7 @@ Invariant: a version's cursor in each log is at a checkpoint, so it holds whole 
 is split into steps of bounded size, and only a transaction larger than one step needs more than one.
 """
 
+import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -159,13 +160,13 @@ class Scheduler:
                 or sequence - cursor.sequence >= _MAX_SEGMENTS_PER_VERSION
             )
             if is_full and segment.position:
-                complete_at = max(segment.complete_at, cursor.complete_at)
+                complete_at = _advance_time(cursor.complete_at, segment.complete_at)
                 return groups, self._create_cursor(shard_id, sequence + 1, segment.position, complete_at)
         # A report may be older than the cursor, after a change of coordinator.
         if capture.checkpoint is None or capture.checkpoint.position.log_offset < cursor.position.log_offset:
             return groups, cursor
         sequence = max(capture.log.next_sequence, cursor.sequence)
-        complete_at = max(capture.complete_at, cursor.complete_at)
+        complete_at = _advance_time(cursor.complete_at, capture.complete_at)
         return groups, self._create_cursor(shard_id, sequence, capture.checkpoint.position, complete_at)
 
     def _create_cursor(
@@ -173,3 +174,8 @@ class Scheduler:
     ) -> Cursor:
         text = position.format_for_tables([table.name for table in self._tables[shard_id]])
         return Cursor(shard_id, sequence, position, text, complete_at)
+
+
+def _advance_time(previous: float, reported: float) -> float:
+    """Return the later time, unless `previous` came from a clock that was ahead and would hide all lag."""
+    return reported if previous > time.time() else max(previous, reported)
