@@ -123,7 +123,7 @@ class _ActiveCapture:
     def _send_report(self, error: str | None) -> None:
         self._errors.set_error(error)
         record = self._record.value
-        complete_at = max(record.complete_at, self._complete_at)
+        complete_at = self._complete_at or record.complete_at
         record = replace(record, complete_at=complete_at)
         self._report(CaptureReport(self._shard_id, record, error, get_counters()))
 
