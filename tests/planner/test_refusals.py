@@ -62,6 +62,7 @@ REFUSALS = [
     ("SELECT current_setting('threads') FROM crm.tiers", "current_setting()"),
     ("SELECT getenv('HOME') FROM crm.tiers", "getenv()"),
     ("SELECT tier::VARIANT AS v FROM crm.tiers", 'the type VARIANT of the column "v"'),
+    ("SELECT [tier::JSON] AS v FROM crm.tiers", 'the type JSON[] of the column "v"'),
     ("SELECT rowid FROM crm.tiers", "rowid"),
     ("SELECT t FROM crm.tiers t", "Whole-row references"),
     ("SELECT tier, customer_id AS TIER FROM crm.tiers", 'duplicate output column name "tier"'),

@@ -92,6 +92,11 @@ class Config(Section):
         for name, source in self.sources.items():
             if len(set(source.urls)) < len(source.urls):
                 raise ValueError(f"sources.{name}.urls lists a shard twice, which would double its rows")
+        for user_name, user in self.gateway.users.items():
+            if unknown := {name.lower() for name in user.views or ()} - {name.lower() for name in self.views}:
+                raise ValueError(
+                    f"gateway.users.{user_name}.views names {min(unknown)!r}, which is not a view"
+                )
         return self
 
     @property

@@ -13,8 +13,9 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.syntax import build_refusal, name_view_in_errors
 
-# The text form of these types omits the type of the value, so it cannot be cast back.
-_UNTAGGED_TEXT_PATTERN = re.compile(r"\b(UNION\(|VARIANT\b)")
+# The text form of these types cannot be cast back. It omits the type of the value, or in a list of JSON
+# writes a NULL element as text that is not JSON.
+_UNTAGGED_TEXT_PATTERN = re.compile(r"\b(UNION\(|VARIANT\b|JSON\[)")
 
 
 def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: DescribeTable) -> Plan:

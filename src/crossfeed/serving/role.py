@@ -7,6 +7,7 @@ from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import GatewayReport, Message, ViewReport
 from crossfeed.cluster.network import describe_bind_error
 from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
+from crossfeed.engine.warmup import compile_kernels
 from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.follower import Follower
 from crossfeed.serving.server import check_listen_address, serve_clients
@@ -50,4 +51,6 @@ async def run_gateway(node: Node) -> None:
             raise describe_bind_error(address, error) from None
 
     link = CoordinatorLink(node, handle_message, lambda: GatewayReport(follower.get_pins()))
-    await asyncio.gather(link.run(), follower.run(), report_pins(), serve())
+    await asyncio.gather(
+        link.run(), follower.run(), report_pins(), serve(), asyncio.to_thread(compile_kernels)
+    )

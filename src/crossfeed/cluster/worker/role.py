@@ -21,6 +21,7 @@ from crossfeed.cluster.node import CoordinatorLink, Node
 from crossfeed.cluster.worker.exchange import Exchange
 from crossfeed.cluster.worker.replica import Replica
 from crossfeed.engine import dataflow
+from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import TransientError
 
 ResultT = TypeVar("ResultT")
@@ -108,4 +109,5 @@ class _Worker:
 
 
 async def run_worker(node: Node) -> None:
+    compile_kernels()
     await _Worker(node).run()

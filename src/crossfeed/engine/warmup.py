@@ -1,0 +1,18 @@
+"""Compilation of the kernels at start, so that the first update or takeover does not wait for it."""
+
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import get_arrays
+from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
+from crossfeed.engine.collapse import collapse_changes
+from crossfeed.model.changes import Changes
+
+
+def compile_kernels() -> None:
+    """Call every kernel once. Numba compiles each for seconds on a new machine, and later loads it."""
+    rows = pa.table({"number": range(32), "text": pa.array(["text"] * 32, pa.large_string())})
+    table, key_names = IndexedTable(rows.schema), ("number", "text")
+    table.create_index(key_names)
+    table.insert(rows, 1)
+    table.remove(table.probe(key_names, get_arrays(rows, key_names), ANY_STATE)[1])
+    collapse_changes(Changes.from_rows(rows), ["text"])
