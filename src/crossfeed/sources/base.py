@@ -233,5 +233,8 @@ class Source(ABC, Generic[ConfigT]):
         It serves a process that has no session. `position` is the durable one of the process that does.
         """
 
+    def compile_kernels(self) -> None:
+        """Compile the decoder's loops before their first use, which takes seconds on a new machine."""
+
     def drop(self) -> None:
         """Remove everything that sessions of this pipeline have created in the source."""

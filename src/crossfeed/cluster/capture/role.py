@@ -173,8 +173,8 @@ async def run_capture(node: Node, shard_id: ShardId) -> None:
 
     def capture_while_elected() -> None:
         nonlocal last_report
-        # A standby imports the connector now, which would otherwise delay its takeover by seconds.
-        SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id)
+        # A standby imports and compiles the connector now, which would otherwise delay its takeover.
+        SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id).compile_kernels()
         while True:
             lease = Lease(node.storage.metadata, f"leases/{shard_id.key}")
             try:

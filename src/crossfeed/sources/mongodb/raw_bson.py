@@ -120,6 +120,12 @@ def decode_value(encoded: bytes) -> Any:
     return bson.decode(encoded, _CODEC_OPTIONS)["v"]
 
 
+def compile_kernels() -> None:
+    """Run each compiled loop on a small document."""
+    [array] = RawValues.from_document(bson.encode({"array": [{}]})).find_fields(["array"])
+    array.list_documents().read_variable(0, np.zeros(1, np.int64))
+
+
 def is_array_index(name: str) -> bool:
     return name.isascii() and name.isdigit() and (name == "0" or name[0] != "0")
 

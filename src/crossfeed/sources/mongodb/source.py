@@ -24,6 +24,7 @@ from crossfeed.sources.mongodb.client import Client, Cursor
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout, build_schema
 from crossfeed.sources.mongodb.log import LogReader
+from crossfeed.sources.mongodb.raw_bson import compile_kernels
 
 _MIN_WIRE_VERSION = 21  # MongoDB 7.0, the first major release with `disambiguatedPaths`.
 
@@ -65,6 +66,9 @@ class MongoSource(Source[MongoConfig]):
         with Client(self.context) as client:
             head = client.fetch_head(table.name)
         return lambda later: later.offset >= head
+
+    def compile_kernels(self) -> None:
+        compile_kernels()
 
     def _find_declared_name(self, name: str) -> str:
         declared = self.context.config.tables

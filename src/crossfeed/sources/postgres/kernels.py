@@ -187,3 +187,13 @@ def split_tuples(
             for index in range(lengths[column, row]):
                 if data[starts[column, row] + index] != data[starts[old_column, row] + index]:
                     is_move[row] = True
+
+
+def compile_kernels() -> None:
+    """Run each loop of the log's decoder on zero rows."""
+    data, integers, flags = np.empty(0, np.uint8), np.empty(0, np.int64), np.empty(0, np.bool_)
+    matrix = np.empty((0, 0), np.int64)
+    read_integers(data, integers, flags, 0, integers)
+    gather_bytes(data, integers, integers, data)
+    read_numerics(data, integers, integers, 0, np.empty((0, 4), np.uint32))
+    split_tuples(data, integers, data, integers, matrix, 0, matrix, matrix, flags)

@@ -10,6 +10,7 @@ from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Sour
 from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool
+from crossfeed.sources.postgres.kernels import compile_kernels
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import drop_publication
 from crossfeed.sources.postgres.session import PostgresSession
@@ -44,6 +45,9 @@ class PostgresSource(Source[PostgresConfig]):
         with self._connect() as connection:
             head = fetch_head_lsn(connection)
         return lambda later: later.offset >= head
+
+    def compile_kernels(self) -> None:
+        compile_kernels()
 
     def drop(self) -> None:
         with self._connect() as connection:
