@@ -19,6 +19,8 @@ from crossfeed.monitoring.logs import configure_logging
 
 if TYPE_CHECKING:
     from crossfeed.cluster.node import Node
+    from crossfeed.cluster.reload import ConfigWatcher
+    from crossfeed.config.pipeline import Config
 
 _logger = logging.getLogger(__name__)
 
@@ -38,15 +40,19 @@ def run_pipeline(
         DEFAULT_GATEWAY_ADDRESS
     ),
 ) -> None:
-    """Run every role on this machine, and resume from storage."""
-    from crossfeed.cluster.catalog import store_catalog
+    """Run every role on this machine, and resume from storage. SIGHUP reloads the sources and views."""
+    # Until the nodes run, the file has only just been read.
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    from crossfeed.cluster.catalog import reconcile_catalog, store_catalog
     from crossfeed.cluster.network import describe_bind_error
+    from crossfeed.cluster.reload import reload_config
     from crossfeed.cluster.supervisor import list_node_arguments, supervise
     from crossfeed.config.loader import load_config
     from crossfeed.monitoring.server import bind_server
     from crossfeed.serving.server import check_listen_address
     from crossfeed.storage.file_lock import acquire_file_lock
     from crossfeed.storage.pipeline_storage import open_storage
+    from crossfeed.storage.records import read_view_snapshot
 
     config, address = load_config(config_path), parse_address(listen)
     configure_logging("supervisor", config.monitoring.log_format)
@@ -57,9 +63,19 @@ def run_pipeline(
     except OSError as error:
         raise describe_bind_error(address, error) from None
     bind_server(config.monitoring).server_close()
-    store_catalog(config, open_storage(config))
+    storage = open_storage(config)
+    store_catalog(config, storage)
+
+    def load_next_config(running: "Config") -> "Config":
+        edited = reload_config(config_path, running)
+        reconcile_catalog(edited, storage.pipeline_id, read_view_snapshot(storage.metadata))
+        return edited
+
+    def list_nodes(running: "Config") -> list[list[str]]:
+        return list_node_arguments(config_path, running, workers, address)
+
     _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
-    raise typer.Exit(supervise(list_node_arguments(config_path, config, workers, address)))
+    raise typer.Exit(supervise(config, list_nodes, load_next_config))
 
 
 def run_node(
@@ -87,27 +103,28 @@ def run_node(
     sys.modules["pandas"] = None  # type: ignore[assignment]
     from crossfeed.cluster.network import Network
     from crossfeed.cluster.node import Node, retry_transient_errors
-    from crossfeed.cluster.supervisor import exit_with_supervisor
-    from crossfeed.config.loader import load_config
+    from crossfeed.cluster.reload import ConfigWatcher
     from crossfeed.storage.pipeline_storage import open_storage
 
-    exit_with_supervisor()
-    config = load_config(config_path)
+    watcher = ConfigWatcher(config_path)
+    config = watcher.config
     process_name = f"capture:{source}:{shard}" if role is Role.CAPTURE else role
     configure_logging(process_name, config.monitoring.log_format)
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
     storage = asyncio.run(retry_transient_errors(lambda: asyncio.to_thread(open_storage, config)))
     node = Node(config, storage, Network(config.cluster, storage.pipeline_id), address, advertise)
-    asyncio.run(_exit_on_error(_start_role(role, node, source, shard, workers)))
+    asyncio.run(_exit_on_error(_start_role(role, node, watcher, source, shard, workers)))
 
 
-def _start_role(role: Role, node: "Node", source: str, shard: int, range_count: int) -> Awaitable[None]:
+def _start_role(
+    role: Role, node: "Node", watcher: "ConfigWatcher", source: str, shard: int, range_count: int
+) -> Awaitable[None]:
     match role:
         case Role.CAPTURE:
             from crossfeed.cluster.capture.role import run_capture
             from crossfeed.storage.records import ShardId
 
-            return run_capture(node, ShardId(source, shard))
+            return run_capture(node, watcher, ShardId(source, shard))
         case Role.WORKER:
             from crossfeed.cluster.worker.role import run_worker
 
@@ -115,7 +132,7 @@ def _start_role(role: Role, node: "Node", source: str, shard: int, range_count: 
         case Role.COORDINATOR:
             from crossfeed.monitoring.role import run_monitored_coordinator
 
-            return run_monitored_coordinator(node, range_count)
+            return run_monitored_coordinator(node, watcher, range_count)
         case Role.COMPACTOR:
             from crossfeed.cluster.compactor import run_compactor
 
@@ -131,6 +148,7 @@ async def _exit_on_error(role: Awaitable[None]) -> NoReturn:
     exit_code = 1
     try:
         await role
+        exit_code = 0
     except CrossfeedError as error:
         _logger.error("%s", error)
         exit_code = CONFIG_ERROR_EXIT_CODE if isinstance(error, ConfigError) else 1

@@ -2,14 +2,14 @@
 
 import hashlib
 import json
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
 from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.model.names import match_name
-from crossfeed.model.plan import Plan
+from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import find_references
@@ -20,6 +20,7 @@ from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
     CATALOG_KEY,
     Catalog,
+    Donor,
     ShardId,
     ViewDefinition,
     ViewSnapshot,
@@ -35,28 +36,44 @@ def compute_sql_digest(config: Config, view_name: str) -> str:
     return _compute_digest(find_references(view_name, config.view_sql).canonical_sql)
 
 
-def compute_table_digests(config: Config, plan: Plan) -> tuple[str, ...]:
-    """Return, for each mirror, a digest of the configuration that decides its rows. URLs are not in it."""
-    digests = []
-    for mirror in plan.mirrors:
-        source = config.sources.get(mirror.table.source)
-        table = getattr(source, "tables", {}).get(mirror.table.name)
-        settings = table.model_dump(exclude_defaults=True) if table else None
-        digests.append(_compute_digest([source.type, len(source.urls), settings] if source else None))
-    return tuple(digests)
+def compute_column_digests(config: Config, table: TableSchema) -> dict[str, str]:
+    """Return, by column name, a digest of the configuration that decides its values. URLs are not in it."""
+    source = config.sources.get(table.source)
+    section = getattr(source, "tables", {}).get(table.name)
+    settings = section.model_dump(exclude_defaults=True) if section else {}
+    columns = settings.pop("columns", {})
+    shared = [source.type, len(source.urls), section is not None, settings] if source else None
+    return {column.name: _compute_digest([shared, columns.get(column.name)]) for column in table.columns}
+
+
+def compute_table_digests(config: Config, plan: Plan) -> tuple[dict[str, str], ...]:
+    return tuple(compute_column_digests(config, mirror.table) for mirror in plan.mirrors)
+
+
+def find_reconfigured_mirrors(config: Config, definition: ViewDefinition) -> list[Mirror]:
+    """Return the mirrors that `config` declares differently than when `definition` was planned."""
+    pairs = zip(definition.plan.mirrors, definition.table_digests, strict=True)
+    return [mirror for mirror, digests in pairs if digests != compute_column_digests(config, mirror.table)]
+
+
+def merge_columns(tables: Iterable[TableSchema]) -> list[TableSchema]:
+    """Return one schema for each table name, with the columns of all `tables` of that name."""
+    merged: dict[str, TableSchema] = {}
+    for table in tables:
+        earlier = merged.get(table.name, table)
+        columns = {column.name: column for column in (*earlier.columns, *table.columns)}
+        merged[table.name] = replace(table, columns=tuple(columns.values()))
+    return list(merged.values())
 
 
 def merge_tables(definitions: Iterable[ViewDefinition]) -> dict[ShardId, list[TableSchema]]:
     """Return the tables that each shard captures for `definitions`, with every column that one needs."""
-    merged: dict[ShardId, dict[str, TableSchema]] = {}
+    tables: dict[ShardId, list[TableSchema]] = {}
     for definition in definitions:
-        for shard_id, tables in definition.get_tables_by_shard().items():
-            shard_tables = merged.setdefault(shard_id, {})
-            for table in tables:
-                earlier = shard_tables.get(table.name, table)
-                columns = {column.name: column for column in (*earlier.columns, *table.columns)}
-                shard_tables[table.name] = replace(table, columns=tuple(columns.values()))
-    return {shard_id: list(tables.values()) for shard_id, tables in merged.items()}
+        for shard_id in definition.get_tables_by_shard():
+            for mirror in definition.get_captured_mirrors(shard_id):
+                tables.setdefault(shard_id, []).append(mirror.table)
+    return {shard_id: merge_columns(shard_tables) for shard_id, shard_tables in tables.items()}
 
 
 class SourceCatalog:
@@ -108,37 +125,195 @@ def _check_same_schema(first: TableSchema, other: TableSchema, shard: int) -> No
         )
 
 
-def reconcile_catalog(config: Config, pipeline_id: str, stored: ViewSnapshot) -> Catalog:
+def _freeze(definition: ViewDefinition, mirror: Mirror, cause: str) -> ViewDefinition:
+    if mirror.name in definition.invalid_mirrors:
+        return definition
+    return replace(definition, invalid_mirrors=definition.invalid_mirrors | {mirror.name}, freeze_cause=cause)
+
+
+def _freeze_altered(definitions: list[ViewDefinition], source: Source) -> list[ViewDefinition]:
+    """Invalidate the mirrors whose table in the shard `source` lacks their key or one of their columns.
+
+    If none of the tables can be described, the URL or the credentials are wrong, and nothing is invalidated.
+    """
+    shard_id = ShardId(source.context.source_name, source.context.shard)
+    references = {
+        mirror.table.name: definition.table_references[mirror.name]
+        for definition in definitions
+        for mirror in definition.get_captured_mirrors(shard_id)
+    }
+    schemas: dict[str, TableSchema] = {}
+    errors: dict[str, str] = {}
+    for name, name_parts in references.items():
+        try:
+            schemas[name] = source.describe_table(name_parts).schema
+        except ConfigError as error:
+            errors[name] = error.message
+    results = []
+    for definition in definitions:
+        for mirror in definition.get_captured_mirrors(shard_id) if schemas else ():
+            name = mirror.table.name
+            if cause := errors.get(name) or _describe_alteration(mirror.table, schemas[name]):
+                definition = _freeze(definition, mirror, cause)
+        results.append(definition)
+    return results
+
+
+def _describe_alteration(planned: TableSchema, actual: TableSchema) -> str | None:
+    if (planned.name, set(planned.primary_key)) != (actual.name, set(actual.primary_key)):
+        return f"the name or the primary key of table {planned.label} has changed"
+    altered = [column.name for column in planned.columns if column not in actual.columns]
+    return (
+        f"column {altered[0]!r} of table {planned.label} was dropped or has another type" if altered else None
+    )
+
+
+def _choose_donors(
+    mirror: Mirror, digests: dict[str, str], candidates: Iterable[ViewDefinition]
+) -> tuple[Donor, ...]:
+    """Cover the columns of `mirror` greedily. Mirrors that are still captured come first."""
+    key = mirror.table.primary_key
+    offers = []
+    for candidate in candidates:
+        other = candidate.find_mirror(mirror.table)
+        if other and (other.table.primary_key, other.shard_count) == (key, mirror.shard_count):
+            other_digests = candidate.table_digests[candidate.plan.mirrors.index(other)]
+            common = set(mirror.table.columns) & set(other.table.columns)
+            names = {column.name for column in common if digests[column.name] == other_digests[column.name]}
+            if names.issuperset(key):
+                offers.append((other.name not in candidate.invalid_mirrors, names, candidate.build))
+    missing = {column.name for column in mirror.table.columns}.difference(key)
+    if not missing:
+        return (Donor(max(offers, key=lambda offer: offer[0])[2], ()),) if offers else ()
+    donors = []
+    while offers := [
+        (is_valid, names & missing, build) for is_valid, names, build in offers if names & missing
+    ]:
+        _, names, build = max(offers, key=lambda offer: (offer[0], len(offer[1]), offer[2]))
+        donors.append(Donor(build, tuple(sorted(names))))
+        missing -= names
+    return tuple(donors)
+
+
+class _Reconciliation:
+    def __init__(self, config: Config, pipeline_id: str, stored: ViewSnapshot) -> None:
+        self._config = config
+        self._stored = stored
+        self._sources = SourceCatalog(config, pipeline_id)
+        self._sql_digests = {name: compute_sql_digest(config, name) for name in config.views}
+        self._added: dict[str, ViewDefinition] = {}
+        self._planning_errors: dict[str, str] = {}
+        self._definitions = []
+        for definition in stored.catalog.definitions:
+            for mirror in find_reconfigured_mirrors(config, definition):
+                cause = f"the configuration of table {mirror.table.label} has changed"
+                definition = _freeze(definition, mirror, cause)
+            self._definitions.append(definition)
+
+    def create_catalog(self, blocked_shards: Collection[ShardId]) -> Catalog:
+        self._plan_missing_builds()
+        # A new plan has the current schemas, which must not be mixed with older ones in one log.
+        for shard_id in sorted({*blocked_shards, *merge_tables(self._added.values())}):
+            if shard_id in merge_tables(self._definitions):
+                self._definitions = _freeze_altered(self._definitions, self._sources.create_source(shard_id))
+        self._plan_missing_builds()
+
+        kept = {item.build for name in self._config.views for item in self._list_kept_builds(name)}
+        definitions = [
+            replace(
+                item,
+                is_removed=item.build not in kept,
+                freeze_cause=item.freeze_cause and self._planning_errors.get(item.name, item.freeze_cause),
+            )
+            for item in self._definitions
+        ]
+        definitions += map(self._assign_donors, self._added.values())
+        next_build = self._stored.catalog.next_build + len(self._added)
+        catalog = replace(self._stored.catalog, definitions=tuple(definitions), next_build=next_build)
+        return prune_catalog(ViewSnapshot(catalog, self._stored.records))
+
+    def _list_kept_builds(self, name: str) -> list[ViewDefinition]:
+        """Return the view's last published build, and its unpublished successor if that is still of use."""
+        builds = [item for item in self._definitions if item.name == name]
+        published = [item for item in builds if self._stored.is_published(item.build)][-1:]
+        is_replaced = name in self._added or any(map(self._is_current, published))
+        return published + [item for item in builds[-1:] if not is_replaced and item not in published]
+
+    def _is_current(self, definition: ViewDefinition) -> bool:
+        return definition.sql_digest == self._sql_digests[definition.name] and not definition.is_frozen
+
+    def _plan_missing_builds(self) -> None:
+        for name in self._config.views:
+            builds = self._list_kept_builds(name)
+            if name in self._added or name in self._planning_errors or any(map(self._is_current, builds)):
+                continue
+            try:
+                self._added[name] = self._plan_build(name)
+            except CrossfeedError as error:
+                # The source has changed and the configuration has not, so the other views must go on.
+                if not builds or builds[-1].sql_digest != self._sql_digests[name]:
+                    raise
+                if find_reconfigured_mirrors(self._config, builds[-1]):
+                    raise
+                self._planning_errors[name] = f"a table has changed, and the view cannot be rebuilt: {error}"
+
+    def _plan_build(self, name: str) -> ViewDefinition:
+        references: dict[str, tuple[str, ...]] = {}
+
+        def describe_table(source_name: str, name_parts: Sequence[str]) -> TableDescription:
+            description = self._sources.describe_table(source_name, name_parts)
+            references[description.schema.label] = tuple(name_parts)
+            return description
+
+        plan = plan_view(name, self._config.view_sql, describe_table)
+        definition = ViewDefinition(
+            name,
+            self._stored.catalog.next_build + len(self._added),
+            self._sql_digests[name],
+            compute_table_digests(self._config, plan),
+            plan,
+            {mirror.name: references[mirror.table.label] for mirror in plan.mirrors},
+        )
+        self._sources.check_prerequisites([definition])
+        return definition
+
+    def _assign_donors(self, definition: ViewDefinition) -> ViewDefinition:
+        candidates = [item for item in self._definitions if self._stored.is_published(item.build)]
+        newest = {item.name: item for item in candidates}.values()
+        donors = {
+            mirror.name: chosen
+            for mirror, digests in zip(definition.plan.mirrors, definition.table_digests, strict=True)
+            if (chosen := _choose_donors(mirror, digests, newest))
+        }
+        return replace(definition, donors=donors)
+
+
+def reconcile_catalog(
+    config: Config, pipeline_id: str, stored: ViewSnapshot, blocked_shards: Collection[ShardId] = ()
+) -> Catalog:
     """Return the catalog for `config`. Only new and edited views need their sources, and nothing is written.
 
-    An edited view keeps its last published build, which serves readers until the new one is published.
+    An edited view keeps its last published build, which serves readers until the new one is published. So
+    does a view that is planned again because a table in one of the `blocked_shards` has been altered.
     """
-    sources = SourceCatalog(config, pipeline_id)
-    kept: list[ViewDefinition] = []
-    added: list[ViewDefinition] = []
-    for name in config.views:
-        sql_digest = compute_sql_digest(config, name)
-        builds = [
-            replace(item, is_frozen=True)
-            if item.table_digests != compute_table_digests(config, item.plan)
-            else item
-            for item in stored.catalog.definitions
-            if item.name == name
-        ]
-        published = [item for item in builds if stored.is_published(item.build)][-1:]
-        current = [
-            item
-            for item in (*published, *builds[-1:])
-            if item.sql_digest == sql_digest and not item.is_frozen
-        ]
-        kept += published + [item for item in current[:1] if item not in published]
-        if not current:
-            plan = plan_view(name, config.view_sql, sources.describe_table)
-            build = stored.catalog.next_build + len(added)
-            added.append(ViewDefinition(name, build, sql_digest, compute_table_digests(config, plan), plan))
-    sources.check_prerequisites(added)
-    definitions = tuple(sorted(kept + added, key=lambda item: item.build))
-    return replace(stored.catalog, definitions=definitions, next_build=stored.catalog.next_build + len(added))
+    return _Reconciliation(config, pipeline_id, stored).create_catalog(blocked_shards)
+
+
+def prune_catalog(views: ViewSnapshot) -> Catalog:
+    """Drop the builds that are removed or replaced, unless a mirror has yet to be copied from them."""
+    definitions = views.catalog.definitions
+    served = {item.name: item.build for item in definitions if views.is_published(item.build)}
+    live = [item for item in definitions if not item.is_removed and item.build >= served.get(item.name, 0)]
+    donors = {
+        donor.build
+        for item in live
+        for name in views.list_uncopied_mirrors(item)
+        for donor in item.donors[name]
+    }
+    # A gateway serves the newest build of a name, so that one must outlast the older ones.
+    kept = donors | {served[item.name] for item in definitions if item.build in donors}
+    kept |= {item.build for item in live}
+    return replace(views.catalog, definitions=tuple(item for item in definitions if item.build in kept))
 
 
 def store_catalog(config: Config, storage: PipelineStorage) -> None:

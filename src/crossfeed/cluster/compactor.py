@@ -1,15 +1,25 @@
-"""The compactor role: merges layers on request, away from the workers' cores."""
+"""The compactor role: merges layers and copies mirrors on request, away from the workers' cores."""
 
 import asyncio
 
 from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import CompactorHello, LayersMerged, MergeLayers, Message
+from crossfeed.cluster.messages import (
+    CompactorHello,
+    CopyMirror,
+    LayersMerged,
+    MergeLayers,
+    Message,
+    MirrorCopied,
+)
+from crossfeed.cluster.mirrors import copy_mirror
 from crossfeed.cluster.node import CoordinatorLink, Node
 from crossfeed.storage.compaction import merge_layers
 
 
 async def run_compactor(node: Node) -> None:
-    async def handle_message(connection: Connection, message: Message, payload: bytes) -> LayersMerged:
+    async def handle_message(connection: Connection, message: Message, payload: bytes) -> Message:
+        if isinstance(message, CopyMirror):
+            return MirrorCopied(await asyncio.to_thread(copy_mirror, node.storage.objects, message))
         assert isinstance(message, MergeLayers)
         arguments = (
             node.storage.objects,

@@ -8,6 +8,7 @@ from crossfeed.engine.dataflow import Channel, Step
 from crossfeed.model.addresses import Address
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
+from crossfeed.model.schema import TableSchema
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import ManifestRef
@@ -72,12 +73,19 @@ class CaptureCounters(msgspec.Struct, frozen=True):
 
 
 class CaptureReport(_Message, frozen=True):
-    """A capture's durable record with a current `complete_at`, and why it cannot read its source, if so."""
+    """A capture's durable record with a current `complete_at`, and why it cannot read its source, if so.
+
+    Attributes:
+        is_blocked: A retry will not cure `error`. The schema of a table may have changed.
+        backfill_errors: By build, why its backfill or repair is suspended while the log goes on.
+    """
 
     shard_id: ShardId
     record: CaptureRecord
     error: str | None
     counters: CaptureCounters = CaptureCounters()
+    is_blocked: bool = False
+    backfill_errors: dict[int, str] = {}
 
 
 class GatewayReport(_Message, frozen=True):
@@ -153,6 +161,35 @@ class LayersMerged(_Message, frozen=True):
     pieces: Layer
 
 
+class DonorColumns(msgspec.Struct, frozen=True):
+    """`columns` of the mirror `mirror_name`, in the build with `plan` at `manifest`."""
+
+    plan: Plan
+    manifest: ManifestRef
+    mirror_name: str
+    columns: tuple[str, ...]
+
+
+class CopyMirror(_Message, frozen=True):
+    """Write the seed of `table` for `partitions`.
+
+    Attributes:
+        scanned_table: The key and the columns that no donor has. `chunks` has the shard and the name of
+            each segment that holds them.
+    """
+
+    table: TableSchema
+    donors: list[DonorColumns]
+    scanned_table: TableSchema | None
+    chunks: list[tuple[int, str]]
+    partitions: PartitionRange
+    name_prefix: str
+
+
+class MirrorCopied(_Message, frozen=True):
+    segment_count: int
+
+
 Message = (
     Done
     | Failure
@@ -168,4 +205,6 @@ Message = (
     | ExchangeData
     | MergeLayers
     | LayersMerged
+    | CopyMirror
+    | MirrorCopied
 )

@@ -2,21 +2,22 @@
 
 import logging
 import os
+import pickle
 import secrets
 import signal
 import subprocess
 import sys
-import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import IO
 
 from crossfeed.cluster.network import SECRET_VARIABLE
+from crossfeed.cluster.reload import SUPERVISED_VARIABLE
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE
-
-SUPERVISED_VARIABLE = "CROSSFEED_SUPERVISED"
+from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, CrossfeedError
 
 _MIN_RESTART_INTERVAL = 2.0
 _logger = logging.getLogger(__name__)
@@ -40,57 +41,87 @@ def list_node_arguments(
     ]
 
 
-def exit_with_supervisor() -> None:
-    """In a supervised process, exit when the supervisor does, even if it is killed."""
-
-    def wait_for_end_of_input() -> None:
-        os.read(sys.stdin.fileno(), 1)
-        os._exit(0)
-
-    if os.environ.get(SUPERVISED_VARIABLE):
-        threading.Thread(target=wait_for_end_of_input, daemon=True).start()
-
-
 class _Child:
-    def __init__(self, arguments: Sequence[str], environment: dict[str, str]) -> None:
+    """A node. It gets each configuration on its standard input; see `crossfeed.cluster.reload`."""
+
+    def __init__(self, arguments: Sequence[str], environment: dict[str, str], config: Config) -> None:
         self.role = arguments[0]
         self._command = [sys.executable, "-m", "crossfeed", "node", *arguments]
         self._environment = environment
-        self.start()
+        self._writer = ThreadPoolExecutor(1)  # A paused node must not block the supervisor.
+        self.start(config)
 
-    def start(self) -> None:
+    def start(self, config: Config) -> None:
         self.started_at = time.monotonic()
         self.process = subprocess.Popen(self._command, stdin=subprocess.PIPE, env=self._environment)
+        self.send_config(config)
+
+    def send_config(self, config: Config) -> None:
+        def write_config(pipe: IO[bytes]) -> None:
+            pickle.dump(config, pipe)
+            pipe.flush()
+
+        assert self.process.stdin is not None
+        self._writer.submit(write_config, self.process.stdin)
 
 
-def supervise(node_arguments: Sequence[Sequence[str]]) -> int:
+def supervise(
+    config: Config,
+    list_nodes: Callable[[Config], list[list[str]]],
+    load_next_config: Callable[[Config], Config],
+) -> int:
     """Run the nodes until SIGINT, SIGTERM or a node's configuration error. Return the exit code.
+
+    On SIGHUP the nodes get `load_next_config(config)`, unless that raises. The capture of a shard that it
+    lacks exits by itself, once it has released the log.
 
     Nodes are stopped with SIGKILL. They have no shutdown work, so a clean stop tests crash recovery.
     """
     environment = {SECRET_VARIABLE: secrets.token_hex(32), **os.environ, SUPERVISED_VARIABLE: "1"}
-    stop_signals: list[int] = []
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, lambda number, frame: stop_signals.append(number))
-    children: list[_Child] = []
+    signals: set[int] = set()
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, lambda number, frame: signals.add(number))
+    children: dict[tuple[str, ...], _Child] = {}
+    reload: Future[Config] | None = None
     try:
-        children.extend(_Child(arguments, environment) for arguments in node_arguments)
         while True:
-            exited = [child for child in children if child.process.poll() is not None]
+            nodes = list(map(tuple, list_nodes(config)))
+            for arguments in nodes:
+                if arguments not in children:
+                    children[arguments] = _Child(arguments, environment, config)
+            exited = {key: child for key, child in children.items() if child.process.poll() is not None}
             time.sleep(0.1)
-            if stop_signals:
+            if signals - {signal.SIGHUP}:
                 return 0
-            for child in exited:
-                if child.process.returncode == CONFIG_ERROR_EXIT_CODE:
+            for arguments, child in exited.items():
+                if arguments not in nodes:
+                    children.pop(arguments).process.communicate()
+                elif child.process.returncode == CONFIG_ERROR_EXIT_CODE:
                     return CONFIG_ERROR_EXIT_CODE
-                if time.monotonic() - child.started_at >= _MIN_RESTART_INTERVAL:
+                elif time.monotonic() - child.started_at >= _MIN_RESTART_INTERVAL:
                     _logger.warning(
                         "restarting the %s, which exited with %d", child.role, child.process.returncode
                     )
                     child.process.communicate()
-                    child.start()
+                    child.start(config)
+            if reload is None and signal.SIGHUP in signals:
+                signals.remove(signal.SIGHUP)
+                reload = ThreadPoolExecutor(1).submit(load_next_config, config)
+            elif reload and reload.done():
+                config, reload = _finish_reload(reload, children.values()) or config, None
     finally:
-        for child in children:
+        for child in children.values():
             child.process.kill()
-        for child in children:
+        for child in children.values():
             child.process.communicate()
+
+
+def _finish_reload(reload: Future[Config], children: Iterable[_Child]) -> Config | None:
+    if error := reload.exception():
+        trace = None if isinstance(error, CrossfeedError) else error
+        _logger.error("the configuration was not reloaded: %s", error, exc_info=trace)
+        return None
+    for child in children:
+        child.send_config(reload.result())
+    _logger.info("the configuration has been reloaded")
+    return reload.result()

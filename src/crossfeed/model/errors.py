@@ -27,7 +27,7 @@ class DataError(CrossfeedError):
 
 
 class LogGapError(DataError):
-    """A source's log no longer continues from the stored checkpoint."""
+    """A source's log does not continue from the stored checkpoint, or omits the effect of DDL."""
 
 
 class TransientError(CrossfeedError):

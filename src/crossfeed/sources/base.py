@@ -19,9 +19,10 @@ a change with an upsert of the complete row, and delay `SourceSession.try_end_ba
 Errors
 ------
 Methods raise `TransientError` for a lost connection or timeout, `ConfigError` for a missing prerequisite,
-`LogGapError` if the log does not continue from the checkpoint, and `DataError` for a change that cannot
-be represented exactly. No driver exception escapes, and no call blocks forever on a silent network. After
-any error the caller closes the session, and opens another at the last durable checkpoint.
+`LogGapError` if the log does not describe every change since the checkpoint, and `DataError` for a change
+that cannot be represented exactly. No driver exception escapes, and no call blocks forever on a silent
+network. After any error the caller closes the session, and opens another at the last durable checkpoint, or
+with no checkpoint in order to repair a gap.
 """
 
 from abc import ABC, abstractmethod
@@ -100,6 +101,7 @@ class SessionRequest:
         state: The last state snapshot and the later increments, oldest first.
         backfilling_tables: Names of the tables whose backfill has not ended.
         chunk_row_count: The target size of a chunk. Tests lower it.
+        first_generation: The generation of the log that begins if there is no checkpoint.
     """
 
     tables: Sequence[TableSchema]
@@ -107,6 +109,7 @@ class SessionRequest:
     state: Sequence[bytes] = ()
     backfilling_tables: frozenset[str] = frozenset()
     chunk_row_count: int = DEFAULT_CHUNK_ROW_COUNT
+    first_generation: int = 1
 
 
 class SourceSession(ABC):

@@ -17,7 +17,7 @@ import msgspec
 
 from crossfeed.model.addresses import Address
 from crossfeed.model.deltas import OverlayColumns
-from crossfeed.model.plan import Plan
+from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.storage.manifest import ManifestRef
@@ -43,6 +43,10 @@ class ShardId(NamedTuple):
         return f"{CAPTURE_RECORD_PREFIX}{self.source}/{self.shard}"
 
 
+def list_shards(mirror: Mirror) -> list[ShardId]:
+    return [ShardId(mirror.table.source, shard) for shard in range(mirror.shard_count)]
+
+
 def get_view_key(build: int) -> str:
     """Return the key of a build's `ViewRecord`, which is also the prefix of its objects."""
     return f"{VIEW_RECORD_PREFIX}{build}"
@@ -63,29 +67,68 @@ class PipelineRecord(msgspec.Struct, frozen=True):
     storage_url: str
 
 
+class Donor(msgspec.Struct, frozen=True):
+    """A published build whose mirror of a table supplies a new build with the keys and with `columns`."""
+
+    build: int
+    columns: tuple[str, ...]
+
+
 class ViewDefinition(msgspec.Struct, frozen=True):
     """One build of a view. Editing a view makes a new build, which replaces the old one once it is ready.
 
     Attributes:
         build: Unique in the pipeline, and greater than that of every earlier build.
         sql_digest: Covers the view's SQL and that of the views it reads.
-        table_digests: Covers the configuration of each mirror's table, in the plan's order.
-        is_frozen: The configuration of one of its tables has changed, so it can be read but not updated.
+        table_digests: For each mirror in the plan's order, a digest of each column's configuration.
+        table_references: By mirror name, the identifiers by which the SQL names the table in its source.
+        donors: By mirror name. A mirror with no donors is scanned from its source.
+        invalid_mirrors: The mirrors whose table has another schema or configuration now. They are not
+            captured any more, and the build is *frozen*: it can be read but not updated.
+        is_removed: The configuration does not need the build. It stays only as a donor.
     """
 
     name: str
     build: int
     sql_digest: str
-    table_digests: tuple[str, ...]
+    table_digests: tuple[dict[str, str], ...]
     plan: Plan
-    is_frozen: bool = False
+    table_references: dict[str, tuple[str, ...]] = {}
+    donors: dict[str, tuple[Donor, ...]] = {}
+    invalid_mirrors: frozenset[str] = frozenset()
+    freeze_cause: str = ""
+    is_removed: bool = False
+
+    @property
+    def is_frozen(self) -> bool:
+        return bool(self.invalid_mirrors)
 
     def get_tables_by_shard(self) -> dict[ShardId, list[TableSchema]]:
         tables: dict[ShardId, list[TableSchema]] = {}
         for mirror in self.plan.mirrors:
-            for shard in range(mirror.shard_count):
-                tables.setdefault(ShardId(mirror.table.source, shard), []).append(mirror.table)
+            for shard_id in list_shards(mirror):
+                tables.setdefault(shard_id, []).append(mirror.table)
         return tables
+
+    def get_captured_mirrors(self, shard_id: ShardId) -> list[Mirror]:
+        return [
+            m for m in self.plan.mirrors if m.name not in self.invalid_mirrors and shard_id in list_shards(m)
+        ]
+
+    def find_mirror(self, table: TableSchema) -> Mirror | None:
+        return next((mirror for mirror in self.plan.mirrors if mirror.table.label == table.label), None)
+
+    def get_scanned_table(self, mirror: Mirror) -> TableSchema | None:
+        """Return the key and the columns that no donor supplies, or None if the source is not scanned."""
+        if mirror.name not in self.donors:
+            return mirror.table
+        donated = {name for donor in self.donors[mirror.name] for name in donor.columns}
+        table = mirror.table.select_columns({column.name for column in mirror.table.columns} - donated)
+        return table if len(table.columns) > len(table.primary_key) else None
+
+    def has_single_origin(self, mirror: Mirror) -> bool:
+        """Return whether one donor supplies all of `mirror`, which then needs no backfill."""
+        return len(self.donors.get(mirror.name, ())) == 1 and self.get_scanned_table(mirror) is None
 
 
 class Catalog(msgspec.Struct, frozen=True):
@@ -112,6 +155,27 @@ class Cursor(msgspec.Struct, frozen=True):
     complete_at: float
 
 
+class Seed(msgspec.Struct, frozen=True):
+    """The first rows of a mirror, copied from its donors into segments whose parts are named by shard.
+
+    Attributes:
+        segment_counts: How many segments were written for each partition range.
+        cursors: By shard, where the replay of the log begins. Empty if it begins at the start of the
+            mirror's backfill. Generation 0 means that no log continues the rows, so they need repair.
+    """
+
+    name_prefix: str
+    segment_counts: tuple[int, ...]
+    cursors: tuple[Cursor, ...]
+
+    def list_segment_names(self) -> list[str]:
+        return [
+            f"{self.name_prefix}-{range_index}-{index}"
+            for range_index, count in enumerate(self.segment_counts)
+            for index in range(count)
+        ]
+
+
 class ViewRecord(msgspec.Struct, frozen=True):
     """The committed state of one build. Writing it commits a version.
 
@@ -119,8 +183,13 @@ class ViewRecord(msgspec.Struct, frozen=True):
         epoch: The coordinator that owns the record.
         relation: The view's name among the relations in its layers.
         version: None until the backfill is exact.
-        loaded_chunk_counts: By `"MIRROR/SHARD"`, while chunks are being loaded.
+        loaded_chunk_counts: By `"MIRROR/SHARD"`, or `"MIRROR"` for a seed, while chunks are being loaded.
         cursors: Empty while chunks are being loaded.
+        seeds: By mirror name, until the build is published.
+        previewed_sequences: By `ShardId.key`, the end of the log that was applied early, with a chunk.
+        repair_counts: By `ShardId.key`, the number of the last repair that was requested.
+        repair_causes: By `ShardId.key`, for the repairs that are pending. While there is one, `manifest`
+            stays as it is.
     """
 
     name: str
@@ -135,6 +204,13 @@ class ViewRecord(msgspec.Struct, frozen=True):
     next_row_id: int = 1
     loaded_chunk_counts: dict[str, int] = {}
     cursors: tuple[Cursor, ...] = ()
+    seeds: dict[str, Seed] = {}
+    previewed_sequences: dict[str, int] = {}
+    repair_counts: dict[str, int] = {}
+    repair_causes: dict[str, str] = {}
+
+    def get_cursor(self, shard_id: ShardId) -> Cursor:
+        return next(cursor for cursor in self.cursors if cursor.shard_id == shard_id)
 
 
 class Backfill(msgspec.Struct, frozen=True):
@@ -145,6 +221,8 @@ class Backfill(msgspec.Struct, frozen=True):
         stream: Object 0 holds the chunk descriptors, and the following ones are the chunks.
         chunk_count: None until the scan has been planned.
         exact_from: Where the replayed table becomes exact. None until that is known.
+        repair_number: If not 0, the chunks are the differences between one build's mirror and the table,
+            and `chunk_count` is None until the last of them.
     """
 
     table: TableSchema
@@ -155,10 +233,21 @@ class Backfill(msgspec.Struct, frozen=True):
     chunk_count: int | None = None
     row_count: int = 0
     exact_from: LogOffset | None = None
+    repair_number: int = 0
 
     @property
     def stored_chunk_count(self) -> int:
         return max(self.stream.next_sequence - 1, 0)
+
+    @property
+    def is_stored(self) -> bool:
+        return self.stored_chunk_count == self.chunk_count
+
+    def list_chunk_names(self) -> list[str]:
+        return [self.stream.get_name(sequence) for sequence in range(1, self.stream.next_sequence)]
+
+    def matches(self, build: int, table_name: str, repair_number: int) -> bool:
+        return build in self.builds and (self.table.name, self.repair_number) == (table_name, repair_number)
 
 
 class CaptureRecord(msgspec.Struct, frozen=True):
@@ -168,6 +257,8 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         writer: Rises with every session.
         log: Segments, the last of which ends at or before `checkpoint` with no change in between.
         state: The connector's state updates, from its last snapshot.
+        first_generation: The log is continuous from here. It does not continue any earlier generation.
+        gap_cause: Why the log before `first_generation` was abandoned.
     """
 
     writer: int
@@ -176,9 +267,11 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     checkpoint: Checkpoint | None = None
     complete_at: float = 0.0
     backfills: tuple[Backfill, ...] = ()
+    first_generation: int = 1
+    gap_cause: str = ""
 
-    def find_backfill(self, build: int, table_name: str) -> Backfill | None:
-        return next((b for b in self.backfills if build in b.builds and b.table.name == table_name), None)
+    def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
+        return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)
 
 
 @dataclass(frozen=True)
@@ -190,6 +283,13 @@ class ViewSnapshot:
 
     def is_published(self, build: int) -> bool:
         return build in self.records and self.records[build].version is not None
+
+    def list_uncopied_mirrors(self, definition: ViewDefinition) -> list[str]:
+        """Return the mirrors of `definition` that have yet to be copied from their donors."""
+        record = self.records.get(definition.build)
+        if definition.is_frozen or (record and record.cursors):
+            return []
+        return [name for name in definition.donors if not (record and name in record.seeds)]
 
 
 def read_view_snapshot(metadata: MetadataStore) -> ViewSnapshot:

@@ -3,16 +3,30 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+import pyarrow as pa
 from msgspec.structs import replace
 
+from crossfeed.cluster.mirrors import read_mirror_rows
 from crossfeed.model.changes import Changes
 from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.errors import DataError
+from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.positions import LogOffset
-from crossfeed.sources.base import SourceSession
+from crossfeed.sources.base import Source, SourceSession
+from crossfeed.sources.diff import diff_table
 from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.object_store import ObjectStore
-from crossfeed.storage.records import Backfill
+from crossfeed.storage.records import Backfill, ViewSnapshot
 from crossfeed.storage.segments import write_segment
+
+
+class BackfillError(DataError):
+    """`backfill` has met a value that does not fit. It began to read at the monotonic time `started_at`."""
+
+    def __init__(self, error: DataError, backfill: Backfill, started_at: float) -> None:
+        super().__init__(error.message, error.hint)
+        self.backfill = backfill
+        self.started_at = started_at
 
 
 @dataclass(frozen=True)
@@ -24,7 +38,7 @@ class StoredObject:
     """
 
     prefix: str
-    chunk_count: int
+    chunk_count: int | None
     row_count: int = 0
     high_offset: LogOffset = (0, 0)
 
@@ -58,3 +72,30 @@ def store_remaining_chunks(
 
     indexes = range(backfill.stored_chunk_count, len(descriptors))
     yield from map_in_threads(store_chunk, indexes, thread_count, lookahead=4 * thread_count)
+
+
+def store_differences(
+    source: Source, session: SourceSession, store: ObjectStore, backfill: Backfill, views: ViewSnapshot
+) -> Iterator[StoredObject]:
+    """Store the changes that turn a build's mirror into a backfill. `views` must show the pending repair."""
+    stream, table, [build] = backfill.stream, backfill.table, backfill.builds
+    definition = next(item for item in views.catalog.definitions if item.build == build)
+    mirror, manifest, shard = (
+        definition.find_mirror(table),
+        views.records[build].manifest,
+        source.context.shard,
+    )
+    assert mirror is not None
+
+    def read_stored_rows() -> Iterator[pa.Table]:
+        batches = read_mirror_rows(store, definition.plan, manifest, mirror.name, PartitionRange())
+        return (batch[shard] for batch in batches if shard in batch)
+
+    last = StoredObject(stream.prefix, None)  # Object 0 does not exist, since there are no descriptors.
+    parts = diff_table(source, session, table, backfill.start, read_stored_rows)
+    chunk_count = 0
+    for chunk_count, (changes, high_offset) in enumerate(parts, start=1):
+        yield last
+        write_segment(store, stream.get_name(chunk_count), {table.name: changes})
+        last = StoredObject(stream.prefix, None, len(changes), high_offset)
+    yield StoredObject(stream.prefix, chunk_count, last.row_count, last.high_offset)

@@ -1,81 +1,151 @@
 """What a shard's capture must start, keep and may delete. Pure functions of records."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.catalog import merge_columns
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Stream, parse_stream_name
 
 
+@dataclass(frozen=True)
+class BackfillRequest:
+    """A backfill that `build` needs.
+
+    Attributes:
+        is_scanned: False if donors supply every column, so that only a start in the log is needed.
+    """
+
+    build: int
+    table: TableSchema
+    repair_number: int = 0
+    is_scanned: bool = True
+
+    def is_served_by(self, backfill: Backfill) -> bool:
+        return backfill.matches(self.build, self.table.name, self.repair_number)
+
+
 def find_readers(views: ViewSnapshot, shard_id: ShardId) -> list[ViewDefinition]:
-    """Return the builds that follow the shard's log."""
-    return [d for d in views.catalog.definitions if not d.is_frozen and shard_id in d.get_tables_by_shard()]
+    """Return the builds that follow the shard's log. A frozen one does, so that it can be a donor."""
+    return [item for item in views.catalog.definitions if item.get_captured_mirrors(shard_id)]
 
 
-def find_missing_backfills(
-    record: CaptureRecord, views: ViewSnapshot, shard_id: ShardId
-) -> dict[str, list[int]]:
-    """Return, by table name, the unpublished builds that have no backfill of that table yet."""
-    missing: dict[str, list[int]] = {}
-    for definition in find_readers(views, shard_id):
-        for table in definition.get_tables_by_shard()[shard_id]:
-            if not views.is_published(definition.build) and not record.find_backfill(
-                definition.build, table.name
-            ):
-                missing.setdefault(table.name, []).append(definition.build)
-    return missing
+def list_backfill_requests(views: ViewSnapshot, shard_id: ShardId) -> list[BackfillRequest]:
+    requests = []
+    for definition in views.catalog.definitions:
+        build, record = definition.build, views.records.get(definition.build)
+        repair_number = record.repair_counts.get(shard_id.key, 0) if record else 0
+        for mirror in () if definition.is_frozen else definition.get_captured_mirrors(shard_id):
+            if record and shard_id.key in record.repair_causes:
+                requests.append(BackfillRequest(build, mirror.table, repair_number))
+            elif not (repair_number or views.is_published(build) or definition.has_single_origin(mirror)):
+                scanned = definition.get_scanned_table(mirror)
+                requests.append(BackfillRequest(build, scanned or mirror.table, 0, scanned is not None))
+    return requests
 
 
 def add_backfills(
-    record: CaptureRecord, shard_id: ShardId, tables: Sequence[TableSchema], missing: dict[str, list[int]]
+    record: CaptureRecord, shard_id: ShardId, requests: Iterable[BackfillRequest]
 ) -> CaptureRecord:
-    """Start the `missing` backfills at the record's checkpoint."""
+    """Start a backfill at the record's checkpoint for each request that has none. Scans are shared."""
     assert record.checkpoint is not None
+    groups: dict[tuple[str, int | None], list[BackfillRequest]] = {}
+    for request in requests:
+        if not any(map(request.is_served_by, record.backfills)):
+            is_shared = request.is_scanned and not request.repair_number
+            groups.setdefault((request.table.name, None if is_shared else request.build), []).append(request)
     added = [
         Backfill(
-            table,
-            tuple(missing[table.name]),
+            merge_columns(request.table for request in group)[0],
+            tuple(request.build for request in group),
             record.checkpoint,
             record.log.next_sequence,
             Stream(f"{shard_id.key}/backfill-{record.writer}-{index}").assign_writer(record.writer),
+            chunk_count=None if group[0].is_scanned else 0,
+            repair_number=group[0].repair_number,
         )
-        for index, table in enumerate(tables)
-        if table.name in missing
+        for index, group in enumerate(groups.values())
     ]
     return replace(record, backfills=(*record.backfills, *added))
 
 
+def list_tables_being_copied(record: CaptureRecord, views: ViewSnapshot, shard_id: ShardId) -> set[str]:
+    """Return the tables whose backfill cannot end, since a donor's rows will come from a later position."""
+    return {
+        mirror.table.name
+        for definition in views.catalog.definitions
+        for mirror in definition.get_captured_mirrors(shard_id)
+        if mirror.name in views.list_uncopied_mirrors(definition)
+        and (backfill := record.find_backfill(definition.build, mirror.table.name))
+        and backfill.exact_from is None
+    }
+
+
 def assign_next_writer(record: CaptureRecord) -> CaptureRecord:
-    """Return the record for a new session. Objects that earlier sessions did not register become garbage."""
+    """Return the record for a new session. Objects that earlier sessions did not register become garbage.
+
+    So does an unfinished comparison, which cannot be resumed.
+    """
     writer = record.writer + 1
+    backfills = [item for item in record.backfills if item.is_stored or not item.repair_number]
     return replace(
         record,
         writer=writer,
         log=record.log.assign_writer(writer),
         state=record.state.assign_writer(writer),
-        backfills=tuple(replace(item, stream=item.stream.assign_writer(writer)) for item in record.backfills),
+        backfills=tuple(replace(item, stream=item.stream.assign_writer(writer)) for item in backfills),
+    )
+
+
+def abandon_log(record: CaptureRecord, cause: str) -> CaptureRecord:
+    """Return the record from which the next session starts a new log, in a higher generation.
+
+    A scan ends with the chunks that it has stored. Its builds load those, and repair fetches the rest.
+    """
+    assert record.checkpoint is not None
+    scans = [item for item in record.backfills if not item.repair_number]
+    return replace(
+        record,
+        log=replace(record.log, first_sequence=record.log.next_sequence),
+        state=replace(record.state, first_sequence=record.state.next_sequence),
+        checkpoint=None,
+        backfills=tuple(
+            replace(
+                item,
+                chunk_count=item.stored_chunk_count,
+                exact_from=(record.checkpoint.position.generation + 1, 0),
+            )
+            for item in scans
+        ),
+        first_generation=record.checkpoint.position.generation + 1,
+        gap_cause=cause,
     )
 
 
 def release_consumed(record: CaptureRecord, views: ViewSnapshot, shard_id: ShardId) -> CaptureRecord:
     """Drop the backfills and segments that no build will read again.
 
-    `views` may be old, since cursors only advance and an unpublished build is covered by its backfills.
+    `views` may be old. Cursors only advance, a build that is loading is covered by its backfills and seeds,
+    and a build that is missing from `views` starts at or after the cursor of its donor.
     """
-    builds = [definition.build for definition in find_readers(views, shard_id)]
-    loading = {build for build in builds if not views.is_published(build)}
-    backfills = tuple(item for item in record.backfills if loading.intersection(item.builds))
-    needed_sequences = [item.start_sequence for item in backfills] + [
-        cursor.sequence
-        for build in builds
-        if build not in loading
-        for cursor in views.records[build].cursors
-        if cursor.shard_id == shard_id
-    ]
+    requests = list_backfill_requests(views, shard_id)
+    backfills = tuple(item for item in record.backfills if is_requested(item, requests))
+    needed_sequences = [item.start_sequence for item in backfills]
+    for definition in find_readers(views, shard_id):
+        if views.list_uncopied_mirrors(definition):
+            needed_sequences.append(0)
+        elif (view := views.records.get(definition.build)) and shard_id.key not in view.repair_causes:
+            cursors = view.cursors or [cursor for seed in view.seeds.values() for cursor in seed.cursors]
+            needed_sequences += [cursor.sequence for cursor in cursors if cursor.shard_id == shard_id]
     first_sequence = max(record.log.first_sequence, min(needed_sequences, default=record.log.next_sequence))
     return replace(record, backfills=backfills, log=replace(record.log, first_sequence=first_sequence))
+
+
+def is_requested(backfill: Backfill, requests: Collection[BackfillRequest]) -> bool:
+    return any(request.is_served_by(backfill) for request in requests)
 
 
 def find_garbage(record: CaptureRecord, listed_names: Iterable[str]) -> list[str]:

@@ -9,17 +9,34 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.backoff import Backoff
+from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.counters import CountingObjectStore, get_counters
-from crossfeed.cluster.capture.retention import find_garbage, find_missing_backfills, find_readers
+from crossfeed.cluster.capture.retention import (
+    abandon_log,
+    find_garbage,
+    find_readers,
+    list_backfill_requests,
+)
 from crossfeed.cluster.capture.session import CaptureSession
-from crossfeed.cluster.catalog import SourceCatalog, compute_table_digests, merge_tables
+from crossfeed.cluster.capture.suspensions import Suspensions
+from crossfeed.cluster.catalog import SourceCatalog, find_reconfigured_mirrors, merge_tables
 from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import CaptureReport
 from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog, ignore_message
-from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, TransientError
+from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import (
+    ConfigError,
+    CrossfeedError,
+    DataError,
+    FencedError,
+    LogGapError,
+    TransientError,
+)
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.owned_record import OwnedRecord
-from crossfeed.storage.records import CaptureRecord, ShardId, ViewSnapshot, read_view_snapshot
+from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.segments import Stream
 
 _TRANSIENT_RETRY_DELAY = 0.5
@@ -27,20 +44,36 @@ _PERMANENT_RETRY_DELAY = 10.0
 _HANDOVER_TIMEOUT = 10.0
 _CATALOG_POLL_INTERVAL = 1.0
 _GARBAGE_COLLECTION_INTERVAL = 5.0
+_GAP_BACKOFF_DELAYS = (2.0, 600.0)
 _logger = logging.getLogger(__name__)
 
 
+def _has_shard(config: Config, shard_id: ShardId) -> bool:
+    return shard_id.source in config.sources and 0 <= shard_id.shard < len(
+        config.sources[shard_id.source].urls
+    )
+
+
 class _ActiveCapture:
-    """Runs sessions, one after another, until `lease` is lost."""
+    """Runs sessions, one after another. Returns once the shard is neither configured nor read by a view."""
 
     def __init__(
-        self, node: Node, shard_id: ShardId, lease: Lease, report: Callable[[CaptureReport], None]
+        self,
+        node: Node,
+        watcher: ConfigWatcher,
+        shard_id: ShardId,
+        lease: Lease,
+        report: Callable[[CaptureReport], None],
     ) -> None:
         self._node = node
+        self._watcher = watcher
         self._shard_id = shard_id
         self._lease = lease
         self._report = report
+        self._config = self._seen_config = node.config
         self._source = SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id)
+        self._suspensions = Suspensions()
+        self._gap_backoff = Backoff(*_GAP_BACKOFF_DELAYS)
         self._errors = RepeatedErrorLog("capture")
         self._complete_at = 0.0
         self._last_success_at = time.monotonic()
@@ -57,75 +90,142 @@ class _ActiveCapture:
     def run(self) -> None:
         threading.Thread(target=self._maintain_periodically, daemon=True).start()
         try:
-            while True:
+            while _has_shard(self._seen_config, self._shard_id) or self._record.value.checkpoint:
                 self._lease.check()
+                views = self._views
+                self._follow_config(views)
                 try:
-                    self._run_session()
+                    self._run_session(views)
                 except FencedError:
                     raise
+                except BackfillError as error:
+                    self._suspensions.add(error, list_backfill_requests(self._views, self._shard_id))
                 except CrossfeedError as error:
-                    self._send_report(str(error))
+                    self._handle_error(error, views)
                     has_lasted = time.monotonic() - self._last_success_at > _HANDOVER_TIMEOUT
                     if has_lasted and isinstance(error, TransientError) and self._node.config.metadata:
                         raise  # A standby may be able to reach what this process cannot.
-                    time.sleep(
-                        _TRANSIENT_RETRY_DELAY
-                        if isinstance(error, TransientError)
-                        else _PERMANENT_RETRY_DELAY
-                    )
         finally:
             self._has_stopped.set()
 
-    def _run_session(self) -> None:
+    def _follow_config(self, views: ViewSnapshot) -> bool:
+        """Adopt a reloaded configuration, and return whether the source's section has changed.
+
+        The old section stays while only it agrees with the catalog, since the coordinator may refuse the
+        new one. A shard that has been removed keeps its last settings, with which its log is released.
+        """
+        config, name = self._watcher.config, self._shard_id.source
+        if config is not self._seen_config:
+            self._seen_config = config
+            self._suspensions.clear()
+            self._gap_backoff.reset()
+        if not _has_shard(config, self._shard_id) or config.sources[name] == self._config.sources[name]:
+            return False
+        if self._find_conflict(config, views) and not self._find_conflict(self._config, views):
+            return False
+        self._config = config
+        self._source = SourceCatalog(config, self._node.storage.pipeline_id).create_source(self._shard_id)
+        return True
+
+    def _find_conflict(self, config: Config, views: ViewSnapshot) -> ViewDefinition | None:
+        """Return a build that was planned for other settings of this shard's tables than `config` has."""
+        for definition in find_readers(views, self._shard_id):
+            reconfigured = find_reconfigured_mirrors(config, definition)
+            if any(mirror in reconfigured for mirror in definition.get_captured_mirrors(self._shard_id)):
+                return definition
+        return None
+
+    def _run_session(self, views: ViewSnapshot) -> None:
         """Capture until the catalog needs other tables or another backfill."""
-        views = self._views
         tables = self._get_tables(views)
         if not tables:
             self._release_source()
+            self._send_report(None)
             time.sleep(_TRANSIENT_RETRY_DELAY)
             return
-        missing = find_missing_backfills(self._record.value, views, self._shard_id)
-        interval = self._node.config.cluster.version_interval_seconds
+        requests = self._suspensions.select_runnable(list_backfill_requests(views, self._shard_id))
+        interval = self._config.cluster.version_interval_seconds
         store = CountingObjectStore(self._node.storage.objects)
-        with closing(CaptureSession(self._source, store, self._record, tables, missing)) as session:
+        with closing(CaptureSession(self._source, store, self._record, tables, requests, views)) as session:
             while True:
                 self._lease.check()
                 session.capture_batch(interval, views)
                 self._complete_at, self._last_success_at = session.complete_at, time.monotonic()
+                self._suspensions.observe_changes(session.changed_at)
                 self._send_report(None)
                 if views is not self._views:
                     views = self._views
-                    missing = find_missing_backfills(self._record.value, views, self._shard_id)
-                    if self._get_tables(views) != tables or missing != session.missing_backfills:
+                    if self._follow_config(views):
                         return
+                    requests = list_backfill_requests(views, self._shard_id)
+                    runnable = self._suspensions.select_runnable(requests)
+                    if self._get_tables(views) != tables or not set(runnable) <= set(session.requests):
+                        return
+                    if not requests and self._gap_backoff.is_due():
+                        self._gap_backoff.reset()
 
     def _get_tables(self, views: ViewSnapshot) -> list[TableSchema]:
-        readers = find_readers(views, self._shard_id)
-        for definition in readers:
-            if definition.table_digests != compute_table_digests(self._node.config, definition.plan):
-                raise TransientError(
-                    f"the tables of view {definition.name!r} are configured differently on the coordinator",
-                    "Restart every node with the same configuration file.",
-                )
-        return merge_tables(readers).get(self._shard_id, [])
+        if definition := self._find_conflict(self._config, views):
+            raise TransientError(
+                f"the tables of view {definition.name!r} are configured differently on the coordinator",
+                "Give every node the same configuration file, and send it SIGHUP.",
+            )
+        return merge_tables(views.catalog.definitions).get(self._shard_id, [])
+
+    def _handle_error(self, error: CrossfeedError, views: ViewSnapshot) -> None:
+        """Report `error`. Start a new log if the old one can never get past it, and otherwise wait."""
+        is_log_unusable = self._record.value.checkpoint is not None and (
+            isinstance(error, LogGapError) or (isinstance(error, DataError) and self._source.logs_every_write)
+        )
+        self._send_report(str(error), is_blocked=not isinstance(error, TransientError))
+        if is_log_unusable and self._gap_backoff.is_due():
+            try:
+                # Another database lacks the tables, and the checkpoint must be kept for the right one.
+                self._source.check_prerequisites(self._get_tables(views))
+            except CrossfeedError as cause:
+                self._send_report(f"{error.message}; repair cannot start: {cause}", is_blocked=True)
+            else:
+                _logger.warning("starting a new log, and repairing the views from it")
+                self._gap_backoff.record_attempt()
+                self._record.write(abandon_log(self._record.value, str(error)))
+                self._send_report(str(error))
+                return
+        is_postponed = is_log_unusable and not self._gap_backoff.is_due()
+        delay = _TRANSIENT_RETRY_DELAY if isinstance(error, TransientError) else _PERMANENT_RETRY_DELAY
+        deadline = time.monotonic() + delay
+        while (
+            time.monotonic() < deadline
+            and not (is_postponed and self._gap_backoff.is_due())
+            and self._views.catalog == views.catalog
+            and self._watcher.config is self._seen_config
+        ):
+            time.sleep(0.1)
 
     def _release_source(self) -> None:
         """Stop holding the log of a source that no view reads any more."""
         record = self._record.value
         if record.checkpoint is None:
             return
-        log, state = (replace(item, first_sequence=item.next_sequence) for item in (record.log, record.state))
-        self._record.write(replace(record, writer=record.writer + 1))
+        record = replace(record, writer=record.writer + 1, backfills=())
+        self._record.write(record)
         self._source.drop()
-        self._record.write(CaptureRecord(record.writer + 1, log, state))
+        self._record.write(abandon_log(record, "no view read the source for a time"))
         _logger.info("no view reads %s, so its log has been released", self._source.context.label)
 
-    def _send_report(self, error: str | None) -> None:
+    def _send_report(self, error: str | None, is_blocked: bool = False) -> None:
         self._errors.set_error(error)
         record = self._record.value
-        complete_at = self._complete_at or record.complete_at
-        record = replace(record, complete_at=complete_at)
-        self._report(CaptureReport(self._shard_id, record, error, get_counters()))
+        record = replace(record, complete_at=self._complete_at or record.complete_at)
+        self._report(
+            CaptureReport(
+                self._shard_id,
+                record,
+                error,
+                get_counters(),
+                is_blocked,
+                self._suspensions.list_errors(record),
+            )
+        )
 
     def _maintain_periodically(self) -> None:
         """Follow the catalog and delete garbage, without delaying the log."""
@@ -152,9 +252,8 @@ class _ActiveCapture:
                 _logger.warning("%s", error)
 
 
-async def run_capture(node: Node, shard_id: ShardId) -> None:
-    source = node.config.sources.get(shard_id.source)
-    if source is None or not 0 <= shard_id.shard < len(source.urls):
+async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> None:
+    if not _has_shard(node.config, shard_id):
         choices = [
             f"--source {name} --shard 0..{len(item.urls) - 1}" for name, item in node.config.sources.items()
         ]
@@ -178,7 +277,7 @@ async def run_capture(node: Node, shard_id: ShardId) -> None:
         while True:
             lease = Lease(node.storage.metadata, f"leases/{shard_id.key}")
             try:
-                _ActiveCapture(node, shard_id, lease, send_report).run()
+                return _ActiveCapture(node, watcher, shard_id, lease, send_report).run()
             except (FencedError, TransientError) as error:
                 _logger.warning("waiting as a standby: %s", error)
             finally:
@@ -186,4 +285,6 @@ async def run_capture(node: Node, shard_id: ShardId) -> None:
                 lease.abandon()
             time.sleep(HANDOVER_DELAY)
 
-    await asyncio.gather(link.run(), asyncio.to_thread(capture_while_elected))
+    tasks = map(asyncio.ensure_future, (link.run(), asyncio.to_thread(capture_while_elected)))
+    finished, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
+    finished.pop().result()

@@ -12,9 +12,22 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.capture.backfill import StoredObject, store_remaining_chunks
+from crossfeed.cluster.capture.backfill import (
+    BackfillError,
+    StoredObject,
+    store_differences,
+    store_remaining_chunks,
+)
 from crossfeed.cluster.capture.counters import add_to_counters
-from crossfeed.cluster.capture.retention import add_backfills, assign_next_writer, release_consumed
+from crossfeed.cluster.capture.retention import (
+    BackfillRequest,
+    add_backfills,
+    assign_next_writer,
+    is_requested,
+    list_tables_being_copied,
+    release_consumed,
+)
+from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.model.positions import LogOffset
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import LogBatch, SessionRequest, Source, StateUpdate
@@ -28,9 +41,10 @@ _HEAD_PROBE_INTERVAL = 0.5
 
 
 class CaptureSession:
-    """Captures `tables`, and starts the `missing_backfills` at the first checkpoint.
+    """Captures `tables`, and runs the backfills of `requests`. New ones start at the first checkpoint.
 
     Attributes:
+        changed_at: By table name, the monotonic time at which the log last had a change to it.
         complete_at: A Unix time such that the durable checkpoint includes every commit made before it.
             It comes from probes of the log's head, so it does not depend on the source's clock.
     """
@@ -41,10 +55,13 @@ class CaptureSession:
         store: ObjectStore,
         record: OwnedRecord[CaptureRecord],
         tables: Sequence[TableSchema],
-        missing_backfills: dict[str, list[int]],
+        requests: Sequence[BackfillRequest],
+        views: ViewSnapshot,
     ) -> None:
         self.tables = tables
-        self.missing_backfills = missing_backfills
+        self.requests = requests
+        self.changed_at: dict[str, float] = {}
+        self._first_views = views
         self._source = source
         self._shard_id = ShardId(source.context.source_name, source.context.shard)
         self._store = store
@@ -63,8 +80,15 @@ class CaptureSession:
         state_names = map(value.state.get_name, range(value.state.first_sequence, value.state.next_sequence))
         state = [read_header(store, name, bytes)[0] for name in state_names]
         backfilling = {item.table.name for item in value.backfills if item.exact_from is None}
+        backfilling |= {r.table.name for r in requests if not any(map(r.is_served_by, value.backfills))}
         self._session = source.open_session(
-            SessionRequest(tables, value.checkpoint, state, frozenset(backfilling | missing_backfills.keys()))
+            SessionRequest(
+                tables,
+                value.checkpoint,
+                state,
+                frozenset(backfilling),
+                first_generation=value.first_generation,
+            )
         )
 
     def capture_batch(self, duration: float, views: ViewSnapshot) -> None:
@@ -72,19 +96,20 @@ class CaptureSession:
         batch = self._session.read_log(duration)
         if self._background_error:
             raise self._background_error
+        self.changed_at |= dict.fromkeys(batch.changes, time.monotonic())
         record = self._store_batch(batch)
         add_to_counters(change_count=sum(map(len, batch.changes.values())))
         if batch.checkpoint is None:
             return
         if not self._has_checkpoint:
-            record = add_backfills(record, self._shard_id, self.tables, self.missing_backfills)
-        record = self._advance_backfills(record, batch.checkpoint.position.log_offset)
+            record = add_backfills(record, self._shard_id, self.requests)
         record = release_consumed(record, views, self._shard_id)
+        record = self._advance_backfills(record, batch.checkpoint.position.log_offset, views)
         if record != self._record.value:
             self._record.write(replace(record, complete_at=self.complete_at))
         self._session.acknowledge(batch.checkpoint)
         if not self._has_checkpoint:
-            self._has_checkpoint, self.missing_backfills = True, {}
+            self._has_checkpoint = True
             self._start_thread(self._probe_head)
             self._start_thread(lambda: self._run_backfills(record.backfills))
 
@@ -115,12 +140,15 @@ class CaptureSession:
         first_sequence = stream.next_sequence if update.is_snapshot else stream.first_sequence
         return replace(stream, first_sequence=first_sequence, next_sequence=stream.next_sequence + 1)
 
-    def _advance_backfills(self, record: CaptureRecord, offset: LogOffset) -> CaptureRecord:
+    def _advance_backfills(
+        self, record: CaptureRecord, offset: LogOffset, views: ViewSnapshot
+    ) -> CaptureRecord:
         backfills = list(record.backfills)
         while self._stored_objects and self._stored_objects[0].high_offset <= offset:
             stored = self._stored_objects.popleft()
             backfills = [stored.register_in(item) for item in backfills]
-        scanning = {item.table.name for item in backfills if item.stored_chunk_count != item.chunk_count}
+        scanning = {item.table.name for item in backfills if not item.is_stored}
+        scanning |= list_tables_being_copied(record, views, self._shard_id)
         for table in self.tables:
             is_waiting = [item.table.name == table.name and item.exact_from is None for item in backfills]
             if any(is_waiting) and table.name not in scanning and self._session.try_end_backfill(table):
@@ -145,14 +173,26 @@ class CaptureSession:
             self._is_closed.wait(_HEAD_PROBE_INTERVAL)
 
     def _run_backfills(self, backfills: Sequence[Backfill]) -> None:
-        thread_count = self._source.context.config.backfill_parallelism
-        for backfill in backfills:
-            if backfill.stored_chunk_count == backfill.chunk_count:
+        # Repairs come first, because their views are stale meanwhile.
+        for backfill in sorted(backfills, key=lambda item: not item.repair_number):
+            if backfill.is_stored or not is_requested(backfill, self.requests) or self._is_closed.is_set():
                 continue
-            for stored in store_remaining_chunks(self._session, self._store, backfill, thread_count):
-                self._stored_objects.append(stored)
-                is_needed = any(item.stream.prefix == stored.prefix for item in self._record.value.backfills)
-                if self._is_closed.is_set():
-                    return
-                if not is_needed:
-                    break
+            started_at = time.monotonic()
+            try:
+                self._run_backfill(backfill)
+            except LogGapError:
+                raise
+            except DataError as error:
+                raise BackfillError(error, backfill, started_at) from error
+
+    def _run_backfill(self, backfill: Backfill) -> None:
+        if backfill.repair_number:
+            objects = store_differences(self._source, self._session, self._store, backfill, self._first_views)
+        else:
+            thread_count = self._source.context.config.backfill_parallelism
+            objects = store_remaining_chunks(self._session, self._store, backfill, thread_count)
+        for stored in objects:
+            self._stored_objects.append(stored)
+            is_needed = any(item.stream.prefix == stored.prefix for item in self._record.value.backfills)
+            if self._is_closed.is_set() or not is_needed:
+                return

@@ -4,59 +4,75 @@ import asyncio
 import logging
 import time
 from collections.abc import Sequence
+from contextlib import AsyncExitStack
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.scheduling import STEP_SIZE_PER_RANGE, Schedule, Scheduler, SegmentReader
+from crossfeed.cluster.coordinator.seeding import DonorState, copy_next_mirror
 from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.messages import Attempt, RunStep, StepDone, ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog
 from crossfeed.engine.dataflow import Step
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.storage.layers import Layer
-from crossfeed.storage.records import ViewDefinition, ViewRecord
+from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _TRANSIENT_RETRY_DELAY = 0.1
 _DATA_ERROR_RETRY_DELAY = 3.0
 _TRANSIENT_ERROR_REPORT_DELAY = 10.0
-_MAX_STEP_SIZE_FACTOR = 16
+_REPAIR_BACKOFF_DELAYS = (60.0, 3600.0)
 _logger = logging.getLogger(__name__)
 
 
-class ViewMaintainer:
-    """Commits versions of `definition`, at most one per `version_interval` seconds.
+@dataclass
+class Builds:
+    """What the maintainers of one coordinator share.
 
-    If the build replaces a `predecessor`, that one goes on until this one is exact. It is then paused, and
-    this one is published once it has reached the same positions. So readers never see one go back.
+    Attributes:
+        maintainers: By build.
+        catalog_lock: Held while the catalog is reconciled, and while a build commits its first version.
     """
 
-    def __init__(
-        self,
-        definition: ViewDefinition,
-        store: ViewStore,
-        membership: Membership,
-        read_segment: SegmentReader,
-        version_interval: float,
-        predecessor: "ViewMaintainer | None",
-    ) -> None:
+    membership: Membership
+    read_segment: SegmentReader
+    version_interval: float
+    maintainers: dict[int, "ViewMaintainer"] = field(default_factory=dict)
+    catalog_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+    def list_by_name(self, name: str) -> list["ViewMaintainer"]:
+        """Return the maintainers of a view's builds, oldest first."""
+        return [item for _, item in sorted(self.maintainers.items()) if item.definition.name == name]
+
+
+class ViewMaintainer:
+    """Commits versions of `definition`, which the coordinator replaces when the build is frozen.
+
+    A build that replaces a predecessor lets that one go on until it has caught up with the logs itself. The
+    predecessor is then paused, and this one is published once it has reached the same positions. So readers
+    never see one go back.
+    """
+
+    def __init__(self, definition: ViewDefinition, store: ViewStore, builds: Builds) -> None:
         self.definition = definition
         self.store = store
-        self.predecessor = predecessor
-        self._membership = membership
-        self._read_segment = read_segment
-        self._version_interval = version_interval
+        self._builds = builds
+        self._membership = builds.membership
         self._shard_ids = list(definition.get_tables_by_shard())
-        self._replicas = ReplicaSet(definition, membership)
+        self._replicas = ReplicaSet(definition, builds.membership)
         self._errors = RepeatedErrorLog(f"view {definition.name!r}")
         self._latest = store.record  # The committed record, with newer `complete_at` times.
         self._progress = "starting"
         self._failing_since: float | None = None
-        self._step_size_factor = 1
+        self._is_netting = False
+        self._repair_backoff = Backoff(*_REPAIR_BACKOFF_DELAYS)
         self._commit_lock = asyncio.Lock()
-        self._is_paused = False
+        self._is_taking_over = False
 
     async def run(self) -> None:
         try:
@@ -67,29 +83,36 @@ class ViewMaintainer:
         finally:
             self._replicas.close()
 
-    async def pause(self) -> ViewRecord:
-        """Stop committing versions, and return the last one."""
-        async with self._commit_lock:
-            self._is_paused = True
-            return self.store.record
-
     def publish_report(self) -> None:
-        error = self._errors.message
+        error = self._errors.message or _describe_repair(self._latest)
         is_backfilling = self._latest.version is None
         message = error or (self._progress if is_backfilling else "")
-        self._membership.publish(ViewReport(self._latest, message, error is not None))
+        if not self._is_superseded():
+            self._membership.publish(ViewReport(self._latest, message, error is not None))
+
+    def _list_successors(self) -> list["ViewMaintainer"]:
+        builds = self._builds.list_by_name(self.definition.name)
+        return [item for item in builds if item.definition.build > self.definition.build]
+
+    def _is_superseded(self) -> bool:
+        return any(item.store.record.version is not None for item in self._list_successors())
+
+    def _is_paused(self) -> bool:
+        return self._is_superseded() or any(item._is_taking_over for item in self._list_successors())
 
     async def _commit_continuously(self) -> None:
         while True:
             started_at = time.monotonic()
             try:
                 async with self._commit_lock:
-                    has_committed = not self._is_paused and await self._commit_next_version()
+                    has_committed = not self._is_paused() and await self._commit_next_version()
             except DataError as error:
-                # A later change may repair the row, and a larger step nets the two out.
-                self._step_size_factor = min(2 * self._step_size_factor, _MAX_STEP_SIZE_FACTOR)
-                self._errors.set_error(str(error))
-                await asyncio.sleep(_DATA_ERROR_RETRY_DELAY)
+                # A later change may correct the row, and a netted step has only the corrected one.
+                self._is_taking_over = False
+                if self._is_netting:
+                    self._errors.set_error(str(error))
+                    await asyncio.sleep(max(_DATA_ERROR_RETRY_DELAY, 3 * (time.monotonic() - started_at)))
+                self._is_netting = True
             except TransientError as error:
                 if isinstance(error, PeerUnreachableError):
                     self._membership.quarantine_worker(error.address)
@@ -98,7 +121,7 @@ class ViewMaintainer:
             else:
                 if has_committed and self._latest.version is not None:
                     self._replicas.find_runners(self.store.record.manifest)
-                    await asyncio.sleep(started_at + self._version_interval - time.monotonic())
+                    await asyncio.sleep(started_at + self._builds.version_interval - time.monotonic())
                 elif not has_committed:
                     await self._membership.wait_for_change()
 
@@ -110,24 +133,40 @@ class ViewMaintainer:
 
     def _find_stop_cause(self) -> str | None:
         if self.definition.is_frozen:
-            return "the configuration of one of its tables has changed, and the view is being rebuilt"
-        return next(filter(None, map(self._membership.get_capture_error, self._shard_ids)), None)
+            return self.definition.freeze_cause
+        reports = [
+            self._membership.captures[key] for key in self._shard_ids if key in self._membership.captures
+        ]
+        errors = [
+            *map(self._membership.get_capture_error, self._shard_ids),
+            *(report.backfill_errors.get(self.definition.build) for report in reports),
+        ]
+        return next(filter(None, errors), None)
 
     async def _commit_next_version(self) -> bool:
         """Commit what is available. Return false if that is nothing."""
         await self.store.commit_finished_merge()
         self._latest = replace(self._latest, manifest=self.store.record.manifest)
+        if self.definition.is_frozen:
+            self._replicas.close()
         runners = None if self.definition.is_frozen else self._replicas.find_runners(self._latest.manifest)
         if cause := self._find_stop_cause():
-            self._errors.set_error(cause)
-            return False
+            return self._stop(cause)
         if not all(shard_id in self._membership.captures for shard_id in self._shard_ids):
             return False
-        scheduler = Scheduler(
-            self.definition, {key: self._membership.captures[key].record for key in self._shard_ids}
-        )
+        captures = {key: self._membership.captures[key].record for key in self._shard_ids}
+        scheduler = Scheduler(self.definition, captures, self._builds.read_segment)
+        if gaps := scheduler.find_gaps(self._latest):
+            await self._request_repairs(gaps)
+        if not scheduler.is_repair_ready(self._latest):
+            return self._stop(_describe_repair(self._latest))
         if self._latest.version is None:
             self._progress = scheduler.describe_progress(self._latest)
+            if await copy_next_mirror(
+                self.definition, self.store, scheduler, self._membership, self._find_donor
+            ):
+                self._latest = self.store.record
+                return True
         if runners is None:
             idle_cause = (
                 "workers are loading the view" if self._membership.workers else "no worker is running"
@@ -135,20 +174,59 @@ class ViewMaintainer:
             self._report_delay(self._replicas.error or idle_cause)
             return False
 
-        step_size = STEP_SIZE_PER_RANGE * len(runners) * self._step_size_factor
+        step_size = STEP_SIZE_PER_RANGE * len(runners)
         schedule = await asyncio.to_thread(
-            scheduler.create_schedule, self._latest, step_size, self._read_segment
+            scheduler.create_schedule, self._latest, step_size, self._is_netting
         )
-        record = await self._assign_version(schedule.record, scheduler)
-        has_changed = bool(schedule.steps) or _clear_times(record) != _clear_times(self._latest)
-        if schedule.steps:
-            await self._run_steps(Schedule(schedule.steps, record), runners)
-        elif has_changed:
-            await self.store.commit_record(record)
-        if self._latest.version is None and record.version is not None:
+        try:
+            return await self._commit_schedule(schedule, scheduler, runners)
+        except DataError as error:
+            # The correction may be further on in the log than one step holds. A repair skips to the present.
+            unfinished = scheduler.find_unfinished_logs(schedule.record)
+            if self._is_netting and self._latest.cursors and unfinished and self._repair_backoff.is_due():
+                self._repair_backoff.record_attempt()
+                await self._request_repairs(dict.fromkeys(unfinished, str(error)))
+            raise
+
+    def _stop(self, cause: str | None) -> bool:
+        self._is_taking_over = False
+        self._errors.set_error(cause)
+        return False
+
+    def _find_donor(self, build: int) -> DonorState | None:
+        if (donor := self._builds.maintainers.get(build)) is None:
+            return None
+        is_stopped = donor._errors.message is not None or donor._is_superseded()
+        return DonorState(donor.definition, donor.store, is_stopped)
+
+    async def _request_repairs(self, causes: dict[ShardId, str]) -> None:
+        """Ask each shard's capture for the differences between this build's mirrors and the source."""
+        record = self._latest
+        counts = {key.key: record.repair_counts.get(key.key, 0) + 1 for key in causes}
+        pending = record.repair_causes | {key.key: cause for key, cause in causes.items()}
+        await self.store.commit_record(
+            replace(record, repair_counts=record.repair_counts | counts, repair_causes=pending)
+        )
+        self._latest, self._is_netting = self.store.record, False
+
+    async def _commit_schedule(
+        self, schedule: Schedule, scheduler: Scheduler, runners: Sequence[ReplicaState]
+    ) -> bool:
+        async with AsyncExitStack() as locks:
+            record = await self._assign_version(schedule.record, scheduler)
+            is_first_version = self._latest.version is None and record.version is not None
+            if is_first_version:
+                await locks.enter_async_context(self._builds.catalog_lock)
+            has_changed = bool(schedule.steps) or _clear_times(record) != _clear_times(self._latest)
+            if schedule.steps:
+                await self._run_steps(Schedule(schedule.steps, record), runners)
+            elif has_changed:
+                await self.store.commit_record(record)
+        if is_first_version:
             _logger.info("view %r is published", self.definition.name)
         self._latest = self.store.record if has_changed else record
-        self._failing_since, self._step_size_factor = None, 1
+        self._failing_since, self._is_netting = None, False
+        self._repair_backoff.reset()
         self._errors.set_error(None)
         if has_changed:
             self.publish_report()
@@ -161,15 +239,24 @@ class ViewMaintainer:
             return replace(record, version=record.version + has_moved)
         if not scheduler.is_exact(record):
             return record
-        if self.predecessor is None:
-            return replace(record, version=1)
-        last = await self.predecessor.pause()
+        published = replace(record, version=1, seeds={}, previewed_sequences={})
+        builds = self._builds.list_by_name(self.definition.name)
+        if not (predecessors := [item for item in builds if item.store.record.version is not None]):
+            return published
+        # While the catalog is locked, this build could not be published, and would block the other.
+        if self._builds.catalog_lock.locked() or (
+            not self._is_taking_over and scheduler.find_unfinished_logs(record)
+        ):
+            return record
+        self._is_taking_over = True
+        async with predecessors[-1]._commit_lock:
+            last = predecessors[-1].store.record
         offsets = {cursor.shard_id: cursor.position.log_offset for cursor in last.cursors}
         if any(
             cursor.position.log_offset < offsets.get(cursor.shard_id, (0, 0)) for cursor in record.cursors
         ):
             return record
-        return replace(record, version=(last.version or 0) + 1)
+        return replace(published, version=(last.version or 0) + 1)
 
     async def _run_steps(self, schedule: Schedule, runners: Sequence[ReplicaState]) -> None:
         with self.store.start_attempt() as attempt:
@@ -194,7 +281,8 @@ class ViewMaintainer:
     ) -> tuple[Layer, int]:
         """Run one step on all ranges. Return its layer and the next unused row id."""
         step_input, base = schedule.steps[step_index], self.store.record
-        step = Step(first_row_id, step_input.has_partial_moves, is_exact=base.version is not None)
+        is_exact = base.version is not None and not base.repair_causes
+        step = Step(first_row_id, step_input.has_partial_moves, is_exact)
         peers, target = [runner.worker.address for runner in runners], self.store.get_target(attempt)
         requests = []
         for runner, parts in zip(runners, step_input.distribute(len(runners), attempt.number), strict=True):
@@ -209,6 +297,11 @@ class ViewMaintainer:
             for future in requests:
                 future.cancel()
         return tuple(piece for item in results for piece in item.pieces), max(r.next_row_id for r in results)
+
+
+def _describe_repair(record: ViewRecord) -> str | None:
+    cause = next(iter(record.repair_causes.values()), None)
+    return cause and f"repairing the view by comparing it with the source, because: {cause}"
 
 
 def _clear_times(record: ViewRecord) -> ViewRecord:

@@ -3,32 +3,36 @@
 import asyncio
 import functools
 import logging
+import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.catalog import reconcile_catalog
+from crossfeed.cluster.catalog import prune_catalog, reconcile_catalog
 from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.coordinator.maintainer import ViewMaintainer
+from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import Message
-from crossfeed.cluster.node import Node
+from crossfeed.cluster.node import Node, RepeatedErrorLog
+from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, TransientError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import (
     CATALOG_KEY,
     VIEW_RECORD_PREFIX,
     Catalog,
     ViewDefinition,
+    ViewSnapshot,
     get_view_key,
     read_view_snapshot,
 )
 from crossfeed.storage.segments import read_segment
 
 _REPORT_INTERVAL = 0.25
+_RECONCILIATION_RETRY_DELAY = 3.0
 _SEGMENT_CACHE_SIZE = 8192
 _logger = logging.getLogger(__name__)
 
@@ -36,7 +40,9 @@ _logger = logging.getLogger(__name__)
 class _ActiveCoordinator:
     """Maintains all views until it is fenced. Construction fences its predecessors, and blocks."""
 
-    def __init__(self, node: Node, lease: Lease, membership: Membership) -> None:
+    def __init__(self, node: Node, watcher: ConfigWatcher, lease: Lease, membership: Membership) -> None:
+        self._watcher = watcher
+        self._config = watcher.config
         self._storage = node.storage
         self._lease = lease
         self._membership = membership
@@ -52,51 +58,98 @@ class _ActiveCoordinator:
         for definition in self._catalog.value.definitions:
             claim_view_record(node.storage, definition, lease.epoch)
         views = read_view_snapshot(node.storage.metadata)
-        self._catalog.write(reconcile_catalog(node.config, node.storage.pipeline_id, views))
+        self._catalog.write(reconcile_catalog(self._config, node.storage.pipeline_id, views))
 
         read_cached_segment = functools.lru_cache(_SEGMENT_CACHE_SIZE)(
             functools.partial(read_segment, node.storage.objects)
         )
-        self._maintainers: list[ViewMaintainer] = []
-        for definition in self._catalog.value.definitions:
-            store = ViewStore(
-                node.storage, claim_view_record(node.storage, definition, lease.epoch), membership
-            )
-            predecessor = next((m for m in self._maintainers if m.definition.name == definition.name), None)
-            interval = node.config.cluster.version_interval_seconds
-            self._maintainers.append(
-                ViewMaintainer(definition, store, membership, read_cached_segment, interval, predecessor)
-            )
+        self._builds = Builds(membership, read_cached_segment, node.config.cluster.version_interval_seconds)
+        self._running: dict[int, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            running = {maintainer: tasks.create_task(maintainer.run()) for maintainer in self._maintainers}
-            tasks.create_task(self._delete_removed_builds())
+            await self._update_maintainers(tasks)
+            tasks.create_task(self._follow_config(tasks))
             while True:
                 self._lease.check()
                 self._membership.refresh()
                 if self._may_have_standby and self._membership.is_isolated():
                     raise TransientError("no other node can reach this coordinator")
                 self._release_unknown_replicas()
-                for maintainer in list(running):
+                for maintainer in self._builds.maintainers.values():
                     maintainer.publish_report()
-                    if maintainer.predecessor and maintainer.store.record.version is not None:
-                        running.pop(maintainer.predecessor).cancel()
-                        await self._remove_definition(maintainer.predecessor.definition)
-                        maintainer.predecessor = None
-                        tasks.create_task(self._delete_removed_builds())
                 await asyncio.sleep(_REPORT_INTERVAL)
+
+    def _get_views(self) -> ViewSnapshot:
+        records = {build: item.store.record for build, item in self._builds.maintainers.items()}
+        return ViewSnapshot(self._catalog.value, records)
+
+    async def _follow_config(self, tasks: asyncio.TaskGroup) -> None:
+        """Keep the catalog in line with the configuration, the sources' schemas and the builds' progress."""
+        errors, seen_config, retry_at = RepeatedErrorLog("the views stay as they are"), self._config, 0.0
+        while True:
+            await asyncio.sleep(_REPORT_INTERVAL / 2)
+            config, views = self._watcher.config, self._get_views()
+            blocked_shards = [key for key, report in self._membership.captures.items() if report.is_blocked]
+            newest = {item.name: item for item in views.catalog.definitions if not item.is_removed}
+            is_unsettled = (
+                config is not self._config or blocked_shards or any(d.is_frozen for d in newest.values())
+            )
+            if config is seen_config and not (is_unsettled and time.monotonic() >= retry_at):
+                await self._write_catalog(prune_catalog(views), tasks)
+                continue
+            seen_config = config
+            async with self._builds.catalog_lock:
+                try:
+                    arguments = (config, self._storage.pipeline_id, self._get_views(), blocked_shards)
+                    catalog = await asyncio.to_thread(reconcile_catalog, *arguments)
+                except CrossfeedError as error:
+                    errors.set_error(str(error))
+                    if isinstance(error, ConfigError) and self._watcher.config is config:
+                        self._watcher.config = seen_config = self._config
+                else:
+                    errors.set_error(None)
+                    self._config = config
+                    await self._write_catalog(catalog, tasks)
+            retry_at = time.monotonic() + _RECONCILIATION_RETRY_DELAY
+
+    async def _write_catalog(self, catalog: Catalog, tasks: asyncio.TaskGroup) -> None:
+        if catalog != self._catalog.value:
+            await asyncio.to_thread(self._catalog.write, catalog)
+            await self._update_maintainers(tasks)
+
+    async def _update_maintainers(self, tasks: asyncio.TaskGroup) -> None:
+        """Stop, update and start maintainers to match the catalog.
+
+        They start together, so that a build never misses its predecessor or its donors.
+        """
+
+        def open_store(definition: ViewDefinition) -> ViewStore:
+            record = claim_view_record(self._storage, definition, self._lease.epoch)
+            return ViewStore(self._storage, record, self._membership)
+
+        maintainers = self._builds.maintainers
+        definitions = {item.build: item for item in self._catalog.value.definitions}
+        added = [definitions[build] for build in definitions.keys() - maintainers.keys()]
+        stopped = [self._running.pop(build) for build in maintainers.keys() - definitions.keys()]
+        for task in stopped:
+            task.cancel()
+        for build in list(maintainers):
+            if build in definitions:
+                maintainers[build].definition = definitions[build]
+            else:
+                del maintainers[build]
+        stores = await asyncio.to_thread(lambda: [open_store(definition) for definition in added])
+        for definition, store in zip(added, stores, strict=True):
+            maintainers[definition.build] = ViewMaintainer(definition, store, self._builds)
+            self._running[definition.build] = tasks.create_task(maintainers[definition.build].run())
+        tasks.create_task(self._delete_removed_builds())
 
     def _release_unknown_replicas(self) -> None:
         builds = {definition.build for definition in self._catalog.value.definitions}
         for worker in self._membership.workers:
             for replica_id in [item for item in worker.replica_ids if item.build not in builds]:
                 worker.release_replica(replica_id)
-
-    async def _remove_definition(self, definition: ViewDefinition) -> None:
-        catalog = self._catalog.value
-        remaining = tuple(item for item in catalog.definitions if item.build != definition.build)
-        await asyncio.to_thread(self._catalog.write, replace(catalog, definitions=remaining))
 
     async def _delete_removed_builds(self) -> None:
         """Delete the records and objects of builds that have left the catalog. None ever returns to it."""
@@ -116,7 +169,10 @@ class _ActiveCoordinator:
 
 
 async def run_coordinator(
-    node: Node, range_count: int, attach_monitor: Callable[[Address, Callable[[], Membership | None]], None]
+    node: Node,
+    watcher: ConfigWatcher,
+    range_count: int,
+    attach_monitor: Callable[[Address, Callable[[], Membership | None]], None],
 ) -> None:
     """Coordinate with `range_count` partition ranges per view."""
     membership: Membership | None = None
@@ -135,7 +191,7 @@ async def run_coordinator(
         lease = await asyncio.to_thread(Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address)
         membership = Membership(range_count, node.config.standby_count)
         try:
-            coordinator = await asyncio.to_thread(_ActiveCoordinator, node, lease, membership)
+            coordinator = await asyncio.to_thread(_ActiveCoordinator, node, watcher, lease, membership)
             await coordinator.run()
         except* (FencedError, TransientError) as errors:
             _logger.warning("waiting as a standby: %s", _get_first_error(errors))

@@ -1,21 +1,40 @@
 """The choice of what a view's next version reads.
 
-A view first loads its backfill chunks, table by table in the plan's order, and then follows the logs.
+A view first loads its seeds and backfill chunks, table by table in the plan's order, and then follows the
+logs. Each table's replay has its own start.
+
 Invariant: a version's cursor in each log is at a checkpoint, so it holds whole transactions. A version
-is split into steps of bounded size, and only a transaction larger than one step needs more than one.
+is split into steps of bounded size. Only a transaction larger than one step needs more, and a repair: its
+differences, and the new log up to where they are exact, are one version, so no reader sees a part of them.
+
+An expression fails on a row, even if a later change corrects that row, unless both are in one step. So a
+*netted* schedule puts as much of the log into one step as fits in memory. While chunks are being loaded it
+applies the log early. That is harmless, because the replay writes the same values again, provided that no
+change reads another row, and that the view is not published before the replay has passed that point.
 """
 
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from crossfeed.engine.dataflow import Channel
-from crossfeed.model.positions import Position
-from crossfeed.storage.records import Backfill, CaptureRecord, Cursor, ShardId, ViewDefinition, ViewRecord
+from crossfeed.model.plan import Mirror
+from crossfeed.model.positions import LogOffset, Position
+from crossfeed.storage.records import (
+    Backfill,
+    CaptureRecord,
+    Cursor,
+    ShardId,
+    ViewDefinition,
+    ViewRecord,
+    list_shards,
+)
 from crossfeed.storage.segments import Segment, SegmentPart
 
+Read = tuple[Channel, SegmentPart]
 SegmentReader = Callable[[str], Segment]
 
 STEP_SIZE_PER_RANGE = 32 << 20
@@ -23,19 +42,37 @@ STEP_SIZE_PER_RANGE = 32 << 20
 _MAX_SEGMENTS_PER_VERSION = 500
 
 
+class _Limits(NamedTuple):
+    """How much of one shard's log a version reads."""
+
+    size: int
+    segment_count: int
+
+
+_NETTED_LIMITS = _Limits(256 << 20, 4000)
+
+
+class _ReplayStart(NamedTuple):
+    """Where the replay over one table's chunks begins, and where the table becomes exact, if known."""
+
+    sequence: int
+    position: Position
+    exact_from: LogOffset | None
+
+
 @dataclass
 class StepInput:
     """The segment parts of one step, in groups. One range reads a whole group, in order."""
 
-    groups: list[list[tuple[Channel, SegmentPart]]] = field(default_factory=list)
+    groups: list[list[Read]] = field(default_factory=list)
 
     @property
     def has_partial_moves(self) -> bool:
         return any(part.has_partial_moves for group in self.groups for _, part in group)
 
-    def distribute(self, range_count: int, first_index: int) -> list[list[tuple[Channel, SegmentPart]]]:
+    def distribute(self, range_count: int, first_index: int) -> list[list[Read]]:
         """Return the parts that each range reads. Varying `first_index` spreads the work over time."""
-        reads: list[list[tuple[Channel, SegmentPart]]] = [[] for _ in range(range_count)]
+        reads: list[list[Read]] = [[] for _ in range(range_count)]
         for index, group in enumerate(self.groups, start=first_index):
             reads[index % range_count] += group
         return reads
@@ -49,130 +86,271 @@ class Schedule:
     record: ViewRecord
 
 
+def _split_reads(reads: Sequence[Read], size_limit: int) -> list[list[Read]]:
+    groups: list[list[Read]] = []
+    size = 0
+    for read in reads:
+        if not groups or size >= size_limit:
+            groups.append([])
+            size = 0
+        groups[-1].append(read)
+        size += read[1].decoded_size
+    return groups
+
+
 class Scheduler:
     """Schedules one build, from the capture records of all its shards."""
 
-    def __init__(self, definition: ViewDefinition, captures: Mapping[ShardId, CaptureRecord]) -> None:
+    def __init__(
+        self,
+        definition: ViewDefinition,
+        captures: Mapping[ShardId, CaptureRecord],
+        read_segment: SegmentReader,
+    ) -> None:
         self._definition = definition
         self._captures = captures
-        self._tables = definition.get_tables_by_shard()
+        self._read_segment = read_segment
 
-    def create_schedule(self, record: ViewRecord, step_size: int, read_segment: SegmentReader) -> Schedule:
-        """Return the next commit. Its record equals `record` if there is nothing to do."""
+    def create_schedule(self, record: ViewRecord, step_size: int, is_netted: bool) -> Schedule:
+        """Return the next commit. Its record equals `record` if there is nothing to do.
+
+        No shard may be in `find_gaps`, and every pending repair must be ready.
+        """
         if record.cursors:
-            return self._schedule_logs(record, step_size, read_segment)
-        return self._schedule_chunks(record, step_size, read_segment)
+            return self._schedule_logs(record, step_size, is_netted)
+        schedule = self._schedule_chunks(record, step_size)
+        return self._preview_logs(schedule) if is_netted and schedule.steps else schedule
+
+    def find_gaps(self, record: ViewRecord) -> dict[ShardId, str]:
+        """Return the cause for each shard whose log does not continue its cursor and has no repair yet."""
+        return {
+            cursor.shard_id: capture.gap_cause
+            if cursor.position.generation
+            else "the rows were copied from a view that had stopped"
+            for cursor in record.cursors
+            if cursor.position.generation < (capture := self._captures[cursor.shard_id]).first_generation
+            and cursor.shard_id.key not in record.repair_causes
+        }
+
+    def find_unfinished_logs(self, record: ViewRecord) -> list[ShardId]:
+        """Return the shards that have segments after the cursors of `record`."""
+        return [
+            c.shard_id for c in record.cursors if c.sequence < self._captures[c.shard_id].log.next_sequence
+        ]
+
+    def is_repair_ready(self, record: ViewRecord) -> bool:
+        return all(
+            self._find_exact_offset(record, shard_id) is not None
+            for shard_id in self._captures
+            if shard_id.key in record.repair_causes
+        )
 
     def is_exact(self, record: ViewRecord) -> bool:
         """Return whether an unpublished `record` has replayed the logs over all of its chunks."""
-        return bool(record.cursors) and all(
-            backfill and backfill.exact_from is not None and backfill.exact_from <= cursor.position.log_offset
-            for cursor in record.cursors
-            for backfill in (
-                self._find_backfill(cursor.shard_id, t.name) for t in self._tables[cursor.shard_id]
+
+        def has_replayed(cursor: Cursor) -> bool:
+            shard_id = cursor.shard_id
+            if shard_id.key in record.repair_counts:
+                return True
+            exact_from = self._find_exact_offset(record, shard_id)
+            sequences = [start.sequence for start in self._find_starts(record, shard_id).values()]
+            return (
+                exact_from is not None
+                and cursor.position.log_offset >= exact_from
+                and cursor.sequence >= max(record.previewed_sequences.get(shard_id.key, 0), *sequences)
             )
-        )
+
+        is_continuous = not record.repair_causes and not self.find_gaps(record)
+        return bool(record.cursors) and is_continuous and all(map(has_replayed, record.cursors))
 
     def describe_progress(self, record: ViewRecord) -> str:
         """Describe how far the backfill of an unpublished `record` has come."""
         if record.cursors:
             return "applying the changes made during the backfill"
-        backfills = [
-            self._find_backfill(key, table.name) for key, tables in self._tables.items() for table in tables
+        definition = self._definition
+        scans = [
+            (mirror, self.find_backfill(record, mirror, shard_id))
+            for mirror in definition.plan.mirrors
+            if not definition.has_single_origin(mirror)
+            for shard_id in list_shards(mirror)
         ]
-        row_count = sum(item.row_count for item in backfills if item)
-        if not all(item and item.chunk_count is not None for item in backfills):
+        row_count = sum(scan.row_count for _, scan in scans if scan)
+        if not all(scan and scan.chunk_count is not None for _, scan in scans):
             return f"planning the scans, {row_count:,} rows read"
-        chunk_count = sum(item.chunk_count or 0 for item in backfills if item)
-        read_count = sum(item.stored_chunk_count for item in backfills if item)
+        if record.seeds.keys() != definition.donors.keys():
+            return f"copying the rows of other views, {row_count:,} rows read"
+        direct_scans = [scan for mirror, scan in scans if scan and mirror.name not in definition.donors]
+        copied_count = sum(sum(seed.segment_counts) for seed in record.seeds.values())
+        chunk_count = copied_count + sum(scan.chunk_count or 0 for scan in direct_scans)
+        read_count = copied_count + sum(scan.stored_chunk_count for scan in direct_scans)
         loaded_count = sum(record.loaded_chunk_counts.values())
         percent = 100 * (read_count + loaded_count) // max(2 * chunk_count, 1)
         return f"{percent}%, {row_count:,} rows read, {loaded_count} of {chunk_count} chunks joined"
 
-    def _find_backfill(self, shard_id: ShardId, table_name: str) -> Backfill | None:
-        return self._captures[shard_id].find_backfill(self._definition.build, table_name)
+    def find_backfill(self, record: ViewRecord, mirror: Mirror, shard_id: ShardId) -> Backfill | None:
+        """Return the mirror's first backfill, or its latest repair."""
+        repair_number = record.repair_counts.get(shard_id.key, 0)
+        return self._captures[shard_id].find_backfill(record.build, mirror.table.name, repair_number)
 
-    def _schedule_chunks(self, record: ViewRecord, step_size: int, read_segment: SegmentReader) -> Schedule:
+    def _find_starts(self, record: ViewRecord, shard_id: ShardId) -> dict[str, _ReplayStart]:
+        """Return, by mirror name, the starts that are known of the shard's backfills or pending repair."""
+        is_repaired = shard_id.key in record.repair_counts
+        if (is_repaired or record.version is not None) and shard_id.key not in record.repair_causes:
+            return {}
+        starts = {}
+        for mirror in self._definition.get_captured_mirrors(shard_id):
+            if not is_repaired and (seed := record.seeds.get(mirror.name)) and seed.cursors:
+                cursor = seed.cursors[shard_id.shard]
+                starts[mirror.name] = _ReplayStart(
+                    cursor.sequence, cursor.position, cursor.position.log_offset
+                )
+            elif item := self.find_backfill(record, mirror, shard_id):
+                starts[mirror.name] = _ReplayStart(item.start_sequence, item.start.position, item.exact_from)
+        return starts
+
+    def _find_exact_offset(self, record: ViewRecord, shard_id: ShardId) -> LogOffset | None:
+        offsets = [
+            start.exact_from for start in self._find_starts(record, shard_id).values() if start.exact_from
+        ]
+        return max(offsets) if len(offsets) == len(self._definition.get_captured_mirrors(shard_id)) else None
+
+    def _create_first_cursor(self, shard_id: ShardId, starts: Mapping[str, _ReplayStart]) -> Cursor:
+        first = min(starts.values(), key=lambda start: (start.position.log_offset, start.sequence))
+        return self._create_cursor(shard_id, first.sequence, first.position, 0.0)
+
+    def _list_chunks(self, record: ViewRecord, mirror: Mirror) -> tuple[dict[str, list[str]], bool]:
+        """Return the stored segments by their key in `loaded_chunk_counts`, and whether those are all."""
+        if mirror.name in self._definition.donors:
+            seed = record.seeds.get(mirror.name)
+            return ({mirror.name: seed.list_segment_names()}, True) if seed else ({}, False)
+        backfills = [self.find_backfill(record, mirror, shard_id) for shard_id in list_shards(mirror)]
+        names = {
+            f"{mirror.name}/{shard}": backfill.list_chunk_names()
+            for shard, backfill in enumerate(backfills)
+            if backfill
+        }
+        return names, all(backfill and backfill.is_stored for backfill in backfills)
+
+    def _schedule_chunks(self, record: ViewRecord, step_size: int) -> Schedule:
         loaded_counts, step, size = dict(record.loaded_chunk_counts), StepInput(), 0
-        starts: dict[ShardId, Backfill] = {}
         for mirror in self._definition.plan.mirrors:
-            is_loaded = True
-            for shard in range(mirror.shard_count):
-                shard_id, key = ShardId(mirror.table.source, shard), f"{mirror.name}/{shard}"
-                if (backfill := self._find_backfill(shard_id, mirror.table.name)) is None:
-                    is_loaded = False
-                    continue
-                starts[shard_id] = backfill
-                while loaded_counts.get(key, 0) < backfill.stored_chunk_count and size < step_size:
-                    loaded_counts[key] = loaded_counts.get(key, 0) + 1
-                    part = read_segment(backfill.stream.get_name(loaded_counts[key])).parts[mirror.table.name]
-                    step.groups.append([((mirror.name, shard), part)])
-                    size += part.decoded_size
-                is_loaded &= loaded_counts.get(key, 0) == backfill.chunk_count
+            chunk_names, is_loaded = self._list_chunks(record, mirror)
+            for key, names in chunk_names.items():
+                while (index := loaded_counts.get(key, 0)) < len(names) and size < step_size:
+                    loaded_counts[key] = index + 1
+                    for part_name, part in self._read_segment(names[index]).parts.items():
+                        shard = int(part_name if key == mirror.name else key.rpartition("/")[2])
+                        step.groups.append([((mirror.name, shard), part)])
+                        size += part.decoded_size
+                is_loaded &= loaded_counts.get(key, 0) == len(names)
             if not is_loaded:
                 return Schedule(
                     [step] if step.groups else [], replace(record, loaded_chunk_counts=loaded_counts)
                 )
         cursors = tuple(
-            self._create_cursor(key, b.start_sequence, b.start.position, 0.0) for key, b in starts.items()
+            self._create_first_cursor(key, self._find_starts(record, key)) for key in self._captures
         )
         return Schedule(
             [step] if step.groups else [], replace(record, loaded_chunk_counts={}, cursors=cursors)
         )
 
-    def _schedule_logs(self, record: ViewRecord, step_size: int, read_segment: SegmentReader) -> Schedule:
+    def _preview_logs(self, schedule: Schedule) -> Schedule:
+        """Append to the chunks of each shard its log so far. One range must then read them all."""
+        record, step = schedule.record, StepInput()
+        chunks = [read for group in schedule.steps[0].groups for read in group]
+        previewed_sequences = dict(record.previewed_sequences)
+        for shard_id, capture in self._captures.items():
+            mirrors = self._definition.get_captured_mirrors(shard_id)
+            channels = {(mirror.name, shard_id.shard) for mirror in mirrors}
+            group = [read for read in chunks if read[0] in channels]
+            starts = {
+                name: start
+                for name, start in self._find_starts(record, shard_id).items()
+                if start.position.generation >= capture.first_generation
+            }
+            if starts:
+                first = self._create_first_cursor(shard_id, starts)
+                reads, end = self._read_log(first, starts, _NETTED_LIMITS)
+                reads = [read for read in reads if read[0][0] in starts]
+                if not any(part.has_partial_moves for _, part in reads):
+                    group += reads
+                    previewed_sequences[shard_id.key] = max(
+                        end.sequence, previewed_sequences.get(shard_id.key, 0)
+                    )
+            step.groups += [group] if group else []
+        return Schedule([step], replace(record, previewed_sequences=previewed_sequences))
+
+    def _schedule_logs(self, record: ViewRecord, step_size: int, is_netted: bool) -> Schedule:
         steps: list[StepInput] = []
         cursors = []
         # One range reads all of a shard's share, so that share is also bounded on its own.
         size_limit = min(step_size, max(step_size // len(record.cursors), 2 * STEP_SIZE_PER_RANGE))
+        limits = _NETTED_LIMITS if is_netted else _Limits(size_limit, _MAX_SEGMENTS_PER_VERSION)
         for cursor in record.cursors:
-            groups, advanced = self._advance_cursor(cursor, size_limit, read_segment)
+            if cursor.shard_id.key in record.repair_causes:
+                reads, advanced = self._read_repair(record, cursor, limits)
+            else:
+                reads, advanced = self._read_log(cursor, self._find_starts(record, cursor.shard_id), limits)
             cursors.append(advanced)
-            for index, group in enumerate(groups):
+            for index, group in enumerate(_split_reads(reads, limits.size)):
                 if index == len(steps):
                     steps.append(StepInput())
                 steps[index].groups.append(group)
-        return Schedule(steps, replace(record, cursors=tuple(cursors)))
+        return Schedule(steps, replace(record, cursors=tuple(cursors), repair_causes={}))
 
-    def _advance_cursor(
-        self, cursor: Cursor, size_limit: int, read_segment: SegmentReader
-    ) -> tuple[list[list[tuple[Channel, SegmentPart]]], Cursor]:
-        """Return one group of parts per step, and the cursor after them."""
+    def _read_repair(self, record: ViewRecord, cursor: Cursor, limits: _Limits) -> tuple[list[Read], Cursor]:
+        shard_id, differences = cursor.shard_id, []
+        for mirror in self._definition.get_captured_mirrors(shard_id):
+            backfill = self.find_backfill(record, mirror, shard_id)
+            assert backfill is not None
+            parts = (
+                self._read_segment(name).parts[mirror.table.name] for name in backfill.list_chunk_names()
+            )
+            differences += [((mirror.name, shard_id.shard), part) for part in parts if part.row_count]
+        starts = self._find_starts(record, shard_id)
+        first = replace(self._create_first_cursor(shard_id, starts), complete_at=cursor.complete_at)
+        reads, advanced = self._read_log(first, starts, limits, self._find_exact_offset(record, shard_id))
+        return differences + reads, advanced
+
+    def _read_log(
+        self,
+        cursor: Cursor,
+        starts: Mapping[str, _ReplayStart],
+        limits: _Limits,
+        minimum_offset: LogOffset | None = None,
+    ) -> tuple[list[Read], Cursor]:
+        """Return the parts after `cursor`, and the cursor after them. `minimum_offset` overrides `limits`."""
         shard_id, capture = cursor.shard_id, self._captures[cursor.shard_id]
-        channels = {
-            mirror.table.name: (mirror.name, shard_id.shard)
-            for mirror in self._definition.plan.mirrors
-            if mirror.table.source == shard_id.source
-        }
-        groups: list[list[tuple[Channel, SegmentPart]]] = []
+        first_sequences = [
+            (mirror, starts[mirror.name].sequence if mirror.name in starts else 0)
+            for mirror in self._definition.get_captured_mirrors(shard_id)
+        ]
+        reads: list[Read] = []
         size = 0
         for sequence in range(cursor.sequence, capture.log.next_sequence):
-            segment = read_segment(capture.log.get_name(sequence))
-            if parts := [(channels[name], part) for name, part in segment.parts.items() if name in channels]:
-                if not groups or size >= size_limit:
-                    groups.append([])
-                    size = 0
-                groups[-1] += parts
-                size += sum(part.decoded_size for _, part in parts)
-            is_full = (
-                size >= size_limit
-                or len(groups) > 1
-                or sequence - cursor.sequence >= _MAX_SEGMENTS_PER_VERSION
-            )
-            if is_full and segment.position:
+            segment = self._read_segment(capture.log.get_name(sequence))
+            for mirror, first_sequence in first_sequences:
+                if sequence >= first_sequence and (part := segment.parts.get(mirror.table.name)):
+                    reads.append(((mirror.name, shard_id.shard), part))
+                    size += part.decoded_size
+            is_full = size >= limits.size or sequence - cursor.sequence >= limits.segment_count
+            # Several segments can end at one position, so only a later one proves that all have been read.
+            if is_full and segment.position and segment.position.log_offset > (minimum_offset or (0, 0)):
                 complete_at = _advance_time(cursor.complete_at, segment.complete_at)
-                return groups, self._create_cursor(shard_id, sequence + 1, segment.position, complete_at)
+                return reads, self._create_cursor(shard_id, sequence + 1, segment.position, complete_at)
         # A report may be older than the cursor, after a change of coordinator.
         if capture.checkpoint is None or capture.checkpoint.position.log_offset < cursor.position.log_offset:
-            return groups, cursor
+            return reads, cursor
         sequence = max(capture.log.next_sequence, cursor.sequence)
         complete_at = _advance_time(cursor.complete_at, capture.complete_at)
-        return groups, self._create_cursor(shard_id, sequence, capture.checkpoint.position, complete_at)
+        return reads, self._create_cursor(shard_id, sequence, capture.checkpoint.position, complete_at)
 
     def _create_cursor(
         self, shard_id: ShardId, sequence: int, position: Position, complete_at: float
     ) -> Cursor:
-        text = position.format_for_tables([table.name for table in self._tables[shard_id]])
+        # A donor's position can be older than the capture of the build's other tables.
+        names = {mirror.table.name for mirror in self._definition.get_captured_mirrors(shard_id)}
+        text = position.format_for_tables(names & position.table_texts.keys())
         return Cursor(shard_id, sequence, position, text, complete_at)
 
 

@@ -77,6 +77,7 @@ class ViewStore:
         self._attempt_numbers = itertools.count(1)
         self._running_attempts: set[Attempt] = set()
         self._merge: _Merge | None = None
+        self._pins: list[int] = []
 
     @property
     def record(self) -> ViewRecord:
@@ -92,6 +93,16 @@ class ViewStore:
         finally:
             self._running_attempts.discard(attempt)
 
+    @contextmanager
+    def pin_record(self) -> Iterator[ViewRecord]:
+        """Keep the objects of the current record from garbage collection until the block ends."""
+        record = self.record
+        self._pins.append(record.manifest.sequence)
+        try:
+            yield record
+        finally:
+            self._pins.remove(record.manifest.sequence)
+
     def get_target(self, attempt: Attempt) -> ManifestRef:
         """Return the manifest that `attempt` will commit if it succeeds."""
         return ManifestRef(self._manifest.head.sequence + 1, attempt.get_object_name(self._build, "manifest"))
@@ -106,7 +117,8 @@ class ViewStore:
 
     async def commit_finished_merge(self) -> None:
         """Put the result of compaction, if there is one, in place of the layers that it merged."""
-        if merge := self._merge:
+        # Capture reads the manifest's objects for a repair, and holds no pin.
+        if (merge := self._merge) and not self.record.repair_causes:
             with self.start_attempt() as attempt:
                 arguments = (
                     self._objects,
@@ -142,10 +154,10 @@ class ViewStore:
             await asyncio.sleep(_GARBAGE_COLLECTION_INTERVAL)
             try:
                 names = await asyncio.to_thread(self._objects.list_names, get_view_key(self._build))
-                pins = [*get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
-                garbage = tracker.find_garbage(
-                    names, self._manifest, self._running_attempts, pins, time.monotonic()
-                )
+                pins = [*self._pins, *get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
+                seeds = () if self.record.cursors else self.record.seeds.values()
+                attempts = self._running_attempts | {Attempt.parse_object_name(s.name_prefix) for s in seeds}
+                garbage = tracker.find_garbage(names, self._manifest, attempts, pins, time.monotonic())
                 await asyncio.to_thread(self._objects.delete, garbage)
             except TransientError as error:
                 _logger.warning("garbage collection of view %r failed: %s", self.record.name, error)

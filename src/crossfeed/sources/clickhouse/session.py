@@ -52,7 +52,7 @@ class ClickHouseSession(PollingSession):
         self._chunk_row_count = request.chunk_row_count
         self._poll_interval = context.config.poll_interval_seconds
         self._next_poll_time = 0.0
-        self._checkpoint = request.checkpoint or Checkpoint(Position(1, 0))
+        self._checkpoint = request.checkpoint or Checkpoint(Position(request.first_generation, 0))
         self._generation, self._started_poll_number = self._checkpoint.position.log_offset
         stored_indexes = _restore_indexes(context.label, request)
         self._indexes = {

@@ -43,7 +43,7 @@ class DeltaSession(PollingSession):
         }
         self._chunk_row_count = request.chunk_row_count
         self._head_lock = threading.Lock()
-        self._generation, self._base_offset = 1, 0
+        self._generation, self._base_offset = request.first_generation, 0
         if request.checkpoint:
             # The offset is the base plus the sum of the versions. It also rises when the table set changes.
             self._generation, offset = request.checkpoint.position.log_offset

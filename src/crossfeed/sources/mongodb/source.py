@@ -92,7 +92,9 @@ class MongoSession(SourceSession):
         layouts = {table.name: CollectionLayout(context, table) for table in request.tables}
         checkpoint = request.checkpoint
         self._opened_at = client.fetch_head(self._heartbeat_collection)
-        self._generation, start_time = checkpoint.position.log_offset if checkpoint else (1, self._opened_at)
+        self._generation, start_time = (
+            checkpoint.position.log_offset if checkpoint else (request.first_generation, self._opened_at)
+        )
         collections = client.list_collections(layouts)
         uuids = {name: _get_uuid(collections.get(name)) for name in layouts}
         history = History(client, uuids, self._opened_at, checkpoint.resume_token if checkpoint else None)

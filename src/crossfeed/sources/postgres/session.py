@@ -60,7 +60,9 @@ class PostgresSession(SourceSession):
         self._context = context
         self._request = request
         self._pool = ConnectionPool(context)
-        self._generation = request.checkpoint.position.generation if request.checkpoint else 1
+        self._generation = (
+            request.checkpoint.position.generation if request.checkpoint else request.first_generation
+        )
         self._lsn = request.checkpoint.position.offset if request.checkpoint else 0
         self._checkpoint: Checkpoint | None = None  # None if changes have been returned since the last one.
         self._is_in_transaction = False

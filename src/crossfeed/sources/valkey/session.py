@@ -48,7 +48,9 @@ class ValkeySession(SourceSession):
         self._committed_offset = 0
         self._chunk_keys: dict[tuple[str, bytes], list[bytes]] = {}
         tables = list(self._tables.values())
-        position = request.checkpoint.position if request.checkpoint else Position(0, 0)
+        position = (
+            request.checkpoint.position if request.checkpoint else Position(request.first_generation - 1, 0)
+        )
         token = decode_record(request.checkpoint.resume_token, ResumeToken) if request.checkpoint else None
         with contextlib.ExitStack() as connections:
             client = connections.enter_context(contextlib.closing(Client(context)))

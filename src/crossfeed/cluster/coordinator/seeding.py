@@ -1,0 +1,120 @@
+"""When a new build's mirrors are copied from its donors, and where the replay over them starts.
+
+- One donor supplies every column: the replay starts at the donor's own cursor, and capture is not involved.
+- The columns have several origins: the log has all of them only from the start of the mirror's backfill, so
+  each donor must first reach that start. Capture ends the backfill only after the copy.
+- A donor has stopped short of that, or its log has not been kept: the rows are copied all the same, and
+  repair then fetches those that differ from the source.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.scheduling import Scheduler
+from crossfeed.cluster.coordinator.view_store import ViewStore
+from crossfeed.cluster.messages import CopyMirror, DonorColumns, MirrorCopied
+from crossfeed.model.errors import TransientError
+from crossfeed.model.partitions import PartitionRange, split_partitions
+from crossfeed.model.plan import Mirror
+from crossfeed.model.positions import Position
+from crossfeed.storage.records import Backfill, Cursor, Seed, ViewDefinition, list_shards
+
+
+@dataclass(frozen=True)
+class DonorState:
+    definition: ViewDefinition
+    store: ViewStore
+    is_stopped: bool
+
+    def get_mirror_name(self, mirror: Mirror) -> str:
+        own_mirror = self.definition.find_mirror(mirror.table)
+        assert own_mirror is not None
+        return own_mirror.name
+
+    def is_continued(self, mirror: Mirror) -> bool:
+        """Return whether capture keeps the log of the mirror's table from this donor's cursors."""
+        is_in_repair = any(key.key in self.store.record.repair_causes for key in list_shards(mirror))
+        return not is_in_repair and self.get_mirror_name(mirror) not in self.definition.invalid_mirrors
+
+    def has_reached(self, mirror: Mirror, backfills: Sequence[Backfill]) -> bool:
+        cursors = map(self.store.record.get_cursor, list_shards(mirror))
+        return all(
+            cursor.sequence >= backfill.start_sequence
+            and cursor.position.log_offset >= backfill.start.position.log_offset
+            for cursor, backfill in zip(cursors, backfills, strict=True)
+        )
+
+
+async def copy_next_mirror(
+    definition: ViewDefinition,
+    store: ViewStore,
+    scheduler: Scheduler,
+    membership: Membership,
+    find_donor: Callable[[int], DonorState | None],
+) -> bool:
+    """Commit the seed of one mirror whose origins are ready. Return false if there is none."""
+    for mirror in definition.plan.mirrors:
+        if mirror.name not in definition.donors or mirror.name in store.record.seeds:
+            continue
+        shard_ids = [] if definition.has_single_origin(mirror) else list_shards(mirror)
+        found = [scheduler.find_backfill(store.record, mirror, shard_id) for shard_id in shard_ids]
+        backfills = [backfill for backfill in found if backfill and backfill.is_stored]
+        donors = [donor for item in definition.donors[mirror.name] if (donor := find_donor(item.build))]
+        has_all_donors = len(donors) == len(definition.donors[mirror.name])
+        if len(backfills) < len(shard_ids):
+            continue
+        behind = [donor for donor in donors if backfills and not donor.has_reached(mirror, backfills)]
+        if any(not donor.is_stopped for donor in behind):
+            continue
+
+        if behind or not has_all_donors or not all(donor.is_continued(mirror) for donor in donors):
+            cursors = tuple(Cursor(shard_id, 0, Position(0, 0), "", 0.0) for shard_id in list_shards(mirror))
+        else:
+            cursors = () if backfills else tuple(map(donors[0].store.record.get_cursor, list_shards(mirror)))
+        with ExitStack() as resources:
+            attempt = resources.enter_context(store.start_attempt())
+            donor_columns = [
+                DonorColumns(
+                    donor.definition.plan,
+                    resources.enter_context(donor.store.pin_record()).manifest,
+                    donor.get_mirror_name(mirror),
+                    item.columns,
+                )
+                for donor, item in zip(donors, definition.donors[mirror.name], strict=False)
+            ]
+            request = CopyMirror(
+                mirror.table,
+                donor_columns,
+                definition.get_scanned_table(mirror),
+                [(shard, name) for shard, item in enumerate(backfills) for name in item.list_chunk_names()],
+                PartitionRange(),
+                attempt.get_object_name(definition.build, "seed"),
+            )
+            # `crossfeed drop` may have removed a donor. The seed is then empty, and repair fetches every row.
+            counts = await _copy_ranges(request, membership) if has_all_donors else ()
+            seeds = store.record.seeds | {mirror.name: Seed(request.name_prefix, counts, cursors)}
+            await store.commit_record(replace(store.record, seeds=seeds))
+        return True
+    return False
+
+
+async def _copy_ranges(request: CopyMirror, membership: Membership) -> tuple[int, ...]:
+    """Return the number of segments that the compactors have written for each partition range."""
+    if not membership.compactors:
+        raise TransientError("no compactor is running, and one must copy the rows of other views")
+    remaining = enumerate(split_partitions(membership.range_count))
+    counts = [0] * membership.range_count
+
+    async def copy_remaining(compactor: Connection) -> None:
+        for index, partitions in remaining:
+            part = replace(request, partitions=partitions, name_prefix=f"{request.name_prefix}-{index}")
+            counts[index] = (await compactor.request(part, MirrorCopied)).segment_count
+
+    await asyncio.gather(*map(copy_remaining, membership.compactors))
+    return tuple(counts)

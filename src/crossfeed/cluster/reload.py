@@ -1,0 +1,69 @@
+"""Reloading of the configuration by a running process.
+
+A node that runs on its own reads the file again on SIGHUP. The children of `crossfeed run` never read it:
+they get each configuration that the supervisor has accepted on their standard input. So a node that is
+restarted is not affected by a file that has been edited since, or is invalid.
+"""
+
+import logging
+import os
+import pickle
+import queue
+import signal
+import sys
+import threading
+from pathlib import Path
+
+from crossfeed.config.loader import load_config
+from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import ConfigError
+
+SUPERVISED_VARIABLE = "CROSSFEED_SUPERVISED"
+
+_RELOADABLE_SECTIONS = ("sources", "views")
+_logger = logging.getLogger(__name__)
+
+
+def reload_config(path: Path, running: Config) -> Config:
+    """Return the configuration at `path`. Raises `ConfigError` unless a running pipeline can adopt it."""
+    config = load_config(path)
+    for name, section in config:
+        if name not in _RELOADABLE_SECTIONS and section != getattr(running, name):
+            raise ConfigError(
+                f"{path}: [{name}] has changed, and only [sources] and [views] can change while running",
+                "Undo that change, or restart Crossfeed.",
+            )
+    return config
+
+
+class ConfigWatcher:
+    """`config` is the latest configuration. A supervised process exits when its supervisor does."""
+
+    def __init__(self, path: Path) -> None:
+        if os.environ.get(SUPERVISED_VARIABLE):
+            signal.signal(signal.SIGHUP, signal.SIG_IGN)
+            self._input = os.fdopen(sys.stdin.fileno(), "rb", closefd=False)
+            self.config = self._receive_config()
+            threading.Thread(target=self._follow_supervisor, daemon=True).start()
+        else:
+            self._signals: queue.SimpleQueue[int] = queue.SimpleQueue()
+            signal.signal(signal.SIGHUP, lambda number, frame: self._signals.put(number))
+            self.config = load_config(path)
+            threading.Thread(target=self._follow_signals, args=[path], daemon=True).start()
+
+    def _receive_config(self) -> Config:
+        try:
+            return pickle.load(self._input)
+        except (EOFError, pickle.UnpicklingError):
+            os._exit(0)
+
+    def _follow_supervisor(self) -> None:
+        while True:
+            self.config = self._receive_config()
+
+    def _follow_signals(self, path: Path) -> None:
+        while self._signals.get():
+            try:
+                self.config = reload_config(path, self.config)
+            except ConfigError as error:
+                _logger.error("the configuration was not reloaded: %s", error)
