@@ -1,0 +1,133 @@
+"""Helpers for tests that change or break a running pipeline."""
+
+import json
+import signal
+from collections import Counter
+from contextlib import contextmanager
+
+import psycopg
+
+from crossfeed.config.loader import load_config
+from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.records import CaptureRecord, ShardId, read_view_snapshot
+from crossfeed.testbed.pipeline import Pipeline
+from tests.pipeline.checks import wait_until
+
+
+class ObservedPipeline(Pipeline):
+    """A pipeline whose status and stored records the test reads."""
+
+    def reload(self):
+        """Send SIGHUP, and return whether the configuration was accepted."""
+
+        def count_outcomes():
+            log = self.log_path.read_text()
+            return log.count("configuration has been reloaded"), log.count("configuration was not reloaded")
+
+        before = count_outcomes()
+        self.get_role_processes()["supervisor"][0].send_signal(signal.SIGHUP)
+        wait_until(lambda: count_outcomes() != before)
+        if count_outcomes()[0] > before[0]:
+            self.kill_role("gateway")  # GATEWAY
+        return count_outcomes()[0] > before[0]
+
+    def query(self, sql, *parameters):
+        """Return the rows, or None while the gateway or the view is not available."""
+        self.check_running()
+        try:
+            with self.connect() as connection:
+                return connection.execute(sql, parameters or None).fetchall()
+        except psycopg.Error:
+            return None
+
+    def wait_for(self, predicate):
+        try:
+            return wait_until(predicate, timeout=60)
+        except AssertionError:
+            raise self._build_error(
+                f"Timeout. Views: {self.query('SELECT * FROM crossfeed.views')}"
+            ) from None
+
+    def wait_for_status(self, view_name, status, message_part=""):
+        sql = "SELECT status, coalesce(message, '') FROM crossfeed.views WHERE view_name = %s"
+        self.wait_for(
+            lambda: any(
+                row[0] == status and message_part in row[1] for row in self.query(sql, view_name) or ()
+            )
+        )
+
+    def read_generations(self, view_name, source):
+        sql = "SELECT generation FROM crossfeed.positions WHERE view_name = %s AND source = %s ORDER BY shard"
+        return [generation for (generation,) in self.query(sql, view_name, source) or ()]
+
+    def read_views(self):
+        return read_view_snapshot(open_storage(load_config(self.config_path)).metadata)
+
+    def read_capture(self, source, shard=0):
+        metadata = open_storage(load_config(self.config_path)).metadata
+        return read_record(metadata, ShardId(source, shard).key, CaptureRecord)
+
+    def list_builds(self, view_name):
+        return [item.build for item in self.read_views().catalog.definitions if item.name == view_name]
+
+    @contextmanager
+    def pause_role(self, role):
+        processes = self.get_role_processes()[role]
+        for process in processes:
+            process.suspend()
+        try:
+            yield
+        finally:
+            for process in processes:
+                if process.is_running():
+                    process.resume()
+
+
+def drop_slot(url):
+    """Drop the pipeline's replication slot in the database at `url`, even while it is in use."""
+    condition = "FROM pg_replication_slots WHERE database = current_database()"
+
+    def try_drop_slot():
+        connection.execute(f"SELECT pg_terminate_backend(active_pid, 1000) {condition} AND active")
+        try:
+            return connection.execute(f"SELECT pg_drop_replication_slot(slot_name) {condition}").fetchall()
+        except psycopg.errors.ObjectInUse:
+            return None
+
+    with psycopg.connect(url, autocommit=True) as connection:
+        wait_until(try_drop_slot)
+
+
+class Shop:
+    """A pipeline over one PostgreSQL database, which runs the views' SQL to give the expected rows."""
+
+    def __init__(self, url, directory):
+        self.url = self.source_url = url
+        self.views = {}
+        self.pipeline = ObservedPipeline(directory / "crossfeed.toml")
+
+    def execute(self, sql):
+        with psycopg.connect(self.url, autocommit=True) as connection:
+            cursor = connection.execute(sql)
+            return cursor.fetchall() if cursor.description else None
+
+    def write_config(self):
+        text = f'[storage]\nurl = "data"\n[sources.shop]\ntype = "postgres"\nurls = ["{self.source_url}"]\n'
+        text += "".join(f"[views.{name}]\nsql = {json.dumps(sql)}\n" for name, sql in self.views.items())
+        self.pipeline.config_path.write_text(text)
+
+    def set_views(self, **views):
+        self.views = views
+        self.write_config()
+        assert self.pipeline.reload(), self.pipeline.log_path.read_text()
+
+    def read_rows(self, view_name):
+        rows = self.pipeline.query(f"SELECT * FROM {view_name}")
+        return None if rows is None else Counter(rows)
+
+    def wait_until_exact(self, *view_names):
+        for name in view_names or self.views:
+            expected = Counter(self.execute(self.views[name].replace("shop.", "")))
+            self.pipeline.wait_for(lambda name=name, expected=expected: self.read_rows(name) == expected)
+            self.pipeline.wait_for_status(name, "fresh")

@@ -1,0 +1,169 @@
+"""DDL, values that do not fit, failing expressions and other servers. The tests share one pipeline."""
+
+import itertools
+
+import pytest
+
+from crossfeed.testbed.servers import PostgresServer
+from tests.rebuild.support import Shop, drop_slot
+
+CUSTOMERS_SQL = "SELECT id, name FROM shop.customers"
+_CREATE_CUSTOMERS_SQL = """
+CREATE TABLE customers (id int PRIMARY KEY, name text);
+INSERT INTO customers SELECT i, 'customer ' || i FROM generate_series(0, 9) i
+"""
+_table_numbers = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("shop")
+    with PostgresServer(directory / "postgres") as server:
+        shop = Shop(server.url, directory)
+        shop.execute(_CREATE_CUSTOMERS_SQL)
+        shop.views = {"customers": CUSTOMERS_SQL}
+        shop.write_config()
+        with shop.pipeline:
+            shop.wait_until_exact()
+            yield shop
+
+
+@pytest.fixture
+def table(shop):
+    """The name of a new table."""
+    name = f"sales_{next(_table_numbers)}"
+    shop.execute(
+        f"CREATE TABLE {name} (id int PRIMARY KEY, customer_id int, amount numeric(10, 2), code text);"
+        f"INSERT INTO {name} SELECT i, i % 10, i, i FROM generate_series(1, 2000) i"
+    )
+    return name
+
+
+def add_sales_view(shop, table, columns="s.amount"):
+    sql = f"SELECT s.id, c.name, {columns} FROM shop.{table} s JOIN shop.customers c ON c.id = s.customer_id"
+    shop.set_views(customers=CUSTOMERS_SQL, **{table: sql})
+
+
+def assert_customers_advance(shop):
+    shop.execute("UPDATE customers SET name = name || '.' WHERE id = 3")
+    shop.wait_until_exact("customers")
+
+
+def test_rewrite_by_ddl_is_repaired_in_place(shop, table):
+    add_sales_view(shop, table)
+    shop.wait_until_exact()
+    builds, [generation] = shop.pipeline.list_builds(table), shop.pipeline.read_generations(table, "shop")
+    shop.execute(f"ALTER TABLE {table} ALTER amount TYPE numeric(10, 2) USING amount + (id % 100 = 0)::int")
+    shop.wait_until_exact()
+    assert shop.pipeline.read_generations(table, "shop") == [generation + 1]
+    assert shop.pipeline.list_builds(table) == builds
+
+
+def test_view_is_planned_again_when_a_column_gets_another_type(shop, table):
+    add_sales_view(shop, table)
+    shop.wait_until_exact()
+    shop.execute(
+        f"ALTER TABLE {table} ALTER amount TYPE numeric(14, 3) USING amount / 1000;"
+        f"DELETE FROM {table} WHERE id < 10; UPDATE {table} SET customer_id = 1 WHERE id > 1990"
+    )
+    shop.wait_until_exact()
+    assert_customers_advance(shop)
+
+
+def test_dropped_column_stops_only_its_view_until_it_returns(shop, table):
+    add_sales_view(shop, table)
+    shop.wait_until_exact()
+    rows = shop.read_rows(table)
+    shop.execute(f"ALTER TABLE {table} RENAME amount TO total; DELETE FROM {table} WHERE id < 10")
+    shop.pipeline.wait_for_status(table, "stale", "cannot be rebuilt")
+    assert_customers_advance(shop)
+    assert shop.read_rows(table) == rows
+    shop.execute(f"ALTER TABLE {table} RENAME total TO amount")
+    shop.wait_until_exact()
+
+
+def test_value_that_does_not_fit_stops_the_view_until_it_is_corrected(shop, table):
+    add_sales_view(shop, table)
+    shop.wait_until_exact()
+    shop.execute(f"UPDATE {table} SET amount = 'NaN' WHERE id = 7; DELETE FROM {table} WHERE id = 8")
+    shop.pipeline.wait_for(lambda: f"scan of shop.{table} is suspended" in shop.pipeline.log_path.read_text())
+    shop.pipeline.wait_for_status(table, "stale", "amount")
+    assert_customers_advance(shop)
+    generation = shop.pipeline.read_capture("shop").first_generation
+    shop.execute(f"UPDATE {table} SET amount = 1 WHERE id = 7")
+    shop.wait_until_exact()
+    assert shop.pipeline.read_generations(table, "shop") == [generation]
+    assert shop.pipeline.log_path.read_text().count(f"scan of shop.{table} is suspended") <= 2
+
+
+def test_gap_ends_a_scan_that_a_value_has_suspended(shop, table):
+    shop.execute(f"UPDATE {table} SET amount = 'NaN' WHERE id = 7")
+    add_sales_view(shop, table)
+    shop.pipeline.wait_for_status(table, "backfilling", "amount")
+    assert_customers_advance(shop)
+    with shop.pipeline.pause_role("capture"):
+        drop_slot(shop.url)
+        shop.execute(f"DELETE FROM {table} WHERE id = 7")
+    shop.wait_until_exact()
+
+
+def test_expression_recovers_when_its_row_is_corrected(shop, table):
+    shop.execute(f"UPDATE {table} SET code = 'first' WHERE id = 7")
+    add_sales_view(shop, table, "CAST(s.code AS INTEGER) AS code")
+    shop.pipeline.wait_for_status(table, "backfilling", "first")
+    shop.execute(f"UPDATE {table} SET code = '1' WHERE id = 7")
+    shop.wait_until_exact()
+
+    shop.execute(f"UPDATE {table} SET code = 'second' WHERE id = 9")
+    shop.pipeline.wait_for_status(table, "stale", "second")
+    shop.execute(f"UPDATE {table} SET code = '2' WHERE id = 9")
+    shop.wait_until_exact()
+
+
+def test_views_at_different_positions_are_repaired(shop, table):
+    add_sales_view(shop, table, "CAST(s.code AS INTEGER) AS code")
+    shop.set_views(**shop.views, codes=f"SELECT id, code FROM shop.{table}")
+    shop.wait_until_exact()
+    shop.execute(f"UPDATE {table} SET code = 'bad' WHERE id = 9; DELETE FROM {table} WHERE id < 5")
+    shop.pipeline.wait_for_status(table, "stale", "bad")
+    shop.execute(f"UPDATE {table} SET code = '0' WHERE id > 1900")
+    shop.wait_until_exact("codes")
+    with shop.pipeline.pause_role("capture"):
+        drop_slot(shop.url)
+        shop.execute(f"UPDATE {table} SET code = id WHERE id = 9 OR id > 1950")
+    shop.wait_until_exact()
+
+
+def test_view_that_has_stopped_is_the_donor_of_its_correction(shop, table):
+    add_sales_view(shop, table, "CAST(s.code AS INTEGER) AS code")
+    shop.wait_until_exact()
+    shop.execute(f"UPDATE {table} SET code = 'bad' WHERE id = 9; DELETE FROM {table} WHERE id < 5")
+    shop.pipeline.wait_for_status(table, "stale", "bad")
+    add_sales_view(shop, table, "s.code, s.amount")
+    shop.wait_until_exact()
+
+
+def test_unrelated_database_is_not_repaired_from(shop, tmp_path):
+    shop.set_views(customers=CUSTOMERS_SQL)
+    shop.pipeline.wait_for(lambda: len(shop.pipeline.read_views().catalog.definitions) == 1)
+    shop.wait_until_exact()
+    rows, [generation] = shop.read_rows("customers"), shop.pipeline.read_generations("customers", "shop")
+    original_url = shop.url
+    with PostgresServer(tmp_path / "postgres") as server:
+        shop.source_url = server.url
+        shop.set_views(**shop.views)
+        shop.pipeline.wait_for_status("customers", "stale", "repair cannot start")
+        assert shop.read_rows("customers") == rows
+
+        shop.source_url = original_url
+        shop.set_views(**shop.views)
+        assert_customers_advance(shop)
+        assert shop.pipeline.read_generations("customers", "shop") == [generation]
+
+        # A restored dump has the tables, and lower offsets.
+        shop.url = shop.source_url = server.url
+        shop.execute(f"{_CREATE_CUSTOMERS_SQL}; DELETE FROM customers WHERE id = 5")
+        shop.set_views(**shop.views)
+        shop.wait_until_exact()
+        assert shop.pipeline.read_generations("customers", "shop") == [generation + 1]
+        assert_customers_advance(shop)

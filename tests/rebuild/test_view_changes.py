@@ -1,0 +1,134 @@
+"""Views are added, edited and removed while the pipeline runs under load. The tests share one pipeline."""
+
+import pytest
+
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL, FreightEnvironment
+from crossfeed.testbed.freight.tables import FreightSize
+from crossfeed.testbed.load.generator import LoadRates
+from tests.pipeline.checks import SampleLog
+from tests.rebuild.support import ObservedPipeline
+
+ORDER_COUNT = 20_000
+NOTES_SQL = "SELECT order_id, note FROM erp.orders"
+RATES = LoadRates(orders=100, shipments=30)
+
+
+@pytest.fixture(scope="module")
+def environment():
+    size, shard_counts = FreightSize(ORDER_COUNT, 6_000), {"erp": 2}
+    with FreightEnvironment(size, shard_counts=shard_counts, extra_views={"notes": NOTES_SQL}) as environment:
+        yield environment
+
+
+@pytest.fixture(scope="module")
+def pipeline(environment):
+    with ObservedPipeline(environment.config_path) as pipeline:
+        for view_name in environment.views:
+            pipeline.wait_until_served(view_name, timeout_seconds=120)
+        yield pipeline
+
+
+def count_egress(environment, source):
+    return sum(proxy.get_byte_counts().from_server for proxy in environment.proxies[source])
+
+
+def change_views(environment, pipeline, **views):
+    """Reload with `views`, of which None removes one, and wait until each has its new build only."""
+    old_builds = {name: pipeline.list_builds(name) for name in views}
+    environment.views = {name: sql for name, sql in (environment.views | views).items() if sql}
+    environment.write_config()
+    assert pipeline.reload()
+    for name, sql in views.items():
+        pipeline.wait_for(lambda name=name: not set(old_builds[name]) & set(pipeline.list_builds(name)))
+        if sql:
+            pipeline.wait_until_served(name, timeout_seconds=60)
+
+
+def test_view_over_mirrored_columns_reads_no_rows(environment, pipeline):
+    egress = {source: count_egress(environment, source) for source in ("erp", "tms")}
+    change_views(
+        environment,
+        pipeline,
+        cities="SELECT s.city, o.amount FROM tms.shipments s JOIN erp.orders o USING (order_id)",
+        from_two_views="SELECT amount, note FROM erp.orders",
+    )
+    # A scan of the keys alone would take 14 bytes an order, and 22 a shipment.
+    assert count_egress(environment, "erp") - egress["erp"] < 10 * ORDER_COUNT
+    assert count_egress(environment, "tms") - egress["tms"] < 15 * 6_000
+    SampleLog(environment, pipeline).check_all()
+
+
+def test_new_column_is_fetched_alone(environment, pipeline):
+    egress = count_egress(environment, "erp")
+    change_views(environment, pipeline, notes="SELECT order_id, note, item_count FROM erp.orders")
+    # The note alone has 80 bytes.
+    assert count_egress(environment, "erp") - egress < 50 * ORDER_COUNT
+    pipeline.wait_for(lambda: pipeline.query("SELECT item_count FROM notes LIMIT 1"))
+    SampleLog(environment, pipeline).check_all()
+
+
+def test_views_are_added_renamed_and_edited_under_load(environment, pipeline):
+    log, worker_processes = SampleLog(environment, pipeline), pipeline.get_role_processes()["worker"]
+    edited_sql = FREIGHT_VIEW_SQL.replace(
+        "r.rate", "r.rate, o.status, s.scan_count, t.credit_limit, r.contract"
+    )
+    with environment.create_load(RATES):
+        before = log.read_view("freight")
+        log.samples.clear()
+        change_views(
+            environment,
+            pipeline,
+            freight=edited_sql,
+            notes=None,
+            renamed_notes=environment.views["notes"],
+            mixed="SELECT amount, note, reference FROM erp.orders WHERE order_id % 3 = 0",
+        )
+        pipeline.wait_for(lambda: pipeline.query("SELECT contract FROM freight LIMIT 1"))
+        for view_name in ("freight", "renamed_notes", "mixed"):
+            log.read_new_versions(view_name, 2)
+    log.check_all()
+    after = log.samples[0]
+    assert after.version > before.version
+    assert all(after.positions[key] >= position for key, position in before.positions.items())
+    assert pipeline.get_role_processes()["worker"] == worker_processes
+    assert not any(record.repair_counts for record in pipeline.read_views().records.values())
+
+
+@pytest.mark.parametrize(
+    "addition",
+    ["[views", '[views.bad]\nsql = "SELECT missing FROM erp.orders"', "[cluster]\nstandby_count = 1"],
+)
+def test_bad_configuration_changes_nothing(environment, pipeline, addition):
+    catalog = pipeline.read_views().catalog
+    environment.write_config(addition)
+    assert not pipeline.reload()
+    environment.write_config()
+    assert pipeline.read_views().catalog == catalog
+
+
+def test_restarted_node_ignores_a_file_that_was_not_accepted(environment, pipeline):
+    log = SampleLog(environment, pipeline)
+    environment.write_config("[views")
+    with environment.create_load(RATES):
+        pipeline.kill_role("worker")
+        log.read_new_versions("freight", 5)
+    environment.write_config()
+    log.check_all()
+
+
+def test_source_is_released_when_it_is_removed_and_loaded_when_it_returns(environment, pipeline):
+    views = {"freight": None, "cities": None, "from_two_views": None, "renamed_notes": None, "mixed": None}
+    environment.views = {"tiers": "SELECT customer_id, tier FROM crm.tiers"}
+    environment.write_config()
+    text = environment.config_path.read_text()
+    environment.config_path.write_text(
+        text[: text.index("[sources.erp]")] + text[text.index("[sources.tms]") :]
+    )
+    assert pipeline.reload()
+    pipeline.wait_for(lambda: len(pipeline.get_role_processes()["capture"]) == 3)
+    assert not any(map(pipeline.list_builds, views))
+    assert pipeline.read_capture("erp").checkpoint is None
+
+    change_views(environment, pipeline, notes=NOTES_SQL)
+    assert pipeline.read_generations("notes", "erp") == [2, 2]
+    SampleLog(environment, pipeline).check_all()
