@@ -6,7 +6,7 @@ from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL, FreightEnvir
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from tests.pipeline.checks import SampleLog
-from tests.rebuild.support import ObservedPipeline
+from tests.rebuild.support import ObservedPipeline, count_egress
 
 ORDER_COUNT = 20_000
 NOTES_SQL = "SELECT order_id, note FROM erp.orders"
@@ -26,10 +26,6 @@ def pipeline(environment):
         for view_name in environment.views:
             pipeline.wait_until_served(view_name, timeout_seconds=120)
         yield pipeline
-
-
-def count_egress(environment, source):
-    return sum(proxy.get_byte_counts().from_server for proxy in environment.proxies[source])
 
 
 def change_views(environment, pipeline, **views):

@@ -1,0 +1,218 @@
+"""Prints the figures in docs/repair.md and docs/changing-views.md.
+
+python -m tests.rebuild.measure repair|delta-repair|new-view ROW_COUNT
+"""
+
+import sys
+import tempfile
+import threading
+import time
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import obstore.store
+import psycopg
+import pyarrow as pa
+import pymongo
+import valkey
+from deltalake import DeltaTable, write_deltalake
+
+from crossfeed.testbed.benchmark.clients import PositionPoller
+from crossfeed.testbed.benchmark.lag import find_seen_times, read_commits, summarize_latencies
+from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.freight.tables import ORDERS, SHIPMENTS, TIERS, FreightSize
+from crossfeed.testbed.load.generator import LoadRates
+from crossfeed.testbed.oracle import read_sample
+from crossfeed.testbed.proxy import Proxy
+from crossfeed.testbed.record import METADATA_COLUMNS, annotate_rows
+from crossfeed.testbed.servers import MinioServer
+from crossfeed.testbed.stores import STORE_WRITERS
+from crossfeed.testbed.stores.base import Statement
+from tests.pipeline.checks import wait_until
+from tests.rebuild.support import ObservedPipeline, count_egress, drop_slot
+
+CHANGED_SHARE = 0.001
+TIMEOUT_SECONDS = 900
+_CHANGES = {
+    "orders": ("amount", "(amount + 1)::DECIMAL(12, 2)"),
+    "shipments": ("city", "'Elsewhere'"),
+    "tiers": ("tier", "'iridium'"),
+}
+_NEW_VIEW_SQL = """
+SELECT o.order_id, o.amount * r.rate AS cost, s.city, t.tier FROM erp.orders o
+LEFT JOIN tms.shipments s ON s.order_id = o.order_id
+LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id
+LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id
+"""
+
+
+def break_log(source, url):
+    if source == "erp":
+        drop_slot(url)
+    elif source == "tms":
+        with pymongo.MongoClient(url) as client:
+            client.get_default_database().shipments.aggregate([{"$out": "shipments"}])
+    else:
+        with valkey.from_url(url) as client:
+            client.execute_command("CLIENT", "KILL", "TYPE", "replica")
+            client.config_set("repl-backlog-ttl", 1)
+            wait_until(lambda: not client.info("replication")["repl_backlog_active"])
+            client.config_set("repl-backlog-ttl", 3600)
+
+
+def change_random_rows(environment, table):
+    """Update half of a random `CHANGED_SHARE` of the rows and delete the rest, and tell the oracle."""
+    (column, value), [url] = _CHANGES[table.name], environment.dataset.urls[table.source]
+    row_count = round(CHANGED_SHARE * environment.size.get_row_count(table.name))
+    with environment.record.connect() as connection:
+        rows = connection.sql(
+            f"SELECT * EXCLUDE ({', '.join(METADATA_COLUMNS)}) REPLACE ({value} AS {column}) "
+            f"FROM history.{table.name} USING SAMPLE reservoir({row_count} ROWS) REPEATABLE (1)"
+        ).to_arrow_table()
+    is_deleted = np.arange(row_count) % 2 == 0
+    statements = [
+        Statement(rows.filter(is_deleted).to_pylist(), [], ()),
+        Statement([], rows.filter(~is_deleted).to_pylist(), (column,)),
+    ]
+    with closing(STORE_WRITERS[table.name](url)) as writer:
+        token = writer.commit_transaction(statements)
+    environment.record.append_rows(table.name, annotate_rows(rows, 0, 1, is_deleted, token=token))
+    if table is ORDERS:
+        with psycopg.connect(url) as connection:
+            [(lsn,)] = connection.execute("SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint")
+        environment.record.append_commit_lsns(0, [(token, lsn)])
+
+
+def check_view(environment, pipeline, view_name):
+    with pipeline.connect() as connection, environment.open_oracle() as oracle:
+        oracle.check_sample(read_sample(connection, view_name, fetch_rows=False))
+
+
+def wait_for_repair(pipeline, view_name, source):
+    """Return the seconds until the view is served in generation 2."""
+    started_at = time.monotonic()
+    wait_until(lambda: pipeline.read_generations(view_name, source) == [2], TIMEOUT_SECONDS)
+    return time.monotonic() - started_at
+
+
+def print_repair(source, load_bytes, repair_bytes, seconds):
+    share = repair_bytes / load_bytes
+    print(
+        f"{source}: load {load_bytes:,} B, repair {repair_bytes:,} B ({share:.1%}) in {seconds:.1f} s, exact"
+    )
+
+
+def measure_repair(order_count):
+    size = FreightSize(order_count, order_count * 3 // 10)
+    with FreightEnvironment(size) as environment, ObservedPipeline(environment.config_path) as pipeline:
+        pipeline.wait_until_served("freight", timeout_seconds=TIMEOUT_SECONDS)
+        load_bytes = {source: count_egress(environment, source) for source in environment.proxies}
+        for table in (ORDERS, SHIPMENTS, TIERS):
+            source = table.source
+            [proxy], [url] = environment.proxies[source], environment.dataset.urls[source]
+            proxy.cut()
+            break_log(source, url)
+            change_random_rows(environment, table)
+            start_bytes = count_egress(environment, source)
+            proxy.restore()
+            seconds = wait_for_repair(pipeline, "freight", source)
+            repair_bytes = count_egress(environment, source) - start_bytes
+            check_view(environment, pipeline, "freight")
+            print_repair(source, load_bytes[source], repair_bytes, seconds)
+
+
+def measure_delta_repair(row_count):
+    random = np.random.default_rng(1)
+    rows = pa.table({"id": np.arange(row_count), "rate": random.integers(10**6, size=row_count)})
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        MinioServer(Path(directory) / "minio") as server,
+        Proxy(server.port) as proxy,
+    ):
+        options = {key: value for key, value in server.options.items() if key != "client_options"}
+        options["allow_http"] = "true"
+        url, feed = f"{server.url}/lake/rates", {"delta.enableChangeDataFeed": "true"}
+        write_deltalake(url, rows, storage_options=options, configuration=feed)
+        settings = options | {"endpoint": proxy.rewrite_url(server.endpoint)}
+        pipeline = ObservedPipeline(Path(directory) / "crossfeed.toml")
+        pipeline.config_path.write_text(
+            f'storage.url = "data"\nviews.rates.sql = "SELECT * FROM lake.rates"\n[sources.lake]\n'
+            f'type = "delta"\nurls = ["{server.url}/lake"]\ntables.rates.primary_key = ["id"]\n'
+            + "".join(f'storage_options.{key} = "{value}"\n' for key, value in settings.items())
+        )
+        with pipeline:
+            pipeline.wait_until_served("rates", timeout_seconds=TIMEOUT_SECONDS)
+            load_bytes = proxy.get_byte_counts().from_server
+            proxy.cut()
+            table = DeltaTable(url, storage_options=options)
+            table.delete(f"rate < {CHANGED_SHARE / 2 * 10**6:.0f}")
+            table.update({"rate": "0"}, predicate=f"rate < {CHANGED_SHARE * 10**6:.0f}")
+            store = obstore.store.from_url(url, **server.options)
+            store.delete([item["path"] for item in store.list("_change_data").collect()])
+            start_bytes = proxy.get_byte_counts().from_server
+            proxy.restore()
+            seconds = wait_for_repair(pipeline, "rates", "lake")
+            repair_bytes = proxy.get_byte_counts().from_server - start_bytes
+            rates = rows["rate"].to_numpy()
+            expected = (
+                (rates >= CHANGED_SHARE / 2 * 10**6).sum(),
+                rates[rates >= CHANGED_SHARE * 10**6].sum(),
+            )
+            assert pipeline.query("SELECT count(*), sum(rate) FROM rates") == [expected]
+            print_repair("lake", load_bytes, repair_bytes, seconds)
+
+
+def measure_new_view(order_count):
+    """Alternate windows in which a view is added with windows of 20 s in which none is."""
+    size, rates = FreightSize(order_count, order_count * 3 // 10), LoadRates(5000, 1500, 50, 1, None)
+    with FreightEnvironment(size) as environment, ObservedPipeline(environment.config_path) as pipeline:
+        pipeline.wait_until_served("freight", timeout_seconds=TIMEOUT_SECONDS)
+        poller, stop_event, windows = PositionPoller(pipeline), threading.Event(), []
+
+        def measure_window(label, run_window):
+            start_time, start_bytes = (
+                time.time(),
+                {s: count_egress(environment, s) for s in environment.proxies},
+            )
+            run_window()
+            seconds = time.time() - start_time
+            egress = {s: round((count_egress(environment, s) - n) / seconds) for s, n in start_bytes.items()}
+            windows.append((label, start_time, start_time + seconds, egress))
+
+        def set_views(**views):
+            environment.views = {"freight": environment.views["freight"], **views}
+            environment.write_config()
+            assert pipeline.reload()
+            for name in views:
+                pipeline.wait_until_served(name, timeout_seconds=TIMEOUT_SECONDS)
+
+        threading.Thread(target=poller.run_requests, args=[stop_event], daemon=True).start()
+        with environment.create_load(rates):
+            for index in range(3):
+                set_views()
+                time.sleep(5)
+                measure_window("no change", lambda: time.sleep(20))
+                measure_window("new view", lambda index=index: set_views(**{f"costs_{index}": _NEW_VIEW_SQL}))
+        with environment.open_oracle() as oracle:
+            pipeline.wait_until_served("freight", oracle.get_last_positions())
+        stop_event.set()
+        check_view(environment, pipeline, "costs_2")
+        with environment.record.connect() as connection:
+            commits = read_commits(connection, ORDERS, 0)
+        lags = find_seen_times(commits, poller.observations) - commits.times
+        for label, start_time, end_time, egress in windows:
+            lag = summarize_latencies(lags[(commits.times >= start_time) & (commits.times < end_time)])
+            print(
+                f"{label}: {end_time - start_time:.1f} s, lag p50 {lag.p50_seconds:.2f} s, "
+                f"p99 {lag.p99_seconds:.2f} s, max {lag.max_seconds:.2f} s, bytes/s {egress}"
+            )
+
+
+if __name__ == "__main__":
+    measurements = {
+        "repair": measure_repair,
+        "delta-repair": measure_delta_repair,
+        "new-view": measure_new_view,
+    }
+    measurements[sys.argv[1]](int(sys.argv[2]))
