@@ -159,7 +159,7 @@ def measure_delta_repair(row_count):
                 (rates >= CHANGED_SHARE / 2 * 10**6).sum(),
                 rates[rates >= CHANGED_SHARE * 10**6].sum(),
             )
-            assert pipeline.query("SELECT count(*), sum(rate) FROM rates") == [expected]
+            assert pipeline.query("SELECT count(*), sum(rate) FROM rates") == [tuple(map(int, expected))]
             print_repair("lake", load_bytes, repair_bytes, seconds)
 
 

@@ -20,7 +20,6 @@ from crossfeed.model.types import quote_identifier
 from crossfeed.sources.base import LogBatch, ShardContext, SourceSession
 
 BATCH_BYTE_COUNT = 32 << 20
-RELOAD_HINT = "Crossfeed must load the table again: start the pipeline with empty storage."
 
 
 def resolve_primary_key(
@@ -59,7 +58,7 @@ def check_column_types(
             problem = f"has the type {actual_type}" if actual_type else "is missing or unsupported"
             raise error_type(
                 f"{label}: column {column.name!r} {problem}, but {column.type} is expected",
-                f"Restore the column. Otherwise, {RELOAD_HINT}",
+                "Restore the column, or remove it from the views.",
             )
 
 

@@ -29,7 +29,7 @@ from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.diff import TableDiff, find_members
 from crossfeed.sources.clickhouse.queries import ROW_HASH, SLOT_COUNT, TableQueries
 from crossfeed.sources.clickhouse.state import RowIndex, decode_state, encode_snapshot, encode_updates
-from crossfeed.sources.warehouse import RELOAD_HINT, PollingSession, group_changes
+from crossfeed.sources.warehouse import PollingSession, group_changes
 
 # Replaying an update copies the index, so their number bounds the time to open a session.
 _MAX_UPDATE_COUNT = 200
@@ -172,7 +172,6 @@ def _restore_indexes(label: str, request: SessionRequest) -> dict[str, RowIndex]
     token = msgspec.msgpack.decode(request.checkpoint.resume_token, type=_ResumeToken)
     if {name: index.digest for name, index in indexes.items()} != token.digests:
         raise LogGapError(
-            f"{label}: the stored row hashes do not match position {request.checkpoint.position.text}",
-            RELOAD_HINT,
+            f"{label}: the stored row hashes do not match position {request.checkpoint.position.text}"
         )
     return indexes

@@ -20,7 +20,6 @@ from pyarrow.fs import FileSelector, FileType
 from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import ShardContext
-from crossfeed.sources.warehouse import RELOAD_HINT
 
 _DEFAULT_CLIENT_OPTIONS = {"connect_timeout": "5s", "read_timeout": "5s", "timeout": "5m", "max_retries": "1"}
 _FINGERPRINT_BYTE_COUNT = 512
@@ -118,7 +117,7 @@ class TableDirectory:
             raise LogGapError(
                 f"{self.label} lacks a file that capture needs, because VACUUM, log cleanup or a deletion "
                 f"removed it: {self._format_error(error)}",
-                f"{RELOAD_HINT} Keep the table's retention periods longer than any outage.",
+                "Keep the table's retention periods longer than any outage.",
             ) from None
         except (
             pa.ArrowException,

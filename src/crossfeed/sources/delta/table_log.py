@@ -6,13 +6,12 @@ import msgspec
 from deltalake import DeltaTable
 
 from crossfeed.model.changes import Changes
-from crossfeed.model.errors import DataError, LogGapError
+from crossfeed.model.errors import LogGapError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.consolidation import check_snapshot_keys, read_net_changes
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.delta.snapshot import Snapshot
-from crossfeed.sources.warehouse import RELOAD_HINT
 
 
 class TableCursor(msgspec.Struct, frozen=True):
@@ -83,7 +82,7 @@ class TableLog:
         if self.cursor and snapshot.table_id != self.cursor.table_id:
             raise self._build_replaced_error(f"its id is {snapshot.table_id}, not {self.cursor.table_id}")
         snapshot.check_feed(LogGapError)
-        snapshot.check_columns(self.table, DataError)
+        snapshot.check_columns(self.table, LogGapError)
         return snapshot
 
     def _confirm_commit(self, version: int, fingerprint: str | None) -> bool:
@@ -104,11 +103,10 @@ class TableLog:
     def _check_identities(self, identities: dict[str, str]) -> None:
         for name, identity in identities.items():
             if self.cursor and self.cursor.column_identities.get(name, identity) != identity:
-                raise DataError(
+                raise LogGapError(
                     f"{self.directory.label}: column {name!r} was replaced by another column of that name, "
-                    "which changes its values without feed rows",
-                    RELOAD_HINT,
+                    "which changes its values without feed rows"
                 )
 
     def _build_replaced_error(self, evidence: str) -> LogGapError:
-        return LogGapError(f"{self.directory.label} was deleted and recreated: {evidence}", RELOAD_HINT)
+        return LogGapError(f"{self.directory.label} was deleted and recreated: {evidence}")

@@ -180,8 +180,7 @@ class Client:
         if error.code in (_CHANGE_STREAM_HISTORY_LOST, _CHANGE_STREAM_FATAL_ERROR):
             return LogGapError(
                 f"{self.label}: the oplog no longer continues from the stored position: {reason}",
-                "Load the source again. To survive longer outages, raise minRetentionHours with "
-                "replSetResizeOplog.",
+                "To survive longer outages, raise minRetentionHours with replSetResizeOplog.",
             )
         if error.code in (_SNAPSHOT_TOO_OLD, _SNAPSHOT_UNAVAILABLE):
             return SnapshotUnavailableError(f"{self.label}: {reason}")

@@ -17,7 +17,7 @@ from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time, to_timestamp
 from crossfeed.sources.mongodb.decoder import DdlEvent
 
-_RELOAD_HINT = "Point the URL at the original replica set, or load the source again."
+_URL_HINT = "Check that the URL names the same replica set as before."
 
 
 class CollectionState(msgspec.Struct, frozen=True):
@@ -68,7 +68,7 @@ class History:
             raise LogGapError(
                 f"{self._client.label}: collection {event.description['namespace']['coll']!r} was renamed "
                 f"to {name!r} at {format_cluster_time(event.time)}, and its documents are not in the log",
-                "Load the source again. Replace a collection's contents with writes or $merge, "
+                "To avoid a repair, replace a collection's contents with writes or $merge, "
                 "instead of renameCollection or $out.",
             )
         name = self._get_captured_name(event.description["namespace"], event.time)
@@ -95,7 +95,7 @@ class History:
             raise LogGapError(
                 f"{self._client.label}: collection {min(self._unexplained)!r} is not the one that was "
                 "captured, and the oplog has no drop of it, so this is a different replica set or database",
-                _RELOAD_HINT,
+                _URL_HINT,
             )
         return not self._unexplained
 
@@ -110,7 +110,7 @@ class History:
             raise LogGapError(
                 f"{self._client.label}: the oplog lacks the change captured at "
                 f"{format_cluster_time(event_time)}, so this is a different replica set or a restored backup",
-                _RELOAD_HINT,
+                _URL_HINT,
             )
 
     def _is_event_missing(self, event_time: int) -> bool:

@@ -16,7 +16,7 @@ from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
 
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import LogGapError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.postgres.catalog import (
     Catalog,
@@ -30,8 +30,6 @@ from crossfeed.sources.postgres.pgoutput import Relation
 from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION
 from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
 from crossfeed.sources.postgres.types import find_enum_type
-
-RELOAD_HINT = "Start the pipeline with an empty storage directory to load the table again."
 
 # Creating or attaching a partition modifies no catalog row that is visible before its commit.
 _PARTITION_LOCKS_QUERY = """
@@ -126,10 +124,9 @@ class SchemaMonitor:
         current = connection.query(_PUBLISHED_COLUMNS_QUERY, [relation.oid, has_generated_columns])
         for index, column in enumerate(relation.columns):
             if column.name in column_names and current[index : index + 1] != [(column.name,)]:
-                raise DataError(
+                raise LogGapError(
                     f"{connection.context.label}: table {relation.name} was altered, and another column "
-                    f"may have had the name {column.name!r}",
-                    RELOAD_HINT,
+                    f"may have had the name {column.name!r}"
                 )
 
     def _refresh_catalog(self, connection: Connection) -> None:
@@ -161,10 +158,9 @@ class SchemaMonitor:
                 connection, old.tables[table.name], new.tables[table.name]
             )
             if cause:
-                raise DataError(
+                raise LogGapError(
                     f"{connection.context.label}: table {table.name!r} changed in a way that the log "
-                    f"does not describe: {cause}",
-                    RELOAD_HINT,
+                    f"does not describe: {cause}"
                 )
             old_columns, new_columns = old.tables[table.name].columns, new.tables[table.name].columns
             if any(old_columns[name].xmin != new_columns[name].xmin for name in column_names):

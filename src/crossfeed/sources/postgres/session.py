@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from crossfeed.model.changes import Changes, concatenate_changes
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import LogGapError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, SourceSession, StateUpdate
@@ -20,7 +20,7 @@ from crossfeed.sources.postgres.pgoutput import Messages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import is_published, update_publication
 from crossfeed.sources.postgres.replication import MAX_BATCH_BYTES, ReplicationStream, connect_replication
-from crossfeed.sources.postgres.schema_changes import RELOAD_HINT, CapturedSchema, SchemaMonitor
+from crossfeed.sources.postgres.schema_changes import CapturedSchema, SchemaMonitor
 from crossfeed.sources.postgres.table_log import IndexedMessages, TableLog
 from crossfeed.sources.postgres.transactions import (
     Snapshot,
@@ -245,9 +245,7 @@ class PostgresSession(SourceSession):
         known_oids = {relation.oid for table in catalog.tables.values() for relation in table.relations}
         for _, relation in indexed.relations:
             if relation.oid not in known_oids and not self._is_published(relation.oid):
-                raise DataError(
-                    f"{self._context.label}: partition {relation.name} was detached or dropped", RELOAD_HINT
-                )
+                raise LogGapError(f"{self._context.label}: partition {relation.name} was detached or dropped")
 
     def _check_altered_tables(self, indexed: IndexedMessages) -> None:
         schema = self._monitor.schema

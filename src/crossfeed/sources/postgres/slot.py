@@ -15,9 +15,8 @@ from crossfeed.sources.postgres.names import get_object_name
 from crossfeed.sources.postgres.transactions import format_lsn, parse_lsn
 
 _FAILOVER_SLOTS_VERSION = 170000
-_RELOAD_HINT = "Changes may be missing. Start the pipeline with an empty storage directory to load it again."
 _FAILOVER_HINT = (
-    f"{_RELOAD_HINT} To survive a failover, set sync_replication_slots on the standby and "
+    "To survive a failover, set sync_replication_slots on the standby and "
     "synchronized_standby_slots on the primary (PostgreSQL 17 or later)."
 )
 
@@ -55,7 +54,7 @@ def check_log_identity(label: str, stored: LogIdentity, lsn: int, current: LogId
         raise LogGapError(
             f"{label}: the server has system identifier {current.system_identifier}, but the checkpoint is "
             f"from {stored.system_identifier}",
-            f"Check that the source's URL names the same server as before. {_RELOAD_HINT}",
+            "Check that the source's URL names the same server as before.",
         )
     current_ends = current.timeline_ends | {current.timeline: end_lsn}
     has_same_ancestors = stored.timeline_ends.items() <= current.timeline_ends.items()
@@ -82,14 +81,13 @@ def check_slot(connection: Connection, lsn: int) -> int:
     if slot["wal_status"] == "lost" or slot.get("invalidation_reason"):
         raise LogGapError(
             f"{prefix} is lost ({slot.get('invalidation_reason') or 'wal_removed'})",
-            f"{_RELOAD_HINT} Raise max_slot_wal_keep_size and idle_replication_slot_timeout to prevent this.",
+            "Raise max_slot_wal_keep_size and idle_replication_slot_timeout to prevent this.",
         )
     confirmed_lsn = slot["confirmed_flush_lsn"]
     if slot["plugin"] != "pgoutput" or confirmed_lsn is None or parse_lsn(confirmed_lsn) > lsn:
         raise LogGapError(
             f"{prefix} continues from {confirmed_lsn}, past the checkpoint {format_lsn(lsn)}: it was "
-            "recreated, or another client has advanced it",
-            _RELOAD_HINT,
+            "recreated, or another client has advanced it"
         )
     return parse_lsn(confirmed_lsn)
 
@@ -107,8 +105,7 @@ def check_last_transaction(connection: Connection, lsn: int, last_begin: bytes) 
     if connection.query(_LAST_BEGIN_QUERY, parameters, LONG_TIMEOUT_SECONDS) != expected:
         raise LogGapError(
             f"{connection.context.label}: the server's log has diverged between {format_lsn(confirmed_lsn)} "
-            f"and the checkpoint {format_lsn(lsn)}, as it does when a snapshot is restored",
-            _RELOAD_HINT,
+            f"and the checkpoint {format_lsn(lsn)}, as it does when a snapshot is restored"
         )
 
 

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from crossfeed.model.changes import Changes, Operation
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import LogGapError
 from crossfeed.sources.postgres import kernels
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, list_distinct_texts
@@ -109,14 +109,14 @@ class TableLog:
                 continue
             texts = list_distinct_texts(fields, self.decoder.column_types[name])
             if renamed := set(texts) - set(enum_type.enum_labels.values()):
-                raise DataError(
+                raise LogGapError(
                     f"{self.decoder.label}: enum value {min(renamed)!r} of column {name!r} of table "
                     f"{table_name!r} was renamed"
                 )
 
     def _check_truncation(self, remaining_oids: set[int]) -> None:
         if remaining_oids:
-            raise DataError(
+            raise LogGapError(
                 f"{self.decoder.label}: a partition of table {self.decoder.table.name!r} was truncated, "
                 "and the log does not list the rows that it had"
             )
@@ -161,7 +161,7 @@ class TableLog:
                 layout[fields[name]] = column_index
                 continue
             if name not in self.new_columns:
-                raise DataError(f"{self.decoder.label}: column {name!r} of table {relation.name} {problem}")
+                raise LogGapError(f"{self.decoder.label}: column {name!r} of table {relation.name} {problem}")
         return layout
 
     def _split(
