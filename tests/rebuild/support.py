@@ -28,8 +28,6 @@ class ObservedPipeline(Pipeline):
         before = count_outcomes()
         self.get_role_processes()["supervisor"][0].send_signal(signal.SIGHUP)
         wait_until(lambda: count_outcomes() != before)
-        if count_outcomes()[0] > before[0]:
-            self.kill_role("gateway")  # GATEWAY
         return count_outcomes()[0] > before[0]
 
     def query(self, sql, *parameters):
