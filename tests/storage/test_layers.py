@@ -137,3 +137,23 @@ def test_compaction_bounds_layers_space_and_write_amplification():
 def test_backlog_of_layers_is_merged_at_once():
     layers = [create_layer(10_000_000)] + [create_layer(10, 10)] * 5000
     assert choose_layers_to_merge(layers) == (1, len(layers))
+
+
+def test_merge_of_many_small_pieces_reads_each_object_once(tmp_path):
+    read_names = []
+
+    class RecordingStore(LocalObjectStore):
+        def get(self, name, offset=0, size=None):
+            read_names.append(name)
+            return super().get(name, offset, size)
+
+    store, layers = RecordingStore(tmp_path), []
+    for index in range(5):
+        writer = LayerWriter(store, f"step{index}", PartitionRange())
+        for relation in ("mirror", "stage", "view"):
+            rows = pa.Table.from_pylist([dict.fromkeys(SCHEMA.names, index)], SCHEMA)
+            writer.add_tables(relation, PieceKind.INSERTED, [rows])
+        layers.append(writer.finish())
+    merged = merge_layers(store, layers, PartitionRange(), "merged", has_older_layers=False)
+    assert sorted(read_names) == [f"step{index}-0" for index in range(5)]
+    assert read_rows(store, [merged], PartitionRange()) == [(index,) * 5 for index in range(5)]

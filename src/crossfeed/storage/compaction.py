@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import accumulate
 
 from crossfeed.model.partitions import PartitionRange
-from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind, prefetch_layers
 from crossfeed.storage.object_store import ObjectStore
 
 _MAX_LAYER_COUNT = 96
@@ -51,8 +51,10 @@ def merge_layers(
 ) -> Layer:
     """Write the net effect of consecutive `layers` on `partitions`, and return its pieces."""
     writer = LayerWriter(store, name_prefix, partitions)
-    for relation in sorted({piece.relation for layer in layers for piece in layer}):
-        fold = LayerFold(store, layers, relation, partitions)
+    ranges = {piece.relation: partitions for layer in layers for piece in layer}
+    prefetched = prefetch_layers(store, layers, ranges)
+    for relation in sorted(ranges):
+        fold = LayerFold(store, layers, relation, partitions, prefetched)
         writer.add_tables(relation, PieceKind.INSERTED, fold.read_inserted())
         writer.add_tables(relation, PieceKind.DELETED, fold.read_deleted())
         for patches in fold.get_patches() if has_older_layers else ():

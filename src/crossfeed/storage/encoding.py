@@ -64,8 +64,8 @@ def _verify_checksum(data: bytes, checksum: int, object_name: str) -> None:
         raise TransientError(f"the object {object_name} is corrupt: its checksum does not match")
 
 
-def read_table(store: ObjectStore, extent: Extent) -> pa.Table:
-    data = store.get(extent.object_name, extent.offset, extent.size)
+def read_table(store: ObjectStore, extent: Extent, prefetched: bytes | None = None) -> pa.Table:
+    data = prefetched or store.get(extent.object_name, extent.offset, extent.size)
     _verify_checksum(data, extent.checksum, extent.object_name)
     return deserialize_table(data)
 

@@ -5,7 +5,7 @@ step writes one layer, and compaction replaces consecutive layers by their net e
 """
 
 import functools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
 
 import msgspec
@@ -21,6 +21,7 @@ from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
 from crossfeed.storage.object_store import ObjectStore
+from crossfeed.storage.prefetch import prefetch_extents
 
 _MAX_PIECE_ROW_COUNT = 500_000
 _TARGET_PIECE_SIZE = 16 << 20
@@ -92,17 +93,32 @@ class LayerWriter:
             self._builder = ObjectBuilder(f"{self._name_prefix}-{len(self._pieces)}")
 
 
+def prefetch_layers(
+    store: ObjectStore, layers: Sequence[Layer], ranges: Mapping[str, PartitionRange]
+) -> dict[Extent, bytes]:
+    """Read the small pieces that folds of `layers` need. `ranges` has the partitions of each relation."""
+    pieces = (piece for layer in layers for piece in layer if piece.relation in ranges)
+    return prefetch_extents(store, (p.extent for p in pieces if p.partitions.overlaps(ranges[p.relation])))
+
+
 class LayerFold:
     """The net effect of consecutive `layers` on the `partitions` of one relation.
 
     Layers are read newest first. Each deleted key cancels the nearest earlier insert of that key, so
-    memory holds only the keys that are not cancelled yet and the newest patches, never the rows.
+    memory holds only the keys that are not cancelled yet and the newest patches, never all rows.
+    Folds of several relations save requests by sharing the result of `prefetch_layers` as `prefetched`.
     """
 
     def __init__(
-        self, store: ObjectStore, layers: Sequence[Layer], relation: str, partitions: PartitionRange
+        self,
+        store: ObjectStore,
+        layers: Sequence[Layer],
+        relation: str,
+        partitions: PartitionRange,
+        prefetched: Mapping[Extent, bytes] | None = None,
     ) -> None:
         self._store = store
+        self._prefetched = prefetched or prefetch_layers(store, layers, {relation: partitions})
         self._relation = relation
         self._partitions = partitions
         self._pieces = [
@@ -145,7 +161,7 @@ class LayerFold:
             )
 
     def _read_piece(self, piece: Piece) -> pa.Table:
-        table = read_table(self._store, piece.extent)
+        table = read_table(self._store, piece.extent, self._prefetched.get(piece.extent))
         is_all_needed = piece.kind == PieceKind.PATCHES or self._partitions.contains(piece.partitions)
         return table if is_all_needed else self._partitions.filter_rows(table)
 

@@ -1,17 +1,18 @@
 """A dataflow, tied to the stored versions of its view."""
 
 from collections import defaultdict
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 
 from crossfeed.cluster.messages import ReplicaId, RunStep, StepDone
 from crossfeed.engine.dataflow import Channel, Dataflow, Message
+from crossfeed.engine.relation import Relation
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
-from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.segments import read_changes
@@ -93,15 +94,18 @@ class Replica:
             parts[channel].append(changes.select_columns(self._columns[channel[0]]))
         return {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}
 
-    def _fold_layers(self, layers: Sequence[Layer], relation_name: str) -> LayerFold:
-        return LayerFold(self._store, layers, relation_name, self._dataflow.get_held_range(relation_name))
+    def _fold_layers(self, layers: Sequence[Layer]) -> Iterator[tuple[Relation, LayerFold]]:
+        ranges = {name: self._dataflow.get_held_range(name) for name in self._dataflow.relations}
+        prefetched = prefetch_layers(self._store, layers, ranges)
+        for name, relation in self._dataflow.relations.items():
+            yield relation, LayerFold(self._store, layers, name, ranges[name], prefetched)
 
     def _load_layers(self, layers: Sequence[Layer]) -> None:
         self._dataflow = self._create_dataflow()
         self._head, self._uncommitted_head = ManifestRef(), None
         try:
-            for name, relation in self._dataflow.relations.items():
-                for rows in self._fold_layers(layers, name).read_all_rows():
+            for relation, fold in self._fold_layers(layers):
+                for rows in fold.read_all_rows():
                     relation.load_rows(rows)
         except BaseException:
             self._dataflow = self._create_dataflow()
@@ -109,8 +113,7 @@ class Replica:
 
     def _apply_layers(self, layers: Sequence[Layer]) -> None:
         self.has_run_last_version = False
-        for name, relation in self._dataflow.relations.items():
-            fold = self._fold_layers(layers, name)
+        for relation, fold in self._fold_layers(layers):
             inserted = list(fold.read_inserted())
             relation.apply_delta(Delta.from_tables(list(fold.read_deleted()), inserted))
             relation.end_step()
