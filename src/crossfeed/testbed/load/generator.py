@@ -31,6 +31,7 @@ class LoadRates:
     """Changes per second in each table, over all its shards. The defaults suit tests.
 
     The large customer's tier changes every `fanout_interval_seconds`, first after half that time.
+    `writer_multiplier` gives orders and shipments more writers, to hide the round trip to a remote store.
     """
 
     orders: float = 400
@@ -38,6 +39,7 @@ class LoadRates:
     tiers: float = 10
     rates: float = 1
     fanout_interval_seconds: float | None = 4
+    writer_multiplier: float = 1
 
     def __post_init__(self) -> None:
         for name, value in asdict(self).items():
@@ -158,7 +160,8 @@ class LoadGenerator:
         specs = []
         for name in TABLES:
             rate = getattr(self._rates, name)
-            writer_count = max(1, math.ceil(rate / _CHANGES_PER_WRITER_SECOND.get(name, math.inf)))
+            local_writer_count = rate / _CHANGES_PER_WRITER_SECOND.get(name, math.inf)
+            writer_count = max(1, math.ceil(local_writer_count * self._rates.writer_multiplier))
             specs += [
                 WriterSpec(
                     dataset=self._dataset,

@@ -72,11 +72,19 @@ def record_history(
     order_rate: float = 40_000,
     shipment_rate: float = 10_000,
     sample_interval: Annotated[float, typer.Option(help="Seconds between a gateway's checksums.")] = 60,
+    writer_multiplier: Annotated[float, typer.Option(help="Raise it if the load is behind schedule.")] = 2,
 ) -> None:
     """Apply load and read from the gateways until SIGTERM. Leave some time before the first fault."""
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *arguments: stop_event.set())
-    rates = LoadRates(order_rate, shipment_rate, tiers=20, rates=0.5, fanout_interval_seconds=60)
+    rates = LoadRates(
+        order_rate,
+        shipment_rate,
+        tiers=20,
+        rates=0.5,
+        fanout_interval_seconds=60,
+        writer_multiplier=writer_multiplier,
+    )
     progress = ProgressPrinter(interval_seconds=2)
     clients.record_history(directory, gateway, rates, sample_interval, stop_event, progress.print_message)
 
