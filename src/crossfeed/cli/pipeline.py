@@ -5,7 +5,6 @@ import logging
 import os
 import signal
 import socket
-import sys
 from collections.abc import Awaitable
 from enum import StrEnum
 from typing import TYPE_CHECKING, Annotated, NoReturn
@@ -99,8 +98,6 @@ def run_node(
     """Run one role of a cluster."""
     # A node has no shutdown work: its recovery path is the same after any exit.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    # PyArrow imports pandas at its first conversion if it is installed, which takes a second.
-    sys.modules["pandas"] = None  # type: ignore[assignment]
     from crossfeed.cluster.network import Network
     from crossfeed.cluster.node import Node, retry_transient_errors
     from crossfeed.cluster.reload import ConfigWatcher
