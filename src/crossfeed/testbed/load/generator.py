@@ -23,6 +23,7 @@ from crossfeed.testbed.servers.process import GuardedProcess
 from crossfeed.testbed.stores.postgres import WalCommitReader
 
 _CHANGES_PER_WRITER_SECOND = {"orders": 2_500, "shipments": 1_700}
+_PLANNING_INTERVAL_SECONDS = 0.1
 _WAL_READ_INTERVAL_SECONDS = 1.0
 
 
@@ -176,6 +177,7 @@ class LoadGenerator:
                     if name == TIERS.name
                     else None,
                     duration_seconds=self._duration_seconds,
+                    planning_interval_seconds=_PLANNING_INTERVAL_SECONDS * self._rates.writer_multiplier,
                 )
                 for writer_index in range(writer_count)
             ]

@@ -41,6 +41,7 @@ class WriterSpec(msgspec.Struct, frozen=True):
     new_orders_per_second: float
     fanout_interval_seconds: float | None
     duration_seconds: float | None
+    planning_interval_seconds: float
 
 
 class RowImage(NamedTuple):

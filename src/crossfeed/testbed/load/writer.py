@@ -19,7 +19,6 @@ from crossfeed.testbed.record import CommitRecord, annotate_rows
 from crossfeed.testbed.stores import STORE_WRITERS
 from crossfeed.testbed.stores.base import Statement
 
-_PLANNING_INTERVAL_SECONDS = 0.1
 _RECORD_FILE_ROW_COUNT = 50_000
 _SEQUENCE_BITS_PER_RUN = 40
 
@@ -57,7 +56,7 @@ class Writer:
         planned_seconds, duration_seconds = 0.0, self._spec.duration_seconds or math.inf
         while not self.is_stopped and planned_seconds < duration_seconds:
             self._sleep_until(planned_seconds)
-            planned_seconds = min(planned_seconds + _PLANNING_INTERVAL_SECONDS, duration_seconds)
+            planned_seconds = min(planned_seconds + self._spec.planning_interval_seconds, duration_seconds)
             if transactions := self._schedule.plan_transactions(planned_seconds):
                 self._commit_transactions(transactions)
             if sum(map(len, self._unrecorded_rows)) >= _RECORD_FILE_ROW_COUNT:

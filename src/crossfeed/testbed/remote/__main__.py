@@ -72,7 +72,7 @@ def record_history(
     order_rate: float = 40_000,
     shipment_rate: float = 10_000,
     sample_interval: Annotated[float, typer.Option(help="Seconds between a gateway's checksums.")] = 60,
-    writer_multiplier: Annotated[float, typer.Option(help="Raise it if the load is behind schedule.")] = 2,
+    writer_multiplier: Annotated[float, typer.Option(help="Raise it if the load is behind schedule.")] = 3,
 ) -> None:
     """Apply load and read from the gateways until SIGTERM. Leave some time before the first fault."""
     stop_event = threading.Event()
