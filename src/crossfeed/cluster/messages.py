@@ -139,6 +139,16 @@ class StepDone(_Message, frozen=True):
     next_row_id: int
 
 
+class QueryReplica(_Message, frozen=True):
+    replica_id: ReplicaId
+
+
+class ReplicaActivity(_Message, frozen=True):
+    """The time that the replica has worked on its last step, without waiting for other workers."""
+
+    busy_seconds: float
+
+
 class ExchangeData(_Message, frozen=True):
     """One range's message to `replica_id` in one round. `tables` has the channel and size of each table."""
 
@@ -202,6 +212,8 @@ Message = (
     | ReleaseReplica
     | RunStep
     | StepDone
+    | QueryReplica
+    | ReplicaActivity
     | ExchangeData
     | MergeLayers
     | LayersMerged

@@ -1,8 +1,8 @@
 """Reloading of the configuration by a running process.
 
-A node that runs on its own reads the file again on SIGHUP. The children of `crossfeed run` never read it:
-they get each configuration that the supervisor has accepted on their standard input. So a node that is
-restarted is not affected by a file that has been edited since, or is invalid.
+A node that runs on its own reads the file again on SIGHUP, and a coordinator also when it takes over. The
+children of `crossfeed run` never read it: they get each configuration that the supervisor has accepted on
+their standard input. So one that is restarted is not affected by a file that has been edited since.
 """
 
 import logging
@@ -40,7 +40,9 @@ class ConfigWatcher:
     """`config` is the latest configuration. A supervised process exits when its supervisor does."""
 
     def __init__(self, path: Path) -> None:
-        if os.environ.get(SUPERVISED_VARIABLE):
+        self._path = path
+        self._is_supervised = bool(os.environ.get(SUPERVISED_VARIABLE))
+        if self._is_supervised:
             signal.signal(signal.SIGHUP, signal.SIG_IGN)
             self._input = os.fdopen(sys.stdin.fileno(), "rb", closefd=False)
             self.config = self._receive_config()
@@ -49,7 +51,15 @@ class ConfigWatcher:
             self._signals: queue.SimpleQueue[int] = queue.SimpleQueue()
             signal.signal(signal.SIGHUP, lambda number, frame: self._signals.put(number))
             self.config = load_config(path)
-            threading.Thread(target=self._follow_signals, args=[path], daemon=True).start()
+            threading.Thread(target=self._follow_signals, daemon=True).start()
+
+    def read_file_again(self) -> None:
+        """Adopt the file's current contents if they are valid, unless a supervisor decides that."""
+        try:
+            if not self._is_supervised:
+                self.config = reload_config(self._path, self.config)
+        except ConfigError as error:
+            _logger.error("the configuration was not reloaded: %s", error)
 
     def _receive_config(self) -> Config:
         try:
@@ -61,9 +71,6 @@ class ConfigWatcher:
         while True:
             self.config = self._receive_config()
 
-    def _follow_signals(self, path: Path) -> None:
+    def _follow_signals(self) -> None:
         while self._signals.get():
-            try:
-                self.config = reload_config(path, self.config)
-            except ConfigError as error:
-                _logger.error("the configuration was not reloaded: %s", error)
+            self.read_file_again()

@@ -108,7 +108,8 @@ class _VariableWidthStore(ColumnStore):
         offsets, data = get_offsets_and_data(array)
         size = int(offsets[-1] - offsets[0])
         if self._heap_end + size > len(self._heap):
-            if self._garbage_size > self._heap_end // 2:
+            # Compaction visits every slot, so a small heap must have garbage in proportion to them too.
+            if self._garbage_size > max(self._heap_end // 2, self._capacity):
                 self._compact_heap()
             self._heap.resize((self._heap_end + size) * 5 // 4, refcheck=False)
         self._heap[self._heap_end : self._heap_end + size] = data[offsets[0] : offsets[-1]]

@@ -36,10 +36,18 @@ def _rehash(old_hashes: np.ndarray, old_heads: np.ndarray, hashes: np.ndarray, h
 
 @numba.njit(cache=True, nogil=True)
 def _link_slots(
-    bucket_hashes: np.ndarray, heads: np.ndarray, links: np.ndarray, hashes: np.ndarray, slots: np.ndarray
-) -> int:
+    bucket_hashes: np.ndarray,
+    heads: np.ndarray,
+    links: np.ndarray,
+    hashes: np.ndarray,
+    slots: np.ndarray,
+    free_count: int,
+) -> tuple[int, int]:
+    """Link slots until `free_count` buckets are used up. Return the counts of slots and of buckets."""
     added_bucket_count = 0
     for row in range(len(slots)):
+        if added_bucket_count == free_count:
+            return row, added_bucket_count
         slot = slots[row]
         bucket = _find_bucket(bucket_hashes, heads, hashes[row])
         head = heads[bucket]
@@ -50,7 +58,7 @@ def _link_slots(
         else:
             links[2 * head + 1] = slot
         heads[bucket] = slot
-    return added_bucket_count
+    return len(slots), added_bucket_count
 
 
 @numba.njit(cache=True, nogil=True)
@@ -127,17 +135,15 @@ class HashIndex:
         self._links.resize(2 * slot_capacity, refcheck=False)
 
     def add(self, hashes: Hashes, slots: Indexes) -> None:
-        start = 0
-        while start < len(slots):
+        while len(slots):
             free_count = int(len(self._heads) * _MAX_LOAD_FACTOR) - self._used_bucket_count
-            if free_count < len(self._heads) // 16:
-                self._grow_buckets()
-                continue
-            end = start + free_count
-            self._used_bucket_count += _link_slots(
-                self._bucket_hashes, self._heads, self._links, hashes[start:end], slots[start:end]
+            slot_count, bucket_count = _link_slots(
+                self._bucket_hashes, self._heads, self._links, hashes, slots, free_count
             )
-            start = end
+            self._used_bucket_count += bucket_count
+            hashes, slots = hashes[slot_count:], slots[slot_count:]
+            if len(slots):
+                self._grow_buckets()
 
     def remove(self, hashes: Hashes, slots: Indexes) -> None:
         self._used_bucket_count -= _unlink_slots(self._bucket_hashes, self._heads, self._links, hashes, slots)

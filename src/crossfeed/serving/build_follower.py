@@ -24,7 +24,6 @@ from crossfeed.storage.records import ViewRecord
 _COORDINATOR_SILENCE_TIMEOUT = 10.0
 # In compressed bytes. A delta is held in memory, while a full load is streamed.
 _MAX_DELTA_SIZE = 256 << 20
-_RETRY_DELAY = 0.5
 
 
 def _drop_partitions(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
@@ -40,17 +39,22 @@ class BuildFollower:
 
     Attributes:
         served: The record that readers see, once the build is exposed.
+        is_withdrawn: The build is exposed but cannot keep up, so its queries fail instead of waiting.
         pinned_sequence: The oldest manifest whose objects may still be read.
     """
 
-    def __init__(self, database: QueryDatabase, store: ObjectStore, record: ViewRecord) -> None:
+    def __init__(
+        self, database: QueryDatabase, store: ObjectStore, record: ViewRecord, is_only_gateway: bool
+    ) -> None:
+        self.is_withdrawn = False
+        self._is_only_gateway = is_only_gateway
         self.report = ViewReport(record, "starting", False)
         self.served: ViewRecord | None = None
         self.pinned_sequence = record.manifest.sequence
         self._database = database
         self._store = store
         self._reported_at = time.monotonic()
-        self._errors = RepeatedErrorLog(f"view {record.name!r}")
+        self.errors = RepeatedErrorLog(f"view {record.name!r}")
         self._hidden: tuple[StoredTable, ViewRecord] | None = None
 
     def receive_report(self, report: ViewReport) -> None:
@@ -73,9 +77,8 @@ class BuildFollower:
         """Bring the hidden table to the newest record. Return whether it is ready to be exposed."""
         record = self.report.record
         try:
-            if self._hidden and (delta := self._read_delta(self._hidden[1], record)):
-                if record.manifest != self._hidden[1].manifest:
-                    self._database.update_table(self._hidden[0], delta)
+            if self._hidden and (slices := self._read_slices(self._hidden[1], record)) is not None:
+                self._apply_slices(self._hidden[0], record, slices)
                 self._hidden = (self._hidden[0], record)
             else:
                 self.drop_hidden_table()
@@ -87,10 +90,10 @@ class BuildFollower:
                     record,
                 )
         except CrossfeedError as error:
-            self._handle_error(error)
+            self.errors.set_error(str(error))
             return False
         self.pinned_sequence = record.manifest.sequence
-        self._errors.set_error(None)
+        self.errors.set_error(None)
         return record.version is not None
 
     def expose_hidden_table(self) -> None:
@@ -98,9 +101,9 @@ class BuildFollower:
         table, record = self._hidden
         try:
             self._database.expose_table(self._build_status(record), table)
-            self.served, self._hidden = record, None
+            self.served, self._hidden, self.is_withdrawn = record, None, False
         except CrossfeedError as error:
-            self._handle_error(error)
+            self.errors.set_error(str(error))
 
     def drop_hidden_table(self) -> None:
         if self._hidden:
@@ -112,28 +115,45 @@ class BuildFollower:
         assert self.served is not None
         record = self.report.record
         try:
-            if self._hidden or (delta := self._read_delta(self.served, record)) is None:
-                self._database.set_status(self._build_status(self.served))
+            slices = None if self._hidden else self._read_slices(self.served, record)
+            if slices is None or len(slices) > 1:
+                self._report_falling_behind("the gateway is loading it")
                 return False
-            self._errors.set_error(None)
-            if delta.deleted_keys.num_rows or delta.inserted or delta.patches:
+            delta = self._read_delta(record, slices[0]) if slices else None
+            self.errors.set_error(None)
+            if delta:
                 self._database.apply_delta(self._build_status(record), delta)
             else:
                 self._database.set_status(self._build_status(record))
-            self.served, self.pinned_sequence = record, record.manifest.sequence
+            self.served, self.pinned_sequence, self.is_withdrawn = record, record.manifest.sequence, False
         except CrossfeedError as error:
-            self._handle_error(error)
-            self._database.set_status(self._build_status(self.served))
+            self.errors.set_error(str(error))
+            self._report_falling_behind(str(error))
+            return not isinstance(error, ObjectNotFoundError)
         return True
 
-    def _handle_error(self, error: CrossfeedError) -> None:
-        self._errors.set_error(str(error))
-        time.sleep(_RETRY_DELAY)
+    def _report_falling_behind(self, cause: str) -> None:
+        """Go on serving the old version, unless another gateway may have served a newer one."""
+        assert self.served is not None
+        self.is_withdrawn = not self._is_only_gateway
+        withdrawn = ViewStatus(self.served.name, None, (), cause)
+        self._database.set_status(withdrawn if self.is_withdrawn else self._build_status(self.served))
+
+    def _apply_slices(
+        self, table: StoredTable, record: ViewRecord, slices: Sequence[Sequence[Layer]]
+    ) -> None:
+        for index, layers in enumerate(slices):
+            try:
+                self._database.update_table(table, self._read_delta(record, layers))
+            except CrossfeedError as error:
+                if index > 0 or isinstance(error, ObjectNotFoundError):
+                    self.drop_hidden_table()
+                raise
 
     def _find_stop_cause(self) -> str:
         if time.monotonic() - self._reported_at > _COORDINATOR_SILENCE_TIMEOUT:
-            return self._errors.message or "the gateway cannot reach the coordinator"
-        return self._errors.message or (self.report.message if self.report.is_stopped else "")
+            return self.errors.message or "the gateway cannot reach the coordinator"
+        return self.errors.message or (self.report.message if self.report.is_stopped else "")
 
     def _build_status(self, record: ViewRecord) -> ViewStatus:
         cause, lagging_before = self._find_stop_cause(), time.time() - LAGGING_THRESHOLD
@@ -150,18 +170,30 @@ class BuildFollower:
         )
         return ViewStatus(record.name, record.version, shards, cause)
 
-    def _read_delta(self, old: ViewRecord, new: ViewRecord) -> TableDelta | None:
-        """Return the net change between two records, or None if it is too large or has been collected."""
+    def _read_slices(self, old: ViewRecord, new: ViewRecord) -> list[list[Layer]] | None:
+        """Return the layers that change the view between two records, in slices that each fit in memory.
+
+        Returns None if they have been collected.
+        """
         try:
             _, layers = read_added_layers(self._store, new.manifest, [old.manifest])
-            pieces = (piece for layer in layers for piece in layer if piece.relation == new.relation)
-            if sum(piece.extent.size for piece in pieces) > _MAX_DELTA_SIZE:
-                return None
-            fold = self._fold_layers(new, layers)
-            inserted = list(_drop_partitions(fold.read_inserted()))
         except ObjectNotFoundError:
             return None
-        no_keys = pa.table({f"id{index}": pa.nulls(0, pa.int64()) for index in range(new.key_count)})
+        slices: list[list[Layer]] = []
+        slice_size = 0
+        for layer in layers:
+            if size := sum(piece.extent.size for piece in layer if piece.relation == new.relation):
+                if not slices or slice_size + size > _MAX_DELTA_SIZE:
+                    slices.append([])
+                    slice_size = 0
+                slices[-1].append(layer)
+                slice_size += size
+        return slices
+
+    def _read_delta(self, record: ViewRecord, layers: Sequence[Layer]) -> TableDelta:
+        fold = self._fold_layers(record, layers)
+        inserted = list(_drop_partitions(fold.read_inserted()))
+        no_keys = pa.table({f"id{index}": pa.nulls(0, pa.int64()) for index in range(record.key_count)})
         return TableDelta(next(_drop_partitions(fold.read_deleted()), no_keys), inserted, fold.get_patches())
 
     def _fold_layers(self, record: ViewRecord, layers: Sequence[Layer]) -> LayerFold:

@@ -26,14 +26,19 @@ ResultT = TypeVar("ResultT")
 
 _CATALOG_POLL_INTERVAL = 0.5
 _STATUS_INTERVAL = 0.5
+_RETRY_DELAY = 0.5
 _CONFIRMATION_TIMEOUT = 30.0
+# Confirmations skip a view that cannot be queried. Before it becomes queryable it gets this rank, which makes
+# later confirmations wait, and then one more update, which covers the earlier ones.
+_NO_VERSION = (0, 0)
 _logger = logging.getLogger(__name__)
 
 
 class Follower:
     """Runs one task per build. A view's lock is held for each change that its readers can see."""
 
-    def __init__(self, database: QueryDatabase, storage: PipelineStorage) -> None:
+    def __init__(self, database: QueryDatabase, storage: PipelineStorage, is_only_gateway: bool) -> None:
+        self._is_only_gateway = is_only_gateway
         self._database = database
         self._storage = storage
         self._builds: dict[int, BuildFollower] = {}
@@ -62,7 +67,9 @@ class Follower:
             if name not in self._database.get_latest_views():
                 self._database.set_status(ViewStatus(name, None, (), "starting"))
             if record and build not in self._builds:
-                self._builds[build] = BuildFollower(self._database, self._storage.objects, record)
+                self._builds[build] = BuildFollower(
+                    self._database, self._storage.objects, record, self._is_only_gateway
+                )
             elif record and self._builds[build].receive_record(record):
                 self._has_news[build].set()
         return snapshot
@@ -121,7 +128,9 @@ class Follower:
                 if self._is_superseded(build, name):
                     return None
                 result = await call(function)
-                if follower.served:
+                if follower.is_withdrawn:
+                    self._served_ranks.pop(name, None)
+                elif follower.served:
                     self._served_ranks[name] = (build, follower.served.version or 0)
             async with self._served_changed:
                 self._served_changed.notify_all()
@@ -129,14 +138,18 @@ class Follower:
 
         while not self._is_superseded(build, name):
             self._has_news[build].clear()
-            if name not in self._served_ranks:
+            if follower.served:
+                self._served_ranks.setdefault(name, _NO_VERSION)
+            elif name not in self._served_ranks:
                 await change_view(lambda: self._declare_pending_view(follower))
             is_current = follower.served and await change_view(follower.update_served_table) is not False
             if not is_current and await call(follower.update_hidden_table):
-                # From here on confirmations wait for this view. One more update covers all earlier ones.
-                self._served_ranks.setdefault(name, (0, 0))
+                self._served_ranks.setdefault(name, _NO_VERSION)
                 if await call(follower.update_hidden_table):
                     await change_view(follower.expose_hidden_table)
+                if self._served_ranks.get(name) == _NO_VERSION:
+                    del self._served_ranks[name]
+            await asyncio.sleep(_RETRY_DELAY if follower.errors.message else 0)
             await wait_for_event(self._has_news[build], _STATUS_INTERVAL)
         self._removed_builds.add(build)
         await call(follower.drop_hidden_table)

@@ -28,7 +28,7 @@ async def run_gateway(node: Node) -> None:
     cache_directory.mkdir(parents=True)
 
     database = QueryDatabase(config.gateway, cache_directory)
-    follower = Follower(database, node.storage)
+    follower = Follower(database, node.storage, is_exclusive)
     await retry_transient_errors(follower.read_committed_records)
 
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:

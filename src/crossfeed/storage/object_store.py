@@ -13,6 +13,10 @@ class ObjectNotFoundError(TransientError):
     """The object was collected as garbage, or a replica of the store does not have it yet."""
 
 
+class ObjectStoreUnreachableError(TransientError):
+    """No endpoint of the store has answered this process."""
+
+
 class ObjectStore(ABC):
     """Objects with unique names that are written once. Failures raise `TransientError`.
 

@@ -16,7 +16,7 @@ from obstore.exceptions import BaseError, NotFoundError
 from obstore.store import S3Store
 
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
+from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore, ObjectStoreUnreachableError
 
 ResultT = TypeVar("ResultT")
 
@@ -109,5 +109,6 @@ class S3ObjectStore(ObjectStore):
                 time.sleep(_FIRST_RETRY_DELAY * 2**attempt)
         if is_missing and not pending:
             raise ObjectNotFoundError(f"cannot {action} the object {name}: it does not exist") from error
-        cause = str(error).splitlines()[0] if error else "the object store does not answer"
-        raise TransientError(f"cannot {action} the object {name}: {cause}") from error
+        if error is None:
+            raise ObjectStoreUnreachableError(f"cannot {action} the object {name}: the store does not answer")
+        raise TransientError(f"cannot {action} the object {name}: {str(error).splitlines()[0]}") from error

@@ -15,7 +15,7 @@ from crossfeed.cluster.messages import Attempt
 from crossfeed.storage.manifest import Manifest
 
 _RECONNECT_TIME = 5.0
-_MAX_PIN_DURATION = 3600.0
+_MAX_PIN_DURATION = 24 * 3600.0
 
 
 class GarbageTracker:

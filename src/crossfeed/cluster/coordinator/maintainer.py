@@ -15,12 +15,14 @@ from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.scheduling import STEP_SIZE_PER_RANGE, Schedule, Scheduler, SegmentReader
 from crossfeed.cluster.coordinator.seeding import DonorState, copy_next_mirror
+from crossfeed.cluster.coordinator.step_runner import STRAGGLER_TIMEOUT, SlowWorkerError, run_step
 from crossfeed.cluster.coordinator.view_store import ViewStore
-from crossfeed.cluster.messages import Attempt, RunStep, StepDone, ViewReport
+from crossfeed.cluster.messages import Attempt, RunStep, ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog
 from crossfeed.engine.dataflow import Step
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.storage.layers import Layer
+from crossfeed.storage.object_store import ObjectStoreUnreachableError
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _TRANSIENT_RETRY_DELAY = 0.1
@@ -56,6 +58,8 @@ class ViewMaintainer:
     A build that replaces a predecessor lets that one go on until it has caught up with the logs itself. The
     predecessor is then paused, and this one is published once it has reached the same positions. So readers
     never see one go back.
+
+    `storage_error` is set once this process, as opposed to a worker, has failed to reach the object store.
     """
 
     def __init__(self, definition: ViewDefinition, store: ViewStore, builds: Builds) -> None:
@@ -73,6 +77,8 @@ class ViewMaintainer:
         self._repair_backoff = Backoff(*_REPAIR_BACKOFF_DELAYS)
         self._commit_lock = asyncio.Lock()
         self._is_taking_over = False
+        self._has_moved_step = False
+        self.storage_error: str | None = None
 
     async def run(self) -> None:
         try:
@@ -116,6 +122,9 @@ class ViewMaintainer:
             except TransientError as error:
                 if isinstance(error, PeerUnreachableError):
                     self._membership.quarantine_worker(error.address)
+                    self._has_moved_step |= isinstance(error, SlowWorkerError)
+                if isinstance(error, ObjectStoreUnreachableError):
+                    self.storage_error = str(error)
                 self._report_delay(str(error))
                 await asyncio.sleep(_TRANSIENT_RETRY_DELAY)
             else:
@@ -225,7 +234,7 @@ class ViewMaintainer:
         if is_first_version:
             _logger.info("view %r is published", self.definition.name)
         self._latest = self.store.record if has_changed else record
-        self._failing_since, self._is_netting = None, False
+        self._failing_since, self._is_netting, self._has_moved_step = None, False, False
         self._repair_backoff.reset()
         self._errors.set_error(None)
         if has_changed:
@@ -287,15 +296,13 @@ class ViewMaintainer:
         requests = []
         for runner, parts in zip(runners, step_input.distribute(len(runners), attempt.number), strict=True):
             reads = [(channel, part.extent) for channel, part in parts]
-            request = RunStep(
-                runner.replica_id, attempt, step_index, base.manifest, target, peers, step, reads
+            requests.append(
+                RunStep(runner.replica_id, attempt, step_index, base.manifest, target, peers, step, reads)
             )
-            requests.append(asyncio.ensure_future(runner.worker.connection.request(request, StepDone)))
-        try:
-            results = await asyncio.gather(*requests)
-        finally:
-            for future in requests:
-                future.cancel()
+        # If the step is slow on the standby too, the cause is the work. So a version moves only once.
+        may_move = not self._has_moved_step and self._replicas.has_standbys()
+        workers = [runner.worker for runner in runners]
+        results = await run_step(workers, requests, STRAGGLER_TIMEOUT if may_move else None)
         return tuple(piece for item in results for piece in item.pieces), max(r.next_row_id for r in results)
 
 

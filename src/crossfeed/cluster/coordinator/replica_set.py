@@ -70,6 +70,10 @@ class ReplicaSet:
         ready = [runner for runner in runners if runner]
         return ready if len(ready) == len(runners) else None
 
+    def has_standbys(self) -> bool:
+        """Return whether every range is loaded on more than one worker."""
+        return all(sum(state.head is not None for state in states.values()) > 1 for states in self._states)
+
     def get_pins(self) -> Iterator[int]:
         return (state.pinned_sequence for states in self._states for state in states.values())
 

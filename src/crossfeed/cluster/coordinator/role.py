@@ -58,7 +58,11 @@ class _ActiveCoordinator:
         for definition in self._catalog.value.definitions:
             claim_view_record(node.storage, definition, lease.epoch)
         views = read_view_snapshot(node.storage.metadata)
-        self._catalog.write(reconcile_catalog(self._config, node.storage.pipeline_id, views))
+        try:
+            self._catalog.write(reconcile_catalog(self._config, node.storage.pipeline_id, views))
+            self._is_reconciled = True
+        except TransientError:
+            self._is_reconciled = False  # A new view's source is unreachable. The other views go on.
 
         read_cached_segment = functools.lru_cache(_SEGMENT_CACHE_SIZE)(
             functools.partial(read_segment, node.storage.objects)
@@ -78,6 +82,8 @@ class _ActiveCoordinator:
                 self._release_unknown_replicas()
                 for maintainer in self._builds.maintainers.values():
                     maintainer.publish_report()
+                    if self._may_have_standby and maintainer.storage_error:
+                        raise TransientError(maintainer.storage_error)
                 await asyncio.sleep(_REPORT_INTERVAL)
 
     def _get_views(self) -> ViewSnapshot:
@@ -93,7 +99,10 @@ class _ActiveCoordinator:
             blocked_shards = [key for key, report in self._membership.captures.items() if report.is_blocked]
             newest = {item.name: item for item in views.catalog.definitions if not item.is_removed}
             is_unsettled = (
-                config is not self._config or blocked_shards or any(d.is_frozen for d in newest.values())
+                not self._is_reconciled
+                or config is not self._config
+                or blocked_shards
+                or any(d.is_frozen for d in newest.values())
             )
             if config is seen_config and not (is_unsettled and time.monotonic() >= retry_at):
                 await self._write_catalog(prune_catalog(views), tasks)
@@ -109,7 +118,7 @@ class _ActiveCoordinator:
                         self._watcher.config = seen_config = self._config
                 else:
                     errors.set_error(None)
-                    self._config = config
+                    self._config, self._is_reconciled = config, True
                     await self._write_catalog(catalog, tasks)
             retry_at = time.monotonic() + _RECONCILIATION_RETRY_DELAY
 
@@ -189,6 +198,8 @@ async def run_coordinator(
     attach_monitor(address, lambda: membership)
     while True:
         lease = await asyncio.to_thread(Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address)
+        # A standby's copy may predate views that its predecessor added, and would remove them.
+        watcher.read_file_again()
         membership = Membership(range_count, node.config.standby_count)
         try:
             coordinator = await asyncio.to_thread(_ActiveCoordinator, node, watcher, lease, membership)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from collections.abc import Callable, Generator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -10,7 +11,9 @@ from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import (
     ExchangeData,
     Message,
+    QueryReplica,
     ReleaseReplica,
+    ReplicaActivity,
     ReplicaId,
     RunStep,
     StepDone,
@@ -34,15 +37,27 @@ class _HostedReplica:
         self.replica = replica
         self._executor = ThreadPoolExecutor(1)
         self._request_task: asyncio.Task[Any] | None = None
+        self._busy_seconds = 0.0
+        self._call_started_at: float | None = None
+
+    def get_busy_seconds(self) -> float:
+        """Return how long the current request has waited for the replica's thread."""
+        return self._busy_seconds + (
+            time.monotonic() - self._call_started_at if self._call_started_at else 0.0
+        )
 
     def supersede_request(self) -> None:
         """Make the calling request the replica's only one."""
         if self._request_task:
             self._request_task.cancel()
         self._request_task = asyncio.current_task()
+        self._busy_seconds, self._call_started_at = 0.0, None
 
     async def call(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
-        return await asyncio.wrap_future(self._executor.submit(function, *arguments))
+        self._call_started_at = time.monotonic()
+        result = await asyncio.wrap_future(self._executor.submit(function, *arguments))
+        self._busy_seconds, self._call_started_at = self.get_busy_seconds(), None
+        return result
 
 
 def _advance_step(
@@ -79,6 +94,9 @@ class _Worker:
                 self._exchange.receive_data(message, payload)
             case RunStep():
                 return await self._run_step(message)
+            case QueryReplica():
+                hosted = self._replicas.get(message.replica_id)
+                return ReplicaActivity(hosted.get_busy_seconds() if hosted else 0.0)
             case SynchronizeReplica():
                 await self._synchronize_replica(message)
             case ReleaseReplica() if hosted := self._replicas.pop(message.replica_id, None):

@@ -1,0 +1,52 @@
+"""Running one step on all ranges, and giving up on a worker that holds it back."""
+
+import asyncio
+import statistics
+from collections.abc import Sequence
+
+from crossfeed.cluster.connection import PeerUnreachableError
+from crossfeed.cluster.coordinator.membership import Worker
+from crossfeed.cluster.messages import QueryReplica, ReplicaActivity, RunStep, StepDone
+
+STRAGGLER_TIMEOUT = 5.0
+_STRAGGLER_FACTOR = 4
+
+
+class SlowWorkerError(PeerUnreachableError):
+    """A worker answers, but has computed for much longer than the others."""
+
+
+async def run_step(
+    workers: Sequence[Worker], requests: Sequence[RunStep], straggler_timeout: float | None
+) -> list[StepDone]:
+    """Send each worker its request, and return the replies. The first failure ends the wait.
+
+    Every `straggler_timeout` seconds, the workers are asked whether one of them is the cause of the wait.
+    """
+    replies = [
+        asyncio.ensure_future(worker.connection.request(request, StepDone))
+        for worker, request in zip(workers, requests, strict=True)
+    ]
+    all_replies = asyncio.gather(*replies)
+    try:
+        while not (await asyncio.wait([all_replies], timeout=straggler_timeout))[0]:
+            await _check_progress(workers, requests, straggler_timeout or 0.0)
+        return all_replies.result()
+    finally:
+        for reply in replies:
+            reply.cancel()
+        # Retrieve the outcome, so that asyncio does not log an abandoned step's error.
+        all_replies.add_done_callback(lambda future: future.cancelled() or future.exception())
+
+
+async def _check_progress(workers: Sequence[Worker], requests: Sequence[RunStep], timeout: float) -> None:
+    activities = await asyncio.gather(
+        *(
+            worker.connection.request(QueryReplica(request.replica_id), ReplicaActivity)
+            for worker, request in zip(workers, requests, strict=True)
+        )
+    )
+    times = [activity.busy_seconds for activity in activities]
+    if max(times) > max(timeout / 2, _STRAGGLER_FACTOR * statistics.median_low(times)):
+        address = workers[times.index(max(times))].address
+        raise SlowWorkerError(f"the worker at {address} has spent {max(times):.0f} s on one step", address)

@@ -1,0 +1,46 @@
+import asyncio
+
+import pytest
+
+from crossfeed.cluster.coordinator.membership import Worker
+from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, run_step
+from crossfeed.cluster.messages import Attempt, QueryReplica, ReplicaActivity, ReplicaId, RunStep, StepDone
+from crossfeed.cluster.network import Network
+from crossfeed.cluster.node import ignore_message
+from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.engine.dataflow import Step
+from crossfeed.model.addresses import Address
+from crossfeed.storage.manifest import ManifestRef
+
+
+async def run_on_workers(busy_times):
+    """Run a step on workers that finish only after they have twice been asked for their `busy_times`."""
+    queries = []
+
+    async def handle_message(connection, message, payload):
+        if isinstance(message, QueryReplica):
+            queries.append(message)
+            return ReplicaActivity(busy_times[message.replica_id.range_index])
+        while len(queries) < 2 * len(busy_times):
+            await asyncio.sleep(0.01)
+        return StepDone((), message.replica_id.range_index)
+
+    network = Network(ClusterConfig(), "pipeline")
+    address = await network.listen(Address("127.0.0.1", 0), None, handle_message)
+    workers, requests = [], []
+    for index in range(len(busy_times)):
+        workers.append(Worker(await network.connect(address, ignore_message), Address("worker", index)))
+        replica_id, head = ReplicaId(1, len(busy_times), index), ManifestRef()
+        requests.append(RunStep(replica_id, Attempt(1, 1), 0, head, head, [], Step(1, False, True), []))
+    return [done.next_row_id for done in await run_step(workers, requests, straggler_timeout=0.05)]
+
+
+@pytest.mark.parametrize("busy_times", [[0.1, 9.0, 0.2], [0.1, 9.0]])
+def test_worker_that_is_much_slower_than_the_others_is_named(busy_times):
+    with pytest.raises(SlowWorkerError, match="worker:1 has spent 9 s"):
+        asyncio.run(run_on_workers(busy_times))
+
+
+@pytest.mark.parametrize("busy_times", [[8.0, 9.0, 3.0], [9.0]])
+def test_step_that_is_slow_on_every_worker_completes(busy_times):
+    assert asyncio.run(run_on_workers(busy_times)) == list(range(len(busy_times)))

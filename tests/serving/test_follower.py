@@ -1,0 +1,127 @@
+"""The follower, on a directory of layers that the test commits itself."""
+
+import asyncio
+
+import msgspec
+import pyarrow as pa
+import pytest
+
+from crossfeed.model.partitions import PartitionRange
+from crossfeed.model.plan import Plan
+from crossfeed.model.schema import Column
+from crossfeed.serving import build_follower
+from crossfeed.serving.follower import Follower
+from crossfeed.storage.layers import LayerWriter, PieceKind
+from crossfeed.storage.manifest import Manifest, ManifestRef
+from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import (
+    CATALOG_KEY,
+    Catalog,
+    ViewDefinition,
+    ViewRecord,
+    get_view_key,
+    read_view_snapshot,
+)
+
+
+class Writer:
+    """Commits versions of one build. Version n has one row, with the value `values[n - 1]`."""
+
+    def __init__(self, storage, name, build):
+        self._storage = storage
+        self._manifest = Manifest(ManifestRef(), (), ())
+        record = ViewRecord(name, build, 1, "view", (Column("value", "INTEGER[]"),), 1, ())
+        self._record = OwnedRecord.acquire(
+            storage.metadata, get_view_key(build), ViewRecord, lambda _: record
+        )
+
+    def commit_values(self, *values):
+        record = self._record.value
+        for value in values:
+            sequence = self._manifest.head.sequence
+            name = f"{get_view_key(record.build)}/{sequence}"
+            writer = LayerWriter(self._storage.objects, name, PartitionRange())
+            keys = pa.table({"partition": pa.array([0], pa.uint16()), "id0": [1]})
+            writer.add_tables("view", PieceKind.DELETED, [keys] if sequence else [])
+            writer.add_tables(
+                "view", PieceKind.INSERTED, [keys.append_column("c0", pa.array([value], pa.large_string()))]
+            )
+            self._manifest = self._manifest.append_layers(self._storage.objects, name, [writer.finish()])
+        head = self._manifest.head
+        self._record.write(msgspec.structs.replace(record, version=head.sequence, manifest=head))
+
+
+@pytest.fixture
+def storage(tmp_path):
+    storage = PipelineStorage(
+        "id", SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path / "objects")
+    )
+    definitions = tuple(
+        ViewDefinition(name, build, "", (), Plan((), ())) for build, name in ((1, "a"), (2, "b"))
+    )
+    OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, 3))
+    return storage
+
+
+def follow(gateway, storage, is_only_gateway, scenario):
+    follower = Follower(gateway.database, storage, is_only_gateway)
+
+    async def wait_for_state(name, predicate):
+        while not ((state := gateway.database.get_latest_views().get(name)) and predicate(state.status)):
+            await asyncio.sleep(0.01)
+
+    async def run():
+        task = asyncio.create_task(follower.run())
+        await scenario(follower, wait_for_state)
+        task.cancel()
+
+    asyncio.run(run())
+
+
+def fetch_rows(gateway, name):
+    with gateway.connect() as connection:
+        return connection.execute(f"FROM {name}").fetchall()
+
+
+@pytest.mark.parametrize("is_only_gateway", [True, False])
+def test_view_that_cannot_be_applied_holds_back_no_other(gateway, storage, is_only_gateway):
+    broken, healthy = Writer(storage, "a", 1), Writer(storage, "b", 2)
+
+    async def scenario(follower, wait_for_state):
+        for writer, name in ((broken, "a"), (healthy, "b")):
+            writer.commit_values("[1]")
+            await wait_for_state(name, lambda status: status.version == 1)
+        broken.commit_values("not a list")
+        await wait_for_state("a", lambda status: "does not fit" in status.message)
+        assert gateway.database.get_latest_views()["a"].is_published == is_only_gateway
+        healthy.commit_values("[2]")
+        if not is_only_gateway:
+            await follower.wait_for_committed_versions()
+            assert fetch_rows(gateway, "b") == [([2],)]
+        broken.commit_values("[3]")
+        await wait_for_state("a", lambda status: status.version == 3)
+        assert fetch_rows(gateway, "a") == [([3],)]
+
+    follow(gateway, storage, is_only_gateway, scenario)
+
+
+def test_backlog_larger_than_one_delta_reaches_a_hidden_table_in_slices(gateway, storage, monkeypatch):
+    monkeypatch.setattr(build_follower, "_MAX_DELTA_SIZE", 1)
+    writer = Writer(storage, "a", 1)
+    writer.commit_values("[1]")
+
+    def read_record():
+        return read_view_snapshot(storage.metadata).records[1]
+
+    follower = build_follower.BuildFollower(gateway.database, storage.objects, read_record(), True)
+    assert follower.update_hidden_table()
+    # Without its first layer the view cannot be loaded again.
+    storage.objects.delete([f"{get_view_key(1)}/0-0"])
+    writer.commit_values("[2]", "[3]", "[4]")
+    follower.receive_record(read_record())
+    assert follower.update_hidden_table()
+    follower.expose_hidden_table()
+    assert fetch_rows(gateway, "a") == [([4],)]
