@@ -7,7 +7,6 @@ import re
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import psycopg
@@ -22,7 +21,7 @@ from crossfeed.config.loader import load_config
 from crossfeed.engine.layout import build_layouts
 from crossfeed.model.deltas import get_key_names
 from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
-from crossfeed.storage.layers import LayerFold, LayerWriter
+from crossfeed.storage.layers import LayerFold, LayerWriter, PieceKind
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError
 from crossfeed.storage.owned_record import OwnedRecord, read_record
@@ -31,6 +30,7 @@ from crossfeed.storage.records import CaptureRecord, ViewRecord, get_view_key, r
 from crossfeed.storage.segments import parse_stream_name
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.pipeline import Pipeline
+from tests.background import run_repeatedly
 from tests.pipeline.checks import wait_until
 
 VIEWS = {
@@ -64,26 +64,17 @@ class Deployment:
         with self.pipeline.connect() as connection:
             wait_until(lambda: connection.execute(f"SELECT 1 FROM freight WHERE {condition}").fetchall())
 
-    @contextlib.contextmanager
     def alternate_values(self):
         """Keep changing one row of each store between two values."""
-        stop = threading.Event()
+        bits = itertools.cycle([0, 1])
 
-        def write_until_stopped():
-            for bit in itertools.cycle([0, 1]):
-                self.orders.execute("UPDATE orders SET amount = %s WHERE order_id = -1", [bit])
-                self.shipments.update_one({"_id": "hot"}, {"$set": {"carrier_id": bit}})
-                self.tiers.hset("tier:-1", "tier", bit)
-                if stop.wait(0.005):
-                    return
+        def write_next_value():
+            bit = next(bits)
+            self.orders.execute("UPDATE orders SET amount = %s WHERE order_id = -1", [bit])
+            self.shipments.update_one({"_id": "hot"}, {"$set": {"carrier_id": bit}})
+            self.tiers.hset("tier:-1", "tier", bit)
 
-        with ThreadPoolExecutor(1) as executor:
-            future = executor.submit(write_until_stopped)
-            try:
-                yield
-            finally:
-                stop.set()
-            future.result()
+        return run_repeatedly(write_next_value, 0.005)
 
     def corrupt_stored_row(self, relation, key_name, key, column_name, value):
         """Commit a layer of `freight` that replaces one value. The pipeline must be stopped."""
@@ -99,10 +90,10 @@ class Deployment:
         attempt = Attempt(record.epoch, 10**6 + record.manifest.sequence)
         writer = LayerWriter(objects, attempt.get_object_name(record.build, "rows"), PartitionRange())
         writer.add_tables(
-            relation, [row.select([PARTITION_COLUMN, *get_key_names(row.schema)])], is_deleted=True
+            relation, PieceKind.DELETED, [row.select([PARTITION_COLUMN, *get_key_names(row.schema)])]
         )
         changed = [row.to_pylist()[0] | {layout.stored_names[column_name]: value}]
-        writer.add_tables(relation, [pa.Table.from_pylist(changed, row.schema)], is_deleted=False)
+        writer.add_tables(relation, PieceKind.INSERTED, [pa.Table.from_pylist(changed, row.schema)])
         manifest = manifest.append_layers(
             objects, attempt.get_object_name(record.build, "manifest"), [writer.finish()]
         )

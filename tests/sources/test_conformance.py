@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -12,6 +11,7 @@ from crossfeed.model.changes import Operation
 from crossfeed.model.errors import ConfigError
 from crossfeed.sources.comparison import RowComparison
 from crossfeed.sources.diff import collect_rows, diff_table
+from tests.background import run_repeatedly
 from tests.sources.replica import Replica
 from tests.sources.stores import STORES, start_store
 
@@ -43,21 +43,8 @@ class Writer:
         keys = [self._random.randrange(1, choose([8, KEY_COUNT + 50])) for _ in range(6)]
         self.commit({key: choose([None, (0, choose(NOTES)), (1, choose(NOTES))]) for key in keys})
 
-    @contextlib.contextmanager
     def run_concurrently(self):
-        stop = threading.Event()
-
-        def write_until_stopped():
-            while not stop.wait(0.002):
-                self.commit_random_writes()
-
-        with ThreadPoolExecutor(1) as executor:
-            future = executor.submit(write_until_stopped)
-            try:
-                yield
-            finally:
-                stop.set()
-            future.result()
+        return run_repeatedly(self.commit_random_writes, 0.002)
 
 
 class CheckedReplica(Replica):

@@ -152,3 +152,12 @@ def test_value_that_does_not_fit_matches_no_stored_value(database, sql_type, sou
     rows = rows.set_column(2, "x", pa.array([stored_value], rows["x"].type))
     with source.open_table_reader(table) as checksums, pytest.raises(DataError, match=r"box\.kg"):
         count_selected_rows(checksums, rows)
+
+
+def test_deep_path_stays_within_the_nesting_limit_of_a_command(database):
+    value = 1.5
+    names = "aaaaaa0" * 5
+    for name in reversed(names + "aaaaaa"):
+        value = {name: value} if name == "a" else [value]
+    columns = {"x": {"path": ".".join(names), "type": "JSON"}}
+    assert_nothing_is_fetched(*load_collection(database, columns, [value]))

@@ -62,14 +62,7 @@ class Expressions:
         text = _bind_value(self._build_text(sql_type), _build_length_prefixed(_VALUE))
         field: Expression = {"$cond": [{"$eq": [{"$ifNull": [_VALUE, None]}, None]}, "n", text]}
         first_name, *names = path.split(".")
-        for name in reversed(names):
-            child: Expression = f"{_VALUE}.{name}"
-            if is_array_index(name) and int(name) < 2**31:
-                child = {"$cond": [{"$isArray": _VALUE}, {"$arrayElemAt": [_VALUE, int(name)]}, child]}
-                field = _bind_value(child, field)
-            else:
-                field = {"$cond": [{"$isArray": _VALUE}, None, _bind_value(child, field)]}
-        return _bind_value(f"${first_name}", field)
+        return _bind_path(f"${first_name}", names, field)
 
     def _build_text(self, sql_type: str) -> Expression:
         arrow_type = get_arrow_type(sql_type)
@@ -105,6 +98,21 @@ def format_fields(values: pa.Array, sql_type: str) -> pa.Array:
 
 def _bind_value(value: Expression, result: Expression) -> Expression:
     return {"$let": {"vars": {"value": value}, "in": result}}
+
+
+def _bind_path(reference: str, names: list[str], result: Expression) -> Expression:
+    """Bind the value at the path `names` below `reference`, or give null if it is inside an array."""
+    is_inside_array = []
+    while names and not (is_array_index(names[0]) and int(names[0]) < 2**31):
+        is_inside_array.append({"$isArray": reference})
+        reference, names = f"{reference}.{names[0]}", names[1:]
+    value: Expression = reference
+    if names:
+        element = {"$arrayElemAt": [reference, int(names[0])]}
+        value = {"$cond": [{"$isArray": reference}, element, f"{reference}.{names[0]}"]}
+        result = _bind_path(_VALUE, names[1:], result)
+    bound = _bind_value(value, result)
+    return {"$cond": [{"$or": is_inside_array}, None, bound]} if is_inside_array else bound
 
 
 def _build_type_switch(cases: dict[tuple[str, ...], Expression]) -> Expression:
