@@ -1,12 +1,43 @@
+from contextlib import ExitStack, contextmanager, suppress
+
+import pymongo
 from bson import Timestamp
+from pymongo.errors import OperationFailure
 
 from crossfeed.config.sources import MongoConfig
 from crossfeed.sources.registry import create_source
+from crossfeed.testbed.servers import MongoServer
+from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.sources.replica import Replica
 
 COLUMNS = {"order_id": "BIGINT", "city": {"path": "dest.city", "type": "VARCHAR"}}
 # A heartbeat waits for the next journal flush, which is every 100 ms by default.
 FAST_JOURNAL = {"journalCommitInterval": 2}
+
+
+@contextmanager
+def start_replica_set(directory):
+    """Yield the URL of a three-member replica set with fast elections, and its servers by host."""
+    with ExitStack() as stack:
+        servers = [MongoServer(directory / str(index), FAST_JOURNAL, initiate=False) for index in range(3)]
+        for server in servers:
+            stack.callback(server.kill)
+            server.start()
+        servers_by_host = {f"{LOOPBACK_HOST}:{server.port}": server for server in servers}
+        config = {
+            "_id": "rs0",
+            "members": [{"_id": index, "host": host} for index, host in enumerate(servers_by_host)],
+            "settings": {"electionTimeoutMillis": 2000, "heartbeatIntervalMillis": 200},
+        }
+        with pymongo.MongoClient(servers[0].url) as client:
+            client.admin.command("replSetInitiate", config)
+        yield f"mongodb://{','.join(servers_by_host)}/db?replicaSet=rs0", servers_by_host
+
+
+def try_migration(client, command_name, namespace, **options):
+    """Return whether the chunk has moved. The server abandons a migration whose locks transactions delay."""
+    with suppress(OperationFailure):
+        return client.admin.command(command_name, namespace, **options)
 
 
 def get_url(database):

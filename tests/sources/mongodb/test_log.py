@@ -1,6 +1,7 @@
 import random
 
 import pytest
+from bson import Decimal128, Int64
 
 from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.testbed.proxy import Proxy
@@ -77,6 +78,14 @@ def test_transaction_larger_than_a_batch_has_no_checkpoint_inside_and_survives_a
     replica.reopen()
     replica.read_until(lambda: len(get_rows(replica)) > 1)
     assert len(get_rows(replica)) == 81
+
+
+def test_replacement_that_changes_a_number_type_inside_the_id_keeps_one_row(database, replica):
+    for order_id, number in enumerate([1, 1.0, Decimal128("1.00"), Int64(1)]):
+        key = {"_id": {"parts": [number]}}
+        database.shipments.replace_one(key, key | {"order_id": order_id}, upsert=True)
+        replica.catch_up()
+        assert get_rows(replica) == {"0": (0, None), '{"parts":[1]}': (order_id, None)}
 
 
 def test_aborted_transaction_is_not_applied(database, replica):

@@ -2,24 +2,9 @@ import pymongo
 import pytest
 
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.sources.base import SessionRequest
-from crossfeed.testbed.servers import MongoServer, get_executable
+from crossfeed.testbed.servers import MongoServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
 from tests.sources.mongodb.helpers import FAST_JOURNAL, build_replica, build_source, get_rows, get_url
-
-
-class MongosServer(MongoServer):
-    default_settings = {}
-
-    def _build_command(self):
-        return [
-            get_executable("mongos"),
-            f"--bind_ip={LOOPBACK_HOST}",
-            f"--port={self.port}",
-            f"--configdb={self.settings['configdb']}",
-            "--nounixsocket",
-            "--setParameter=mongosShutdownTimeoutMillisForSignaledShutdown=0",
-        ]
 
 
 def describe_shipments(url):
@@ -105,25 +90,6 @@ def test_standalone_server(tmp_path):
     del server.settings["replSet"]
     with server, pytest.raises(ConfigError, match=r"(?s)standalone.*--replSet"):
         describe_shipments(server.url)
-
-
-def test_sharded_cluster_is_refused_through_mongos_and_directly(database, tmp_path):
-    table = describe_shipments(get_url(database)).schema
-    with (
-        MongoServer(tmp_path / "config", {"configsvr": "", "replSet": "config0"}) as config_server,
-        MongoServer(tmp_path / "shard", {"shardsvr": "", "replSet": "shard0"}) as shard,
-        MongosServer(
-            tmp_path / "mongos", {"configdb": f"config0/{LOOPBACK_HOST}:{config_server.port}"}, initiate=False
-        ) as mongos,
-        pymongo.MongoClient(mongos.url) as client,
-    ):
-        client.admin.command("addShard", f"shard0/{LOOPBACK_HOST}:{shard.port}")
-        client.db.shipments.insert_one({})
-        for server in (mongos, shard):
-            with pytest.raises(ConfigError, match="sharded cluster"):
-                describe_shipments(server.url)
-            with pytest.raises(ConfigError, match="sharded cluster"):
-                build_source(server.url).open_session(SessionRequest([table]))
 
 
 def test_authentication_and_privileges(tmp_path):

@@ -11,7 +11,6 @@ from pymongo.errors import OperationFailure
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import MongoServer
-from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.sources.mongodb.helpers import (
     FAST_JOURNAL,
     build_replica,
@@ -19,6 +18,7 @@ from tests.sources.mongodb.helpers import (
     get_rows,
     get_url,
     read_snapshot,
+    start_replica_set,
 )
 
 
@@ -57,27 +57,19 @@ def test_network_failure_is_transient(database, mongo_server, mode):
 
 def test_election_continues_with_no_gap(tmp_path):
     with ExitStack() as stack:
-        servers = [
-            stack.enter_context(MongoServer(tmp_path / str(i), FAST_JOURNAL, initiate=False))
-            for i in range(3)
-        ]
-        hosts = [f"{LOOPBACK_HOST}:{server.port}" for server in servers]
-        config = {
-            "_id": "rs0",
-            "members": [{"_id": index, "host": host} for index, host in enumerate(hosts)],
-            "settings": {"electionTimeoutMillis": 2000, "heartbeatIntervalMillis": 200},
-        }
-        with pymongo.MongoClient(servers[0].url) as client:
-            client.admin.command("replSetInitiate", config)
-        url = f"mongodb://{','.join(hosts)}/db?replicaSet=rs0"
+        url, servers = stack.enter_context(start_replica_set(tmp_path))
         client = stack.enter_context(pymongo.MongoClient(url, w="majority", serverSelectionTimeoutMS=120_000))
         shipments = client.db.shipments
         shipments.with_options(write_concern=pymongo.WriteConcern(w=3)).insert_one({"_id": 0, "order_id": 0})
         replica = stack.enter_context(build_replica(url))
         replica.backfill()
+        # No change has been captured yet, so only the members' process ids rule out a restored backup.
+        client.admin.command("replSetStepDown", 2, secondaryCatchUpPeriodSecs=1)
+        client.db.other.with_options(write_concern=pymongo.WriteConcern(w=3)).insert_one({})
+        catch_up_with_retries(replica)
         for order_id in (1, 2):
             shipments.with_options(write_concern=pymongo.WriteConcern(w=3)).insert_one({"_id": order_id})
-            primary = servers[hosts.index(client.admin.command("hello")["primary"])]
+            primary = servers[client.admin.command("hello")["primary"]]
             if order_id == 1:
                 client.admin.command("replSetStepDown", 2, secondaryCatchUpPeriodSecs=1)
             else:
@@ -158,6 +150,52 @@ def test_restored_backup_is_a_gap(tmp_path):
             (tmp_path / "backup").rename(server.data_directory)
             server.start()
             assert_gap_on_resume(replica, "restored backup")
+
+
+@pytest.mark.parametrize("has_earlier_event", [False, True])
+def test_restored_backup_that_lacks_only_backfilled_writes_is_a_gap(tmp_path, has_earlier_event):
+    with MongoServer(tmp_path / "server", FAST_JOURNAL) as server, pymongo.MongoClient(server.url) as client:
+        client.db.shipments.insert_one({"_id": 1})
+        client.db.events.insert_one({"_id": 1})
+        with build_replica(server.url) as earlier:
+            earlier.backfill()
+            client.db.shipments.insert_one({"_id": 2})
+            earlier.catch_up()
+        server.stop()
+        shutil.copytree(server.data_directory, tmp_path / "backup")
+        server.start()
+        client.db.events.insert_one({"_id": 2})
+        replica = build_replica(server.url, table_names=["shipments", "events"])
+        replica.checkpoint = earlier.checkpoint if has_earlier_event else None
+        with replica:
+            replica.backfill()
+            replica.reopen()
+            replica.catch_up()
+            server.kill()
+            shutil.rmtree(server.data_directory)
+            (tmp_path / "backup").rename(server.data_directory)
+            server.start()
+            assert_gap_on_resume(replica, "restored backup")
+
+
+def test_clone_with_writes_of_its_own_is_a_gap(tmp_path):
+    with MongoServer(tmp_path / "server", FAST_JOURNAL) as server, pymongo.MongoClient(server.url) as client:
+        client.db.create_collection("shipments")
+        with build_replica(server.url) as replica:
+            replica.backfill()
+            client.db.shipments.insert_one({"_id": 1})
+            replica.catch_up()
+            server.stop()
+            clone = MongoServer(tmp_path / "clone", FAST_JOURNAL)
+            shutil.copytree(server.data_directory, clone.data_directory)
+            with clone, pymongo.MongoClient(clone.url) as clone_client:
+                write_time = clone_client.db.command("insert", "shipments", documents=[{}])["operationTime"]
+                server.start()
+                catch_up_with_retries(replica)
+                while replica.checkpoint.position.offset >> 32 <= write_time.time:
+                    replica.catch_up()
+                replica.source = build_source(clone.url)
+                assert_gap_on_resume(replica, "different replica set")
 
 
 @pytest.mark.parametrize("has_post_images", [False, True])

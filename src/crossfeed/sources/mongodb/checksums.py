@@ -24,8 +24,8 @@ from crossfeed.sources.checksums import AddRows, TableChecksums, count_preceding
 from crossfeed.sources.hash_inputs import SUM_BITS, compute_md5, get_lengths, join_bytes, pack_values
 from crossfeed.sources.mongodb.backfill import ChunkDescriptor, plan_chunks, stream_rows
 from crossfeed.sources.mongodb.client import Client, to_timestamp
-from crossfeed.sources.mongodb.hash_inputs import Expressions, format_fields, format_keys
-from crossfeed.sources.mongodb.layout import CollectionLayout
+from crossfeed.sources.mongodb.hash_inputs import Expressions, format_fields, format_keys, format_shard_keys
+from crossfeed.sources.mongodb.layout import KEY_COLUMNS, SHARD_KEY_COLUMN, CollectionLayout
 from crossfeed.sources.mongodb.pipeline import Expression
 from crossfeed.sources.mongodb.raw_bson import RawValues
 from crossfeed.sources.mongodb.scalars import KeyType, convert_key
@@ -33,6 +33,7 @@ from crossfeed.sources.mongodb.scalars import KeyType, convert_key
 _BINARY_CONVERSION_WIRE_VERSION = 25  # MongoDB 8.0.
 _STRING_HEADER = struct.pack("<ii", 0, 15)
 _SUM_MASK = (1 << SUM_BITS) - 1
+_ID_NAMES = [column.name for column in KEY_COLUMNS]
 _INDEX_ORDER = (
     KeyType.NUMBER,
     KeyType.DECIMAL,
@@ -50,18 +51,19 @@ class MongoChecksums(TableChecksums):
         self._client = client
         self._layout = layout
         self._salt = secrets.token_hex(4)
-        self._start_time = client.fetch_head(layout.table.name)
-        wire_version = client.run_command({"hello": 1})["maxWireVersion"]
+        self._start_time = client.fetch_head()
+        wire_version = client.hello["maxWireVersion"]
         expressions = Expressions(wire_version >= _BINARY_CONVERSION_WIRE_VERSION)
         self._columns = [(column, node.path) for node in layout.nodes for column in node.columns]
         fields = [expressions.build_field(path, column.type) for column, path in self._columns]
+        fields += map(expressions.build_shard_key_field, layout.shard_key_paths)
         self._key_hash = self._build_hash([expressions.build_key()])
         self._row_hash = self._build_hash([*fields, expressions.build_key()])
         self._bound_type, self._bounds = self._plan_bounds(range_row_count)
         self.range_count = len(self._bounds) + 1
 
     def assign_ranges(self, rows: pa.Table) -> Indexes:
-        texts, key_types = get_arrays(rows, self._layout.table.primary_key)
+        texts, key_types = get_arrays(rows, _ID_NAMES)
         ranks = np.argsort(_INDEX_ORDER)[key_types.to_numpy()] - _INDEX_ORDER.index(self._bound_type)
         values = texts.filter(ranks == 0)
         bounds = pa.array([convert_key(bound)[0] for bound in self._bounds], pa.large_string())
@@ -76,6 +78,9 @@ class MongoChecksums(TableChecksums):
 
     def hash_rows(self, rows: pa.Table) -> Hashes:
         fields = [format_fields(get_array(rows, column.name), column.type) for column, _ in self._columns]
+        if SHARD_KEY_COLUMN in self._layout.table.columns:
+            shard_keys = get_array(rows, SHARD_KEY_COLUMN.name)
+            fields.append(format_shard_keys(shard_keys, len(self._layout.shard_key_paths)))
         return self._hash_texts([*fields, self._format_keys(rows)])
 
     def fetch_differing_buckets(self, range_index: int, sums: Hashes, add_rows: AddRows) -> Mask:
@@ -134,4 +139,4 @@ class MongoChecksums(TableChecksums):
         return compute_md5(join_bytes([_STRING_HEADER, lengths, texts])) & np.uint64(_SUM_MASK)
 
     def _format_keys(self, rows: pa.Table) -> pa.Array:
-        return format_keys(*get_arrays(rows, self._layout.table.primary_key))
+        return format_keys(*get_arrays(rows, _ID_NAMES))

@@ -1,4 +1,4 @@
-"""Rate-limited commands and raw cursors on a replica set's primary, with Crossfeed's errors.
+"""Rate-limited commands and raw cursors on a replica set's primary or a mongos, with Crossfeed's errors.
 
 A cluster time is an integer here: seconds in the high 32 bits, the increment in the low 32.
 """
@@ -6,6 +6,7 @@ A cluster time is an integer here: seconds in the high 32 bits, the increment in
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, Self
 
 import pymongo
@@ -19,6 +20,7 @@ from pymongo.errors import (
     PyMongoError,
     ServerSelectionTimeoutError,
 )
+from pymongo.server_description import ServerDescription
 
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, LogGapError, TransientError
@@ -45,6 +47,7 @@ _UNAUTHORIZED = 13
 _AUTHENTICATION_FAILED = 18
 _SNAPSHOT_TOO_OLD = 239
 _SNAPSHOT_UNAVAILABLE = 246
+_STALE_CHUNK_HISTORY = 250
 _CHANGE_STREAM_FATAL_ERROR = 280
 _CHANGE_STREAM_HISTORY_LOST = 286
 _BSON_OBJECT_TOO_LARGE = 10334
@@ -81,8 +84,11 @@ class Client:
     def __init__(self, context: ShardContext[MongoConfig]) -> None:
         self.label = context.label
         self._rate_limiter = context.rate_limiter
+        self._router_address: tuple[str, int | None] | None = None
         try:
-            self._client: pymongo.MongoClient[Any] = pymongo.MongoClient(context.url, **_CLIENT_OPTIONS)
+            self._client: pymongo.MongoClient[Any] = pymongo.MongoClient(
+                context.url, server_selector=self._select_server, **_CLIENT_OPTIONS
+            )
         except OSError as error:
             raise ConfigError(f"{self.label}: cannot read a file that the URL names: {error}") from None
         except (PyMongoError, ValueError):
@@ -92,13 +98,12 @@ class Client:
                 f"Write it as {_URL_EXAMPLE}, and percent-encode any of @ : / ? # % in the password.",
             ) from None
         try:
-            self._database = self._client.get_default_database()
+            self.database_name = self._client.get_default_database().name
         except ConfigurationError:
             self.close()
             raise ConfigError(
                 f"{self.label}: the URL names no database", f"Add it after the host, as in {_URL_EXAMPLE}"
             ) from None
-        self.database_name = self._database.name
 
     def __enter__(self) -> Self:
         return self
@@ -110,18 +115,38 @@ class Client:
         with suppress(PyMongoError), pymongo.timeout(1):
             self._client.close()
 
-    def run_command(self, command: dict[str, Any], session: ClientSession | None = None) -> RawBSONDocument:
+    @cached_property
+    def hello(self) -> RawBSONDocument:
+        """The server's description of itself, as of the first use."""
+        return self.run_command({"hello": 1})
+
+    @property
+    def is_sharded(self) -> bool:
+        return self.hello.get("msg") == "isdbgrid"
+
+    def list_process_ids(self) -> list[bytes]:
+        """Return the id of each server process that the driver monitors. A restart changes it."""
+        servers = self._client.topology_description.known_servers
+        return sorted(
+            server.topology_version["processId"].binary for server in servers if server.topology_version
+        )
+
+    def run_command(
+        self, command: dict[str, Any], session: ClientSession | None = None, database_name: str | None = None
+    ) -> RawBSONDocument:
+        """Run `command` in `database_name`, which defaults to the URL's database."""
         self._rate_limiter.acquire()
-        with self._translate_errors():
-            return self._database.command(command, codec_options=_RAW_OPTIONS, session=session)
+        database = self._client[database_name or self.database_name]
+        with self._translate_errors(database.name):
+            return database.command(command, codec_options=_RAW_OPTIONS, session=session)
 
     def start_session(self) -> ClientSession:
-        with self._translate_errors():
+        with self._translate_errors(self.database_name):
             return self._client.start_session(causal_consistency=False)
 
-    def read_batches(self, command: dict[str, Any]) -> Iterator[RawValues]:
+    def read_batches(self, command: dict[str, Any], database_name: str | None = None) -> Iterator[RawValues]:
         """Yield the documents of each reply to the `find`, `aggregate` or `listCollections` in `command`."""
-        with Cursor(self, command) as cursor:
+        with Cursor(self, command, database_name) as cursor:
             while not cursor.is_exhausted:
                 yield cursor.fetch_batch().documents
 
@@ -131,27 +156,38 @@ class Client:
         entries = [batch.get_python(index) for batch in batches for index in range(len(batch))]
         return {entry["name"]: entry for entry in entries}
 
-    def fetch_head(self, collection_name: str) -> int:
+    def fetch_head(self) -> int:
         """Return a cluster time that includes every acknowledged commit and precedes an oplog entry.
 
         To prove that it is still primary, the server ends a linearizable read by writing a no-op to the
         oplog and waiting for a majority. That no-op is the heartbeat, and it needs only the `find` privilege.
+        A mongos would send the read to only some shards, so there `appendOplogNote` writes the no-ops.
         """
-        command = {
-            "find": collection_name,
-            "filter": {"_id": {"$in": []}},
-            "readConcern": {"level": "linearizable"},
-            "maxTimeMS": TIMEOUT_MS,
-        }
-        no_op_time = self.run_command(command)["operationTime"]
+        if self.is_sharded:
+            write_concern = {"w": "majority", "wtimeout": TIMEOUT_MS}
+            note = {"appendOplogNote": 1, "data": {"crossfeed": "heartbeat"}, "writeConcern": write_concern}
+            reply = self.run_command(note, database_name="admin")
+            if error := reply.get("writeConcernError"):
+                raise TransientError(f"{self.label}: a shard has no majority: {error['errmsg']}")
+        else:
+            query = {"find": "crossfeed", "filter": {"_id": {"$in": []}}, "maxTimeMS": TIMEOUT_MS}
+            reply = self.run_command(query | {"readConcern": {"level": "linearizable"}})
+        no_op_time = reply["operationTime"]
         return (no_op_time.time << 32 | no_op_time.inc) - 1
 
+    def _select_server(self, servers: list[ServerDescription]) -> list[ServerDescription]:
+        """Keep to one mongos while it is available, because a cursor exists only where it was opened."""
+        selected = [server for server in servers if server.address == self._router_address] or servers[:1]
+        if selected:
+            self._router_address = selected[0].address
+        return selected
+
     @contextmanager
-    def _translate_errors(self) -> Iterator[None]:
+    def _translate_errors(self, database_name: str) -> Iterator[None]:
         try:
             yield
         except OperationFailure as error:
-            raise self._translate_failure(error) from None
+            raise self._translate_failure(error, database_name) from None
         except ServerSelectionTimeoutError as error:
             raise TransientError(
                 f"{self.label}: cannot reach a primary: {str(error).partition(', Timeout:')[0]}",
@@ -163,13 +199,21 @@ class Client:
         except PyMongoError as error:
             raise TransientError(f"{self.label}: {error}") from None
 
-    def _translate_failure(self, error: OperationFailure) -> CrossfeedError:
+    def _translate_failure(self, error: OperationFailure, database_name: str) -> CrossfeedError:
         reason = (error.details or {}).get("errmsg", "")
         if error.code == _AUTHENTICATION_FAILED:
             return ConfigError(
                 f"{self.label}: authentication failed",
                 "Check the URL's user and password. If the user is defined in another database than "
                 f"{self.database_name!r}, name that one in the URL, as in ?authSource=admin",
+            )
+        if error.code == _UNAUTHORIZED and database_name != self.database_name:
+            return ConfigError(
+                f"{self.label}: not authorized to follow the sharded cluster's transactions and shard keys",
+                'In the admin database run: db.createRole({role: "crossfeed", privileges: [{resource: '
+                '{cluster: true}, actions: ["appendOplogNote", "inprog"]}, {resource: {db: "config", '
+                'collection: "collections"}, actions: ["find"]}], roles: []}), and grant that role to the '
+                "URL's user.",
             )
         if error.code == _UNAUTHORIZED:
             return ConfigError(
@@ -182,7 +226,7 @@ class Client:
                 f"{self.label}: the oplog no longer continues from the stored position: {reason}",
                 "To survive longer outages, raise minRetentionHours with replSetResizeOplog.",
             )
-        if error.code in (_SNAPSHOT_TOO_OLD, _SNAPSHOT_UNAVAILABLE):
+        if error.code in (_SNAPSHOT_TOO_OLD, _SNAPSHOT_UNAVAILABLE, _STALE_CHUNK_HISTORY):
             return SnapshotUnavailableError(f"{self.label}: {reason}")
         if error.code == _BSON_OBJECT_TOO_LARGE:
             return DataError(
@@ -198,8 +242,15 @@ class Cursor:
     The driver's own raw cursors hide the post-batch resume token and cannot be rate-limited.
     """
 
-    def __init__(self, client: Client, command: dict[str, Any], **get_more_options: int) -> None:
+    def __init__(
+        self,
+        client: Client,
+        command: dict[str, Any],
+        database_name: str | None = None,
+        **get_more_options: int,
+    ) -> None:
         self._client = client
+        self._database_name = database_name
         self._command = command
         self._get_more_options = get_more_options
         self._session = client.start_session()
@@ -216,7 +267,7 @@ class Cursor:
         self._session.end_session()
 
     def fetch_batch(self) -> CursorBatch:
-        reply = self._client.run_command(self._command, self._session)
+        reply = self._client.run_command(self._command, self._session, self._database_name)
         cursor_id, namespace, first_batch, next_batch, token = RawValues.from_document(
             reply["cursor"].raw
         ).find_fields(["id", "ns", "firstBatch", "nextBatch", "postBatchResumeToken"])

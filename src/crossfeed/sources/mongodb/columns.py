@@ -4,10 +4,11 @@ Vectorized readers take the common pairs of BSON type and column type. Every val
 through `scalars`, which defines the result; a reader only ever takes a value on which both agree.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from bson.binary import OLD_BINARY_SUBTYPE, UUID_SUBTYPE
 from bson.errors import InvalidBSON
 from numpy.typing import NDArray
@@ -62,6 +63,31 @@ def convert_keys(values: RawValues) -> tuple[pa.Array, pa.Array]:
     key_types[remaining] = [key_type for _, key_type in keys]
     parts.append((remaining, pa.array([text for text, _ in keys], pa.large_string())))
     return _merge_parts(parts, len(values)), pa.array(key_types)
+
+
+def convert_shard_keys(fields: Sequence[RawValues], row_count: int) -> pa.Array:
+    """Return the `KeyType` digit and the escaped text of each of `fields`, each followed by a comma."""
+    parts = [pa.repeat(pa.scalar("", pa.large_string()), row_count)]
+    for values in fields:
+        # MongoDB routes a document without the field as if it were null.
+        types = np.where(values.types == raw_bson.MISSING, raw_bson.NULL, values.types)
+        texts, key_types = convert_keys(RawValues(values.data, types, values.offsets))
+        escaped = pc.replace_substring(pc.replace_substring(texts, "%", "%25"), ",", "%2C")
+        parts += [key_types.cast(pa.large_string()), escaped, pa.scalar(",", pa.large_string())]
+    return pc.binary_join_element_wise(*parts, pa.scalar("", pa.large_string()))
+
+
+def split_shard_keys(shard_keys: pa.Array, field_count: int) -> Iterator[tuple[pa.Array, pa.Array]]:
+    """Yield the texts and `KeyType`s of the first `field_count` fields. Absent fields have empty texts."""
+    padding = pa.scalar(f"{KeyType.STRING:d}," * field_count, pa.large_string())
+    fields = pc.split_pattern(
+        pc.binary_join_element_wise(shard_keys, padding, pa.scalar("", padding.type)), ","
+    )
+    for index in range(field_count):
+        field = pc.list_element(fields, index)
+        escaped = pc.utf8_slice_codeunits(field, 1)
+        texts = pc.replace_substring(pc.replace_substring(escaped, "%2C", ","), "%25", "%")
+        yield texts, pc.utf8_slice_codeunits(field, 0, 1).cast(pa.uint8())
 
 
 def _find_remaining(parts: list[Part], mask: NDArray[np.bool_]) -> NDArray[np.intp]:

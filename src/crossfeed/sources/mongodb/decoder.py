@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from bson.errors import InvalidBSON
 from numpy.typing import NDArray
 
@@ -13,8 +14,8 @@ from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError
 from crossfeed.model.schema import Column
 from crossfeed.sources.mongodb import raw_bson
-from crossfeed.sources.mongodb.columns import convert_column, convert_keys
-from crossfeed.sources.mongodb.layout import KEY_COLUMNS, CollectionLayout, PathNode
+from crossfeed.sources.mongodb.columns import convert_column, convert_keys, convert_shard_keys
+from crossfeed.sources.mongodb.layout import KEY_COLUMNS, SHARD_KEY_COLUMN, CollectionLayout, PathNode
 from crossfeed.sources.mongodb.raw_bson import RawValues
 from crossfeed.sources.mongodb.scalars import format_json
 
@@ -26,13 +27,17 @@ class RowEvents:
     """Consecutive events of one table.
 
     Attributes:
-        times: The cluster time of each change.
+        times: The commit time of each change.
+        cluster_times: When each change was logged, which is later for a cross-shard transaction.
+        moved_keys: The encoded `_id` of each `MOVE` that has unchanged columns.
         undetermined_keys: The encoded `_id` of each change whose event does not give the new values.
         invalid_keys: The encoded `_id` of each change with a value that does not fit, and is NULL instead.
     """
 
     changes: Changes
     times: NDArray[np.uint64]
+    cluster_times: NDArray[np.uint64]
+    moved_keys: set[bytes]
     undetermined_keys: set[bytes]
     invalid_keys: set[bytes]
 
@@ -49,7 +54,8 @@ def decode_documents(layout: CollectionLayout, documents: RawValues) -> pa.Table
     """Return a row for each of `documents`. Raises `DataError` for a value that does not fit its column."""
     (keys,) = documents.find_fields(["_id"])
     fields = dict(_find_columns(documents, layout.root))
-    rows, invalid_indexes = _build_rows(layout, keys, fields)
+    shard_keys = [_find_path(documents, path) for path in layout.shard_key_paths]
+    rows, invalid_indexes = _build_rows(layout, keys, shard_keys, fields)
     for node in layout.nodes:
         for column in node.columns:
             if indexes := invalid_indexes[column]:
@@ -61,15 +67,18 @@ def decode_events(
     layouts: Sequence[CollectionLayout], events: RawValues
 ) -> tuple[dict[str, RowEvents], list[DdlEvent]]:
     """Decode the output of `pipeline.build_pipeline(layouts)`. Row events are by table name."""
-    raw_times, tables, descriptions, *payload = events.find_fields(["t", "c", "e", "k", "d", "u", "x"])
-    times = raw_times.read_fixed("<u8")
+    raw_times, commit_times, tables, descriptions, *payload = events.find_fields(list("tmcekduxsn"))
+    cluster_times = raw_times.read_fixed("<u8")
+    times = raw_times.overlay(commit_times, commit_times.types == raw_bson.TIMESTAMP).read_fixed("<u8")
     row_indexes = tables.find_type(raw_bson.INT32)
     table_indexes = tables.take(row_indexes).read_fixed("<i4")
     row_events = {}
     for table_index, layout in enumerate(layouts):
         if len(indexes := row_indexes[table_indexes == table_index]):
             fields = (values.take(indexes) for values in payload)
-            row_events[layout.table.name] = _decode_row_events(layout, times[indexes], *fields)
+            row_events[layout.table.name] = _decode_row_events(
+                layout, times[indexes], cluster_times[indexes], *fields
+            )
     ddl_indexes = descriptions.find_type(raw_bson.DOCUMENT).tolist()
     return row_events, [DdlEvent(int(times[index]), descriptions.get_python(index)) for index in ddl_indexes]
 
@@ -77,10 +86,13 @@ def decode_events(
 def _decode_row_events(
     layout: CollectionLayout,
     times: NDArray[np.uint64],
+    cluster_times: NDArray[np.uint64],
     keys: RawValues,
     documents: RawValues,
     updates: RawValues,
     undetermined: RawValues,
+    old_shard_keys: RawValues,
+    new_shard_keys: RawValues,
 ) -> RowEvents:
     fields = dict(_find_columns(documents, layout.root))
     is_partial = (updates.types != raw_bson.MISSING) | (undetermined.types != raw_bson.MISSING)
@@ -92,12 +104,26 @@ def _decode_row_events(
             for column, values in _find_columns(assigned, node):
                 fields[column] = fields[column].overlay(values, is_assigned)
                 unchanged[column.name] &= ~is_assigned
-    rows, invalid_indexes = _build_rows(layout, keys, fields)
+    field_indexes = [str(index) for index in range(len(layout.shard_key_paths))]
+    may_move = new_shard_keys.types != raw_bson.MISSING
+    shard_keys = old_shard_keys.overlay(new_shard_keys, may_move).find_fields(field_indexes)
+    rows, invalid_indexes = _build_rows(layout, keys, shard_keys, fields)
     is_upsert = is_partial | (documents.types != raw_bson.MISSING)
     operations = np.where(is_upsert, Operation.UPSERT, Operation.DELETE).astype(np.uint8)
+    old_keys = None
+    if may_move.any():
+        old_texts = convert_shard_keys(old_shard_keys.find_fields(field_indexes), len(keys))
+        operations[np.asarray(pc.not_equal(old_texts, rows[SHARD_KEY_COLUMN.name]))] = Operation.MOVE
+        old_keys = rows.select([column.name for column in KEY_COLUMNS]).append_column(
+            SHARD_KEY_COLUMN.name, old_texts
+        )
+    is_move = operations == Operation.MOVE
+    unchanged = {name: mask for name, mask in unchanged.items() if mask.any()}
     return RowEvents(
-        Changes(rows, operations, {name: mask for name, mask in unchanged.items() if mask.any()}),
+        Changes(rows, operations, unchanged, old_keys if is_move.any() else None),
         times,
+        cluster_times,
+        {keys.get_encoded(index) for index in np.flatnonzero(is_move & is_partial).tolist()},
         {keys.get_encoded(index) for index in undetermined.find_type(raw_bson.BOOLEAN).tolist()},
         {keys.get_encoded(index) for indexes in invalid_indexes.values() for index in indexes},
     )
@@ -113,13 +139,24 @@ def _find_columns(values: RawValues, node: PathNode) -> Iterator[tuple[Column, R
             yield from _find_columns(child_values, child)
 
 
+def _find_path(values: RawValues, path: str) -> RawValues:
+    for name in path.split("."):
+        (values,) = values.find_fields([name])
+    return values
+
+
 def _build_rows(
-    layout: CollectionLayout, keys: RawValues, fields: dict[Column, RawValues]
+    layout: CollectionLayout,
+    keys: RawValues,
+    shard_keys: Sequence[RawValues],
+    fields: dict[Column, RawValues],
 ) -> tuple[pa.Table, dict[Column, list[int]]]:
     try:
         arrays = dict(zip(KEY_COLUMNS, convert_keys(keys), strict=True))
+        if SHARD_KEY_COLUMN in layout.table.columns:
+            arrays[SHARD_KEY_COLUMN] = convert_shard_keys(shard_keys, len(keys))
     except InvalidBSON as error:
-        raise DataError(f"{layout.label}: an _id cannot be converted to text: {error}") from None
+        raise DataError(f"{layout.label}: an _id or shard key cannot be converted to text: {error}") from None
     invalid_indexes = {}
     for column, values in fields.items():
         arrays[column], invalid_indexes[column] = convert_column(values, column.type)

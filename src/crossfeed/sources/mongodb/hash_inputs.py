@@ -18,6 +18,7 @@ from bson.errors import BSONError
 
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.hash_inputs import evaluate_expression, join_bytes
+from crossfeed.sources.mongodb.columns import split_shard_keys
 from crossfeed.sources.mongodb.pipeline import Expression
 from crossfeed.sources.mongodb.raw_bson import is_array_index
 from crossfeed.sources.mongodb.scalars import MILLISECONDS_PER_DAY, KeyType, format_json
@@ -45,8 +46,8 @@ class Expressions:
             self._uuid = {"$cond": [{"$eq": [{"$indexOfBytes": [_TEXT, "-"]}, 8]}, _TEXT, None]}
             self._hex = {"$convert": {"input": _VALUE, "to": "string", "format": "hex"}}
 
-    def build_key(self) -> Expression:
-        """Return the `KeyType` and the text of `_id`."""
+    def build_key(self, value: Expression = "$_id") -> Expression:
+        """Return the `KeyType` and the text of the key `value`."""
         texts = {
             ("objectId",): (KeyType.OBJECT_ID, _TEXT),
             ("string",): (KeyType.STRING, _VALUE),
@@ -55,7 +56,10 @@ class Expressions:
             ("binData",): (KeyType.UUID, self._uuid),
         }
         cases = {types: {"$concat": [str(int(key_type)), text]} for types, (key_type, text) in texts.items()}
-        return _bind_value("$_id", _build_type_switch(cases))
+        return _bind_value(value, _build_type_switch(cases))
+
+    def build_shard_key_field(self, path: str) -> Expression:
+        return _bind_value(self.build_key({"$ifNull": [f"${path}", None]}), _build_length_prefixed(_VALUE))
 
     def build_field(self, path: str, sql_type: str) -> Expression:
         """Return "n" for NULL, or else the length of the value's text, ":" and the text."""
@@ -90,10 +94,21 @@ def format_keys(texts: pa.Array, key_types: pa.Array) -> pa.Array:
     return join_bytes([key_types.cast(pa.large_string()), texts])
 
 
+def format_shard_keys(shard_keys: pa.Array, field_count: int) -> pa.Array:
+    """The local equivalent of `Expressions.build_shard_key_field`, for all fields."""
+    fields = [_prefix_lengths(format_keys(*field)) for field in split_shard_keys(shard_keys, field_count)]
+    # A row that was stored under an earlier shard key must differ.
+    has_all_fields = pc.equal(pc.count_substring(shard_keys, ","), field_count)
+    return join_bytes([*fields, pc.if_else(has_all_fields, "", _UNMATCHED_TEXT)])
+
+
 def format_fields(values: pa.Array, sql_type: str) -> pa.Array:
     """The local equivalent of `Expressions.build_field`."""
-    texts = _format_column(values, sql_type)
-    return join_bytes([pc.binary_length(texts).cast(pa.large_string()), b":", texts]).fill_null(b"n")
+    return _prefix_lengths(_format_column(values, sql_type)).fill_null(b"n")
+
+
+def _prefix_lengths(texts: pa.Array) -> pa.Array:
+    return join_bytes([pc.binary_length(texts).cast(pa.large_string()), b":", texts])
 
 
 def _bind_value(value: Expression, result: Expression) -> Expression:

@@ -1,11 +1,16 @@
 """The check that the server's history is the one that the stored checkpoint came from.
 
 The server refuses to resume before the start of its oplog, but it accepts any later time, even if it is
-another replica set or was restored from a backup. A role that can only read cannot see a replica set's id,
-so the resume token holds two other facts:
+another replica set or was restored from a backup. A role that can only read sees neither a replica set's id
+nor its no-ops, so the resume token holds three other facts:
 
 - The UUID of each collection. If it differs now, the log must contain the drop or rename that explains it.
-- The time of the last event. Unless the oplog has rolled over it, the log must contain an event at that time.
+- The ids of the server processes. A restore restarts them all, so a known process has not been restored.
+- The time of the last event, if it is later than everything that backfill assumed to precede the log. Unless
+  the oplog has rolled over it, the log must contain an event at that time.
+
+An unknown process must prove its history: its oplog must have that last event, and no further event up to the
+checkpoint. If it cannot, because there is no such event or it is too old, that counts as a gap.
 """
 
 from collections.abc import Mapping
@@ -14,8 +19,11 @@ from typing import Any
 import msgspec
 
 from crossfeed.model.errors import DataError, LogGapError
+from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time, to_timestamp
 from crossfeed.sources.mongodb.decoder import DdlEvent
+from crossfeed.sources.mongodb.layout import CollectionLayout
+from crossfeed.sources.mongodb.pipeline import UNKNOWN_SHARD_KEY_OPERATION
 
 _URL_HINT = "Check that the URL names the same replica set as before."
 
@@ -25,41 +33,70 @@ class CollectionState(msgspec.Struct, frozen=True):
 
     uuid: bytes | None
     start_time: int
+    shard_key_paths: tuple[str, ...] = ()
 
 
 class ResumeToken(msgspec.Struct, frozen=True):
     format_version: int
     collections: dict[str, CollectionState]
     last_event_time: int | None
+    process_ids: list[bytes] = []
 
 
 class History:
-    """Follows the identity of the captured collections through the log.
+    """Follows the identity of the server and of the captured collections through the log.
 
     Args:
         uuids: The UUID of each captured collection, read after the cluster time `head`.
+
+    Attributes:
+        replay_time: If set, the log must be read from this time, and have no event up to the checkpoint.
     """
 
     def __init__(
-        self, client: Client, uuids: Mapping[str, bytes | None], head: int, resume_token: bytes | None
+        self,
+        client: Client,
+        layouts: Mapping[str, CollectionLayout],
+        uuids: Mapping[str, bytes | None],
+        head: int,
+        request: SessionRequest,
     ) -> None:
         self._client = client
+        self._process_ids = client.list_process_ids()
         stored = ResumeToken(1, {}, None)
-        if resume_token is not None:
-            stored = msgspec.msgpack.decode(resume_token, type=ResumeToken)
+        if request.checkpoint:
+            stored = msgspec.msgpack.decode(request.checkpoint.resume_token, type=ResumeToken)
         self.collections = {
-            name: stored.collections.get(name, CollectionState(uuid, head)) for name, uuid in uuids.items()
+            name: stored.collections.get(name, CollectionState(uuids[name], head, layout.shard_key_paths))
+            for name, layout in layouts.items()
         }
-        self.last_event_time = stored.last_event_time
+        for name, state in self.collections.items():
+            if state.shard_key_paths != layouts[name].shard_key_paths:
+                raise LogGapError(f"{layouts[name].label}: the shard key has changed")
         self._unexplained = {
             name: state.uuid for name, state in self.collections.items() if state.uuid != uuids[name]
         }
-        self._explanation_deadline = client.fetch_head(min(self._unexplained)) if self._unexplained else 0
-        if self.last_event_time is not None:
-            self._check_event_exists(self.last_event_time, head)
+        self._explanation_deadline = client.fetch_head() if self._unexplained else 0
+        self.replay_time: int | None = None
+        if request.checkpoint:
+            self._check_server(stored, head)
+        # A backfill reads writes from before `head` that had no captured event.
+        self._min_event_time = head if request.backfilling_tables else 0
+        self._last_event_time = None if request.backfilling_tables else stored.last_event_time
 
     def encode_resume_token(self) -> bytes:
-        return msgspec.msgpack.encode(ResumeToken(1, self.collections, self.last_event_time))
+        return msgspec.msgpack.encode(
+            ResumeToken(1, self.collections, self._last_event_time, self._process_ids)
+        )
+
+    def record_event(self, cluster_time: int) -> None:
+        """Note an event that the next checkpoint includes."""
+        if cluster_time > self._min_event_time:
+            self._last_event_time = max(self._last_event_time or 0, cluster_time)
+
+    def record_processes(self, process_ids: list[bytes]) -> None:
+        """Note `process_ids`, which were listed before the stream's last reply and so precede any restore."""
+        self._process_ids = process_ids
 
     def apply_ddl(self, event: DdlEvent) -> str | None:
         """Return the name of the table that `event` empties, if any."""
@@ -74,13 +111,23 @@ class History:
         name = self._get_captured_name(event.description["namespace"], event.time)
         if name is None:
             return None
+        if self._client.is_sharded:
+            # Each shard applies DDL at a time of its own, and the shard key may differ afterwards.
+            cause = f"the {operation!r} event"
+            if operation == UNKNOWN_SHARD_KEY_OPERATION:
+                cause = "a change of the shard key, or of a field inside one of its values,"
+            raise LogGapError(
+                f"{self._client.label}, collection {name!r}: {cause} at {format_cluster_time(event.time)} "
+                "does not say which documents it affects"
+            )
+        self.record_event(event.time)
         is_removed = operation in ("drop", "rename")
         is_created = operation == "create" and not event.description.keys() & {"view_on", "timeseries"}
         if not is_removed and not is_created:
             raise DataError(
                 f"{self._client.label}, collection {name!r}: cannot apply the {operation!r} event at "
                 f"{format_cluster_time(event.time)}",
-                "Only ordinary, unsharded collections can be captured.",
+                "Only ordinary collections can be captured.",
             )
         uuid = bytes(event.description["uuid"])
         old_uuid, new_uuid = (uuid, None) if is_removed else (None, uuid)
@@ -105,25 +152,38 @@ class History:
         state = self.collections.get(namespace["coll"])
         return namespace["coll"] if state and cluster_time > state.start_time else None
 
-    def _check_event_exists(self, event_time: int, head: int) -> None:
-        if event_time > head or self._is_event_missing(event_time):
+    def _check_server(self, stored: ResumeToken, head: int) -> None:
+        label, event_time = self._client.label, stored.last_event_time
+        has_event = None if event_time is None else event_time <= head and self._find_event(event_time)
+        if event_time is not None and has_event is False:
             raise LogGapError(
-                f"{self._client.label}: the oplog lacks the change captured at "
-                f"{format_cluster_time(event_time)}, so this is a different replica set or a restored backup",
+                f"{label}: the oplog lacks the change captured at {format_cluster_time(event_time)}, "
+                "so this is a different replica set or a restored backup",
                 _URL_HINT,
             )
+        if self._client.hello["topologyVersion"]["processId"].binary in stored.process_ids:
+            return
+        if not has_event:
+            raise LogGapError(
+                f"{label}: the server has restarted, and its oplog has no captured change that would "
+                "distinguish it from a different replica set or a restored backup"
+            )
+        self.replay_time = event_time
 
-    def _is_event_missing(self, event_time: int) -> bool:
+    def _find_event(self, event_time: int) -> bool | None:
+        """Return whether the oplog has an event at `event_time`, or None if it has rolled over that time."""
         pipeline = [
-            {"$changeStream": {"startAtOperationTime": to_timestamp(event_time)}},
-            {"$project": {"_id": 1}},
+            {"$changeStream": {"startAtOperationTime": to_timestamp(event_time), "showExpandedEvents": True}},
+            {"$project": {"clusterTime": 1}},
         ]
         command = {"aggregate": 1, "pipeline": pipeline, "cursor": {"batchSize": 1}}
         try:
             with Cursor(self._client, command, batchSize=1, maxTimeMS=100) as cursor:
                 while True:
                     batch = cursor.fetch_batch()
-                    if len(batch.documents) or batch.token_time > event_time:
-                        return batch.token_time != event_time
+                    if len(batch.documents):
+                        return batch.documents.get_python(0)["clusterTime"] == to_timestamp(event_time)
+                    if batch.token_time > event_time:
+                        return False
         except LogGapError:
-            return False
+            return None

@@ -12,6 +12,8 @@ from crossfeed.sources.mongodb.raw_bson import is_array_index
 from crossfeed.sources.mongodb.scalars import is_supported_type
 
 KEY_COLUMNS = (Column("_id", "VARCHAR"), Column("__crossfeed_id_type", "UTINYINT"))
+SHARD_KEY_COLUMN = Column("__crossfeed_shard_key", "VARCHAR")
+"""In the primary key of a sharded cluster's tables, because `_id` is unique only within one shard."""
 
 # A JSONPath subscript, as in `items[0]`, would name a field that never exists.
 _FIELD_NAME_PATTERN = re.compile(r"(?!\$|.*\[(\d+|\*)\]$)[^\0]+")
@@ -31,22 +33,46 @@ class PathNode:
             yield from child.list_descendants()
 
 
+@dataclass(frozen=True)
+class ShardKey:
+    """How a sharded cluster distributes a collection. The defaults describe an unsharded collection.
+
+    Attributes:
+        paths: The fields that identify a document together with `_id`.
+        document_key_paths: The fields that a change event's `documentKey` may have besides `_id`.
+    """
+
+    collection_uuid: bytes | None = None
+    paths: tuple[str, ...] = ()
+    document_key_paths: tuple[str, ...] = ()
+
+
 class CollectionLayout:
     """The fields that `table` reads.
 
     Attributes:
         nodes: Every node below `root`. Change events refer to a node by its index here.
         json_paths: The paths of JSON columns, which can change without being assigned.
+        shard_key: None in a replica set.
         projection: A `find` projection that keeps what the columns need.
     """
 
-    def __init__(self, context: ShardContext[MongoConfig], table: TableSchema) -> None:
+    def __init__(
+        self, context: ShardContext[MongoConfig], table: TableSchema, shard_key: ShardKey | None
+    ) -> None:
         self.table = table
         self.label = f"{context.label}, collection {table.name!r}"
+        self.shard_key = shard_key
+        self.shard_key_paths = shard_key.paths if shard_key else ()
+        if self.shard_key_paths and SHARD_KEY_COLUMN not in table.columns:
+            raise ConfigError(
+                f"{self.label} is sharded, but was in a replica set when its views were built",
+                "Rename the source in the configuration, so that it is loaded again.",
+            )
         self.root = PathNode("")
         declared = context.config.tables[table.name].columns
         for column in table.columns:
-            if column not in KEY_COLUMNS:
+            if column.name not in table.primary_key:
                 node = self.root
                 for name in (declared[column.name].path or column.name).split("."):
                     path = f"{node.path}.{name}" if node.path else name
@@ -54,10 +80,10 @@ class CollectionLayout:
                 node.columns.append(column)
         self.nodes = list(self.root.list_descendants())
         self.json_paths = [node.path for node in self.nodes if any(c.type == "JSON" for c in node.columns)]
-        self.projection = {"_id": 1}
-        for name, child in self.root.children.items():
-            if name != "_id":
-                self.projection |= dict.fromkeys(_list_projected_paths(child), 1)
+        paths = ["_id", *self.shard_key_paths]
+        paths += [path for child in self.root.children.values() for path in _list_projected_paths(child)]
+        # The server refuses a projection that has both a path and its ancestor.
+        self.projection = {path: 1 for path in paths if not any(path.startswith(f"{p}.") for p in paths)}
 
 
 def _list_projected_paths(node: PathNode) -> Iterator[str]:
@@ -69,10 +95,11 @@ def _list_projected_paths(node: PathNode) -> Iterator[str]:
             yield from _list_projected_paths(child)
 
 
-def build_schema(context: ShardContext[MongoConfig], name: str) -> TableSchema:
+def build_schema(context: ShardContext[MongoConfig], name: str, is_sharded: bool) -> TableSchema:
     """Return the schema of the declared table `name`. Raises `ConfigError` for an invalid column."""
     section = f"[sources.{context.source_name}.tables.{name}]"
-    columns = {column.name: column for column in KEY_COLUMNS}
+    columns = {column.name: column for column in (*KEY_COLUMNS, *[SHARD_KEY_COLUMN] * is_sharded)}
+    primary_key = tuple(columns)
     for column_name, declared in context.config.tables[name].columns.items():
         path = declared.path or column_name
         if (column_name, path, declared.type) == ("_id", "_id", "VARCHAR"):
@@ -94,5 +121,4 @@ def build_schema(context: ShardContext[MongoConfig], name: str) -> TableSchema:
                 'Separate field names and array indexes with dots, with no leading $, as in "items.0.sku".',
             )
         columns[column_name.lower()] = Column(column_name, declared.type)
-    primary_key = tuple(column.name for column in KEY_COLUMNS)
     return TableSchema(context.source_name, name, tuple(columns.values()), primary_key)

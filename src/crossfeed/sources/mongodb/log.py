@@ -5,17 +5,23 @@ post-batch resume token is the same before, within and after the events at that 
 complete only when the token's time is strictly greater. The position is therefore the token's time minus
 one, events at the token's time are held back, and a session resumes at the position plus one. The position
 follows the token, not the last event, so it does not age while the captured collections are quiet.
+
+In a sharded cluster a cross-shard transaction's events arrive after its commit time, and `sharding` decides
+which time is complete. Each document's events are in order of commit time too, so selecting events by commit
+time keeps their order valid.
 """
 
 import time
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from crossfeed.model.changes import Changes, concatenate_changes
+from crossfeed.model.errors import LogGapError
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.sources.base import LogBatch
 from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time, to_timestamp
@@ -24,6 +30,8 @@ from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.lookups import PendingLookups
 from crossfeed.sources.mongodb.pipeline import build_pipeline
+from crossfeed.sources.mongodb.raw_bson import RawValues
+from crossfeed.sources.mongodb.sharding import CommitBarrier
 
 MAX_BATCH_BYTES = 64 * 2**20
 _REPLY_EVENT_COUNT = 10_000
@@ -32,8 +40,24 @@ _POLL_INTERVAL_SECONDS = 0.1
 _SERVER_WAIT_MS = 5
 
 
+@dataclass(frozen=True)
+class _BufferedChanges:
+    """Changes of one table, with the `times` and `cluster_times` of `RowEvents`."""
+
+    changes: Changes
+    times: NDArray[np.uint64]
+    cluster_times: NDArray[np.uint64]
+
+    def select(self, mask: NDArray[np.bool_]) -> "_BufferedChanges":
+        if mask.all():
+            return self
+        return _BufferedChanges(
+            self.changes.take(np.flatnonzero(mask)), self.times[mask], self.cluster_times[mask]
+        )
+
+
 class LogReader:
-    """Reads the changes after the cluster time `start_time`. Used by one thread."""
+    """Reads the changes that commit after `start_time`. Used by one thread."""
 
     def __init__(
         self,
@@ -43,16 +67,21 @@ class LogReader:
         generation: int,
         start_time: int,
         use_post_images: bool,
+        backfilling_tables: Collection[str],
     ) -> None:
+        self.backfilling_tables = set(backfilling_tables)
         self._client = client
         self._layouts = layouts
         self._history = history
         self._generation = generation
         self._use_post_images = use_post_images
         self._lookups = PendingLookups(client, layouts)
-        self._rows: dict[str, list[tuple[Changes, NDArray[np.uint64]]]] = defaultdict(list)
+        self._rows: dict[str, list[_BufferedChanges]] = defaultdict(list)
         self._ddl_events: list[DdlEvent] = []
         self._buffered_bytes = 0
+        self._barrier = CommitBarrier(client) if client.is_sharded else None
+        self._start_time = start_time
+        self._stream_time = min(start_time, history.replay_time or start_time)
         self._complete_time = start_time
         self._returned_time = start_time
         self._last_event_time = start_time
@@ -74,11 +103,13 @@ class LogReader:
 
     def _open_stream(self) -> None:
         options: dict[str, Any] = {
-            "startAtOperationTime": to_timestamp(self._complete_time + 1),
+            "startAtOperationTime": to_timestamp(self._stream_time + 1),
             "showExpandedEvents": True,
         }
         if self._use_post_images:
             options["fullDocument"] = "whenAvailable"
+        if self._barrier:
+            options["showCommitTimestamp"] = True
         stages = build_pipeline(list(self._layouts.values()), self._client.database_name)
         command = {
             "aggregate": 1,
@@ -90,34 +121,51 @@ class LogReader:
 
     def _fetch_events(self) -> bool:
         """Buffer one reply. Return whether the next one should be requested at once."""
+        process_ids = self._client.list_process_ids()
         batch = self._cursor.fetch_batch()
-        self._complete_time = max(self._complete_time, batch.token_time - 1)
+        self._history.record_processes(process_ids)
         if len(batch.documents):
-            row_events, ddl_events = decode_events(list(self._layouts.values()), batch.documents)
-            for name, events in row_events.items():
-                self._lookups.add_events(name, events)
-                self._rows[name].append((events.changes, events.times))
-                self._last_event_time = max(self._last_event_time, int(events.times[-1]))
-            self._ddl_events.extend(ddl_events)
+            self._buffer_events(batch.documents)
             self._buffered_bytes += batch.byte_count
+        # dropDatabase ends the stream. It is alone at its time, and follows a drop of each collection.
+        self._stream_time = max(self._stream_time, batch.token_time - (not self._cursor.is_exhausted))
+        complete_time = self._barrier.advance(self._stream_time) if self._barrier else self._stream_time
+        self._complete_time = max(self._complete_time, complete_time)
         if self._cursor.is_exhausted:
-            # dropDatabase ends the stream. It is alone at its time, and follows a drop of each collection.
-            self._complete_time = batch.token_time
             self._cursor.close()
             self._open_stream()
             return True
-        if not len(batch.documents) and self._last_event_time > self._complete_time:
-            self._client.fetch_head(next(iter(self._layouts)))  # Its no-op completes the held-back events.
+        if not self._barrier and not len(batch.documents) and self._last_event_time > self._complete_time:
+            self._client.fetch_head()  # Its no-op completes the held-back events.
             return True
         return batch.byte_count >= _LARGE_REPLY_BYTES
+
+    def _buffer_events(self, documents: RawValues) -> None:
+        row_events, ddl_events = decode_events(list(self._layouts.values()), documents)
+        self._ddl_events = sorted([*self._ddl_events, *ddl_events], key=lambda event: event.time)
+        for name, events in row_events.items():
+            is_new = events.times > self._history.collections[name].start_time
+            # An earlier session has applied a transaction that committed before its checkpoint.
+            is_new &= (events.times > self._start_time) | (events.cluster_times <= self._start_time)
+            if not is_new.any():
+                continue
+            buffered = _BufferedChanges(events.changes, events.times, events.cluster_times).select(is_new)
+            if (first_time := int(buffered.times.min())) <= self._complete_time:
+                raise LogGapError(
+                    f"{self._layouts[name].label}: a position lacks the change at "
+                    f"{format_cluster_time(first_time)}, so this may be a different replica set"
+                )
+            self._lookups.add_events(name, events, name in self.backfilling_tables)
+            self._rows[name].append(buffered)
+            self._last_event_time = max(self._last_event_time, int(buffered.times.max()))
 
     def _build_batch(self) -> LogBatch:
         end_time = self._complete_time
         if end_time <= self._returned_time and self._buffered_bytes >= MAX_BATCH_BYTES:
-            # One transaction fills the buffer, so it is returned in parts.
+            # One transaction, or a sharded cluster's backlog, fills the buffer. It is returned in parts.
             self._returned_time = max(self._returned_time, self._last_event_time)
             return LogBatch(self._take_changes(self._returned_time), None)
-        if end_time < self._returned_time:
+        if end_time < self._returned_time or self._stream_time < self._start_time:
             return LogBatch({}, None)
         self._returned_time = end_time
         changes = self._take_changes(end_time)
@@ -145,20 +193,16 @@ class LogReader:
             if name in truncation_times:
                 empty_rows = layout.table.arrow_schema.empty_table()
                 parts.append(Changes(empty_rows, np.empty(0, np.uint8), truncate=True))
-            start_time = truncation_times.get(name, self._history.collections[name].start_time)
-            for changes, times in self._rows.pop(name, []):
-                start, end = np.searchsorted(times, np.array([start_time, end_time], np.uint64), "right")
-                if start < end:
-                    parts.append(
-                        changes if end - start == len(times) else changes.take(np.arange(start, end))
-                    )
-                    self._history.last_event_time = max(
-                        self._history.last_event_time or 0, int(times[end - 1])
-                    )
-                if end < len(times):
-                    held_back = changes.take(np.arange(end, len(times)))
-                    self._rows[name].append((held_back, times[end:]))
-                    self._buffered_bytes += held_back.rows.nbytes
+            for buffered in self._rows.pop(name, []):
+                is_held_back = buffered.times > end_time
+                is_taken = ~is_held_back & (buffered.times > truncation_times.get(name, 0))
+                if is_taken.any():
+                    taken = buffered.select(is_taken)
+                    parts.append(taken.changes)
+                    self._history.record_event(int(taken.cluster_times[-1]))
+                if is_held_back.any():
+                    self._rows[name].append(buffered.select(is_held_back))
+                    self._buffered_bytes += self._rows[name][-1].changes.rows.nbytes
             if parts:
                 result[name] = concatenate_changes(parts)
         return result

@@ -35,12 +35,14 @@ class PendingLookups:
         self._last_event_times: dict[str, dict[bytes, int]] = defaultdict(dict)
         self._is_history_missing = False
 
-    def add_events(self, table_name: str, events: RowEvents) -> None:
+    def add_events(self, table_name: str, events: RowEvents, is_backfilling: bool) -> None:
         """Raises `DataError` if an invalid value in `events` has not been corrected in the source since."""
         if events.invalid_keys:
             self._read_rows(table_name, events.invalid_keys, {"level": "majority"})
         keys = events.undetermined_keys | events.invalid_keys
-        self._last_event_times[table_name].update(dict.fromkeys(keys, int(events.times[-1])))
+        if is_backfilling:
+            keys |= events.moved_keys  # The old key's row may be missing or newer.
+        self._last_event_times[table_name].update(dict.fromkeys(keys, int(events.cluster_times[-1])))
 
     def try_resolve(self, cluster_time: int) -> dict[str, Changes] | None:
         """Return upserts of the pending documents as of `cluster_time`, or None if that is impossible."""

@@ -7,7 +7,10 @@ index `c`, the document's `_id` as `k`, and at most one of these; with none, it 
 - `u`: for each assigned or removed `PathNode`, its index in `CollectionLayout.nodes` and its new value.
 - `x`: the event does not determine the new values.
 
-Any other event has its description in `e`.
+In a sharded cluster, `m` is the commit time of a cross-shard transaction, `s` has the shard key's fields
+before the event, and `n` has them after an event that assigns one.
+
+Any other event has its description in `e`, and so has a row event whose shard key cannot be determined.
 
 An update is a list of disjoint paths that it assigns, removes or truncates. A column's value therefore
 changes only if the list has its path or an ancestor, which gives the new value, or a descendant. A value
@@ -16,12 +19,17 @@ contains a dot: its path reads like a nested one, `disambiguatedPaths` reports i
 """
 
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import Any
 
-from crossfeed.sources.mongodb.layout import CollectionLayout, PathNode
+from bson.binary import UUID_SUBTYPE, Binary
+
+from crossfeed.sources.mongodb.layout import CollectionLayout, PathNode, ShardKey
 from crossfeed.sources.mongodb.raw_bson import is_array_index
 
 Expression = Any
+
+UNKNOWN_SHARD_KEY_OPERATION = "unknownShardKey"
 
 _UPDATED = "$updateDescription.updatedFields"
 _REMOVED = "$updateDescription.removedFields"
@@ -38,6 +46,8 @@ def build_pipeline(layouts: Sequence[CollectionLayout], database_name: str) -> l
         {"operationType": "rename", "to.db": database_name, "to.coll": {"$in": names}},
     ]
     header = {"_id": "$_id", "t": "$clusterTime"}
+    if layouts[0].shard_key:
+        header["m"] = "$commitTimestamp"
     description = {
         "operation": "$operationType",
         "namespace": "$ns",
@@ -49,23 +59,75 @@ def build_pipeline(layouts: Sequence[CollectionLayout], database_name: str) -> l
     branches = [
         {
             "case": {"$eq": ["$ns.coll", {"$literal": layout.table.name}]},
-            "then": _build_row_event(layout, header | {"c": index, "k": "$documentKey._id"}),
+            "then": _build_table_event(layout, header, index),
         }
         for index, layout in enumerate(layouts)
     ]
     is_row_event = {"$in": ["$operationType", ["update", "insert", "delete", "replace"]]}
     event = {"$cond": [is_row_event, {"$switch": {"branches": branches}}, header | {"e": description}]}
-    return [{"$match": {"$or": is_captured}}, {"$replaceWith": event}, {"$match": {"u": {"$ne": {}}}}]
+    has_effect = [{"u": {"$ne": {}}}, {"n": {"$exists": True}}]
+    return [{"$match": {"$or": is_captured}}, {"$replaceWith": event}, {"$match": {"$or": has_effect}}]
+
+
+def _build_table_event(layout: CollectionLayout, header: dict[str, Any], table_index: int) -> Expression:
+    row_header = header | {"c": table_index, "k": "$documentKey._id"}
+    if layout.shard_key is None:
+        return _build_row_event(layout, row_header)
+    if layout.shard_key_paths:
+        row_header |= _build_shard_keys(layout.shard_key_paths)
+    unknown = header | {"e": {"operation": UNKNOWN_SHARD_KEY_OPERATION, "namespace": "$ns"}}
+    return {"$cond": [_is_shard_key_unknown(layout.shard_key), unknown, _build_row_event(layout, row_header)]}
+
+
+def _build_shard_keys(paths: Sequence[str]) -> dict[str, Expression]:
+    old, updated, replaced, is_named = {}, {}, {}, []
+    for index, path in enumerate(paths):
+        value: Expression = {"$getField": {"field": path, "input": "$documentKey"}}
+        old[str(index)] = value
+        for prefix in _list_prefixes(path):
+            assigned = {"$getField": {"field": prefix, "input": _UPDATED}}
+            is_assigned = {"$ne": [{"$type": assigned}, "missing"]}
+            is_removed = {"$in": [prefix, _REMOVED]}
+            new_value = {"$let": {"vars": {"value": assigned}, "in": f"$$value{path.removeprefix(prefix)}"}}
+            value = {"$cond": [{"$or": [is_assigned, is_removed]}, new_value, value]}
+            is_named += [is_assigned, is_removed]
+        updated[str(index)], replaced[str(index)] = value, f"$fullDocument.{path}"
+    branches = [
+        {"case": _is_operation("update"), "then": {"$cond": [{"$or": is_named}, updated, "$$REMOVE"]}},
+        {"case": _is_operation("replace"), "then": replaced},
+    ]
+    return {"s": old, "n": {"$switch": {"branches": branches, "default": "$$REMOVE"}}}
+
+
+def _is_shard_key_unknown(shard_key: ShardKey) -> Expression:
+    """Detect an event from another shard key than `shard_key`, and an update that does not give the key."""
+    names = {"$map": {"input": {"$objectToArray": "$documentKey"}, "in": "$$this.k"}}
+    conditions: list[Expression] = [
+        {"$not": {"$setIsSubset": [names, ["_id", *shard_key.document_key_paths]]}}
+    ]
+    if shard_key.collection_uuid:
+        conditions.append({"$ne": ["$collectionUUID", Binary(shard_key.collection_uuid, UUID_SUBTYPE)]})
+    if shard_key.paths:
+        prefixes = [prefix for path in shard_key.paths for prefix in _list_prefixes(path)]
+        conditions.append(
+            {"$cond": [_is_operation("update"), _is_undetermined(prefixes, shard_key.paths), False]}
+        )
+    return {"$or": conditions}
+
+
+def _list_prefixes(path: str) -> list[str]:
+    return list(accumulate(path.split("."), "{}.{}".format))
 
 
 def _build_row_event(layout: CollectionLayout, header: dict[str, Any]) -> Expression:
     complete = header | {"d": _select_children("$fullDocument", layout.root)}
     assignments = {str(index): _build_assignment(node) for index, node in enumerate(layout.nodes)}
     undetermined = {"$cond": [_is_document("$fullDocument"), complete, header | {"x": True}]}
-    update = {"$cond": [_is_undetermined(layout), undetermined, header | {"u": assignments}]}
+    is_undetermined = _is_undetermined([node.path for node in layout.nodes], layout.json_paths)
+    update = {"$cond": [is_undetermined, undetermined, header | {"u": assignments}]}
     branches = [
-        {"case": {"$eq": ["$operationType", "update"]}, "then": update},
-        {"case": {"$eq": ["$operationType", "delete"]}, "then": header},
+        {"case": _is_operation("update"), "then": update},
+        {"case": _is_operation("delete"), "then": header},
     ]
     return {"$switch": {"branches": branches, "default": complete}}
 
@@ -81,21 +143,22 @@ def _build_assignment(node: PathNode) -> Expression:
     return {"$cond": [is_removed, None, _select_needed(value, node)]}
 
 
-def _is_undetermined(layout: CollectionLayout) -> Expression:
+def _is_undetermined(paths: Sequence[str], compound_paths: Sequence[str]) -> Expression:
+    """Detect an update that seems to name one of `paths`, or that is below one of `compound_paths`."""
     has_dotted_name = [
-        {"$in": ["$$this.k", [node.path for node in layout.nodes]]},
+        {"$in": ["$$this.k", list(paths)]},
         {"$ne": [{"$size": "$$this.v"}, {"$size": {"$split": ["$$this.k", "."]}}]},
     ]
     conditions = [
         _build_any({"$objectToArray": {"$ifNull": [_DISAMBIGUATED, {}]}}, {"$and": has_dotted_name})
     ]
-    if layout.json_paths:
+    if compound_paths:
         changed_paths = [
             {"$map": {"input": {"$objectToArray": _UPDATED}, "in": "$$this.k"}},
             _REMOVED,
             {"$map": {"input": _TRUNCATED, "in": {"$concat": ["$$this.field", "."]}}},
         ]
-        is_below = [{"$eq": [{"$indexOfBytes": ["$$this", f"{path}."]}, 0]} for path in layout.json_paths]
+        is_below = [{"$eq": [{"$indexOfBytes": ["$$this", f"{path}."]}, 0]} for path in compound_paths]
         conditions.append(_build_any({"$concatArrays": changed_paths}, {"$or": is_below}))
     return {"$or": conditions}
 
@@ -110,6 +173,10 @@ def _select_needed(value: Expression, node: PathNode) -> Expression:
 
 def _select_children(document: str, node: PathNode) -> Expression:
     return {name: _select_needed(f"{document}.{name}", child) for name, child in node.children.items()}
+
+
+def _is_operation(name: str) -> Expression:
+    return {"$eq": ["$operationType", name]}
 
 
 def _is_document(value: Expression) -> Expression:

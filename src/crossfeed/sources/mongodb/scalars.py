@@ -64,7 +64,7 @@ def convert_key(value: Any) -> tuple[str, KeyType]:
     if _is_uuid(value):
         return str(value.as_uuid()), KeyType.UUID
     if not _is_number(value):
-        return format_json(value), KeyType.JSON
+        return format_json(_normalize_numbers(value)), KeyType.JSON
     number = value.to_decimal() if isinstance(value, Decimal128) else Decimal(value)
     if not number.is_finite():
         return "nan" if number.is_nan() else repr(float(number)), KeyType.NUMBER
@@ -73,6 +73,24 @@ def convert_key(value: Any) -> tuple[str, KeyType]:
     if Decimal(float(number)) == number:
         return repr(float(number)), KeyType.NUMBER
     return str(number.normalize(_DECIMAL_CONTEXT)), KeyType.DECIMAL
+
+
+def _normalize_numbers(value: Any) -> Any:
+    """Give equal numbers in `value` one type, because a replacement may change their type inside an `_id`."""
+    if isinstance(value, dict):
+        return {name: _normalize_numbers(child) for name, child in value.items()}
+    if isinstance(value, list):
+        return list(map(_normalize_numbers, value))
+    if not _is_number(value):
+        return value
+    number = value.to_decimal() if isinstance(value, Decimal128) else Decimal(value)
+    if number.is_nan():
+        return math.nan
+    if number.copy_abs() <= 2**63 and number == int(number):
+        return int(number)
+    if Decimal(float(number)) == number:
+        return float(number)
+    return Decimal128(number.normalize(_DECIMAL_CONTEXT))
 
 
 def convert_scalar(value: Any, sql_type: str) -> Any:

@@ -25,21 +25,24 @@ from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout, build_schema
 from crossfeed.sources.mongodb.log import LogReader
 from crossfeed.sources.mongodb.raw_bson import compile_kernels
+from crossfeed.sources.mongodb.sharding import fetch_shard_keys, list_committing_transactions
 
 _MIN_WIRE_VERSION = 21  # MongoDB 7.0, the first major release with `disambiguatedPaths`.
+_MIN_SHARDED_VERSION = [8, 2, 1]  # The first with `showCommitTimestamp`.
 
 
 class MongoSource(Source[MongoConfig]):
-    """One database of one replica set. Capture creates nothing in it."""
+    """One database of one replica set or sharded cluster. Capture creates nothing in it."""
 
     logs_every_write = True
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
-        schema = build_schema(self.context, self._find_declared_name(".".join(name_parts)))
+        name = self._find_declared_name(".".join(name_parts))
         with Client(self.context) as client:
             _check_server(client)
-            _check_collections(client, [schema.name])
-            return TableDescription(schema, estimate_document_count(client, schema.name))
+            schema = build_schema(self.context, name, client.is_sharded)
+            _check_collections(client, [name])
+            return TableDescription(schema, estimate_document_count(client, name))
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         with Client(self.context) as client:
@@ -48,6 +51,9 @@ class MongoSource(Source[MongoConfig]):
             command = {"aggregate": 1, "pipeline": [{"$changeStream": {}}], "cursor": {"batchSize": 0}}
             with Cursor(client, command) as cursor:
                 cursor.fetch_batch()
+            _build_layouts(self.context, client, tables)
+            if client.is_sharded:
+                list_committing_transactions(client)
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         with ExitStack() as on_error:
@@ -60,11 +66,12 @@ class MongoSource(Source[MongoConfig]):
     @contextmanager
     def open_table_reader(self, table: TableSchema) -> Iterator[MongoChecksums]:
         with Client(self.context) as client:
-            yield MongoChecksums(client, CollectionLayout(self.context, table), DEFAULT_CHUNK_ROW_COUNT)
+            layout = _build_layouts(self.context, client, [table])[table.name]
+            yield MongoChecksums(client, layout, DEFAULT_CHUNK_ROW_COUNT)
 
     def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
         with Client(self.context) as client:
-            head = client.fetch_head(table.name)
+            head = client.fetch_head()
         return lambda later: later.offset >= head
 
     def compile_kernels(self) -> None:
@@ -88,28 +95,35 @@ class MongoSession(SourceSession):
         self._context = context
         self._client = client
         self._chunk_row_count = request.chunk_row_count
-        self._heartbeat_collection = request.tables[0].name
-        layouts = {table.name: CollectionLayout(context, table) for table in request.tables}
         checkpoint = request.checkpoint
-        self._opened_at = client.fetch_head(self._heartbeat_collection)
+        self._opened_at = client.fetch_head()
+        self._layouts = layouts = _build_layouts(context, client, request.tables)
         self._generation, start_time = (
             checkpoint.position.log_offset if checkpoint else (request.first_generation, self._opened_at)
         )
         collections = client.list_collections(layouts)
         uuids = {name: _get_uuid(collections.get(name)) for name in layouts}
-        history = History(client, uuids, self._opened_at, checkpoint.resume_token if checkpoint else None)
+        history = History(client, layouts, uuids, self._opened_at, request)
         use_post_images = any(
             layouts[name].json_paths
             and entry["options"].get("changeStreamPreAndPostImages", {}).get("enabled")
             for name, entry in collections.items()
         )
-        self._log = LogReader(client, layouts, history, self._generation, start_time, use_post_images)
+        self._log = LogReader(
+            client,
+            layouts,
+            history,
+            self._generation,
+            start_time,
+            use_post_images,
+            request.backfilling_tables,
+        )
 
     def read_log(self, duration: float) -> LogBatch:
         return self._log.read_batch(duration)
 
     def fetch_head(self) -> LogOffset:
-        return (self._generation, self._client.fetch_head(self._heartbeat_collection))
+        return (self._generation, self._client.fetch_head())
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         # The log omits a new table's events from before this session, so its chunks must include them.
@@ -117,15 +131,30 @@ class MongoSession(SourceSession):
         return plan_chunks(self._client, table.name, start_time, self._chunk_row_count)
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
-        rows = read_chunk_rows(self._client, CollectionLayout(self._context, table), descriptor)
+        rows = read_chunk_rows(self._client, self._build_layout(table), descriptor)
         return Chunk(rows, self.fetch_head())
 
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> MongoChecksums:
-        return MongoChecksums(self._client, CollectionLayout(self._context, table), self._chunk_row_count)
+        return MongoChecksums(self._client, self._build_layout(table), self._chunk_row_count)
+
+    def try_end_backfill(self, table: TableSchema) -> bool:
+        self._log.backfilling_tables.discard(table.name)
+        return True
 
     def close(self) -> None:
         self._log.close()
         self._client.close()
+
+    def _build_layout(self, table: TableSchema) -> CollectionLayout:
+        """`table` may have fewer columns than the session captures."""
+        return CollectionLayout(self._context, table, self._layouts[table.name].shard_key)
+
+
+def _build_layouts(
+    context: ShardContext[MongoConfig], client: Client, tables: Sequence[TableSchema]
+) -> dict[str, CollectionLayout]:
+    shard_keys = fetch_shard_keys(client, [table.name for table in tables])
+    return {table.name: CollectionLayout(context, table, shard_keys.get(table.name)) for table in tables}
 
 
 def _get_uuid(collection: dict[str, Any] | None) -> bytes | None:
@@ -134,14 +163,21 @@ def _get_uuid(collection: dict[str, Any] | None) -> bytes | None:
 
 
 def _check_server(client: Client) -> None:
-    hello = client.run_command({"hello": 1})
+    hello = client.hello
+    if client.is_sharded:
+        if client.run_command({"buildInfo": 1})["versionArray"][:3] < _MIN_SHARDED_VERSION:
+            raise ConfigError(
+                f"{client.label}: the sharded cluster is older than MongoDB 8.2.1, so its change events lack "
+                "the commit time of cross-shard transactions",
+                "Upgrade the cluster.",
+            )
+        return
     # Only the members of a sharded cluster report their implicit default write concern.
-    if hello.get("msg") == "isdbgrid" or "isImplicitDefaultMajorityWC" in hello:
+    if "isImplicitDefaultMajorityWC" in hello:
         raise ConfigError(
-            f"{client.label}: the server is a mongos or a member of a sharded cluster. These are not "
-            "supported, because their change streams split cross-shard transactions",
-            "Use a replica set. If the application partitions its data over independent replica sets, "
-            "list each of them in urls.",
+            f"{client.label}: the server is a member of a sharded cluster, so it has orphaned documents and "
+            "its change stream omits chunk migrations",
+            "Use the URL of the cluster's mongos routers.",
         )
     if "setName" not in hello:
         raise ConfigError(

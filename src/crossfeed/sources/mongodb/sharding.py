@@ -1,0 +1,98 @@
+"""Exact positions in a sharded cluster.
+
+A cross-shard transaction becomes visible at one commit time, but each shard logs its events later, at a
+cluster time of its own. So events are assigned to positions by commit time, and the stream's progress alone
+does not show that a position is complete. `CommitBarrier` proves it for a time T:
+
+1. A heartbeat makes every shard write after T. The commit time is the latest of the shards' prepare times, so
+   a transaction that commits at or before T has been prepared by then.
+2. The transactions in two-phase commit are listed, until each that was in the first list has left it. Every
+   shard has then logged their events.
+3. The next heartbeat's time H follows those events. T is complete once the stream has passed H.
+
+The proof needs the live cluster, so a session's position does not advance until it has read its backlog.
+"""
+
+import time
+from collections import deque
+from collections.abc import Collection
+
+from crossfeed.sources.mongodb.client import Client, to_timestamp
+from crossfeed.sources.mongodb.layout import ShardKey
+
+_SAMPLE_INTERVAL_SECONDS = 0.05
+_COORDINATOR = "$twoPhaseCommitCoordinator"
+# A coordinator exists for the whole commit, except during its shard's election. Participants cover that time.
+_IS_COMMITTING = [
+    {"twoPhaseCommitCoordinator.state": {"$exists": True, "$ne": "inactive"}},
+    {"transaction.timePreparedMicros": {"$exists": True}},
+]
+_SESSION = {"$ifNull": [f"{_COORDINATOR}.lsid", "$lsid"]}
+_NUMBER = {"$ifNull": [f"{_COORDINATOR}.txnNumber", "$transaction.parameters.txnNumber"]}
+_COMMITTING_PIPELINE = [
+    {"$currentOp": {"allUsers": True, "idleSessions": True}},
+    {"$match": {"$or": _IS_COMMITTING}},
+    {"$project": {"session": _SESSION, "number": _NUMBER}},
+    {"$group": {"_id": ["$session.id", "$session.txnUUID", "$number"]}},
+]
+
+
+def fetch_shard_keys(client: Client, names: Collection[str]) -> dict[str, ShardKey]:
+    """Return the shard key of each of `names`, or nothing if the server is not a mongos."""
+    if not client.is_sharded:
+        return {}
+    namespaces = {f"{client.database_name}.{name}": name for name in names}
+    command = {
+        "find": "collections",
+        "filter": {"_id": {"$in": list(namespaces)}},
+        "readConcern": {"level": "majority", "afterClusterTime": to_timestamp(client.fetch_head())},
+    }
+    keys = dict.fromkeys(names, ShardKey())
+    for batch in client.read_batches(command, "config"):
+        for entry in map(batch.get_python, range(len(batch))):
+            paths = tuple(path for path in entry["key"] if path.partition(".")[0] != "_id")
+            keys[namespaces[entry["_id"]]] = ShardKey(bytes(entry["uuid"]), paths, tuple(entry["key"]))
+    return keys
+
+
+def list_committing_transactions(client: Client) -> set[bytes]:
+    """Return an identifier of each transaction in the cluster that is in two-phase commit."""
+    batches = client.read_batches({"aggregate": 1, "pipeline": _COMMITTING_PIPELINE, "cursor": {}}, "admin")
+    return {batch.get_encoded(index) for batch in batches for index in range(len(batch))}
+
+
+class CommitBarrier:
+    """Finds the commit times up to which the change stream has delivered every event."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._head = 0
+        self._sampled_at = 0.0
+        self._candidates: list[tuple[int, set[bytes]]] = []  # T, and the transactions that it waits for.
+        self._proofs: deque[tuple[int, int]] = deque()  # T and H.
+        self._complete_time = 0
+
+    def advance(self, stream_time: int) -> int:
+        """Return the latest complete time, given that the stream is complete up to `stream_time`."""
+        if time.monotonic() - self._sampled_at >= _SAMPLE_INTERVAL_SECONDS:
+            self._sample_cluster()
+            self._sampled_at = time.monotonic()
+        while self._proofs and self._proofs[0][1] <= stream_time:
+            self._complete_time = self._proofs.popleft()[0]
+        return self._complete_time
+
+    def _sample_cluster(self) -> None:
+        previous_head, self._head = self._head, self._client.fetch_head()
+        if ready_times := [candidate for candidate, awaited in self._candidates if not awaited]:
+            self._proofs.append((ready_times[-1], self._head))
+        committing = list_committing_transactions(self._client)
+        self._candidates = [
+            (candidate, awaited & committing) for candidate, awaited in self._candidates if awaited
+        ]
+        self._candidates.append((previous_head, committing))
+        # mongos merges the config server's oplog too. A read after a time makes the server log that time.
+        read_concern = {"level": "local", "afterClusterTime": to_timestamp(self._head + 1)}
+        self._client.run_command(
+            {"find": "collections", "filter": {"_id": {"$in": []}}, "readConcern": read_concern},
+            database_name="config",
+        )
