@@ -13,6 +13,9 @@
 The column is one byte and nearly always constant. Numbers are one type, because MongoDB treats `1`, `1L`, `1.0`
 and `NumberDecimal("1.00")` as one key.
 
+Wrong guess: that an `_id` is immutable to the byte. `$set` refuses to turn `{a: 1}` into `{a: 1.0}`, but a
+replacement does it, and the table then had two rows. Numbers inside an `_id` are now normalized too.
+
 ## Chunk bounds
 
 `$gte` and `$lt` match only one BSON type, so chunks use the index bounds `min` and `max`. The server picks the

@@ -31,16 +31,25 @@ privilege. The resume token therefore stores collection UUIDs and the time of th
 The first version let any DDL event explain a changed UUID. Review showed that a new replica set logs its own
 `create`, which would have passed. Now only the removal of the stored UUID explains it.
 
-Not detected: a backup with the same UUIDs, restored before any event was captured.
+The second version still missed a backup with the same UUIDs that lacked only writes which the backfill had
+read. Options, by reasoning:
 
-## Sharded clusters: refused
+| Option | Problem |
+|---|---|
+| Look for the heartbeat's no-op | It takes `find` on the `local` database. A change stream never shows no-ops. |
+| Compare election terms | A restored server's term rises just as it does in an election. |
+| Search the oplog backwards for an earlier event | A scan of the whole oplog on a quiet collection, which may still find nothing. |
+| Store the members' process ids (chosen) | A restart with no captured event is a false alarm, which costs a repair. |
 
-Earlier measurements through `mongos`: 122 of 400 cross-shard transactions had events at several cluster times,
-and replay differed from the snapshot in 134 to 140 of 200 checks. `commitTimestamp` fixed the replay, but it
-needs an option that may be internal, and nothing is known to bound it by the resume token. A position that can
-hold half a transaction breaks the contract, so `mongos` is refused.
+An election between running members needs no event. An unknown process must show the last event, and the log is
+read again from there, which also finds a clone that took writes of its own. A backfill discards the stored
+event, because it reads later writes that had no event.
 
-Listing the shards themselves in `urls` looks like a way out. By reasoning it is worse: scans return orphans,
+## Direct connections to shards: refused
+
+Sharded clusters were refused at first. `mongodb-sharded-clusters.md` has how they are read now.
+
+Listing the shards themselves in `urls` looks simpler. By reasoning it is worse: scans return orphans,
 and migrations have no events. A shard's `hello` reply differed from a plain replica set's in one field,
 `isImplicitDefaultMajorityWC`, and the server's source sets it only for shards. Unlike `shardingState`, `hello`
 needs no privilege, so the refusal uses that field.

@@ -36,4 +36,16 @@ catalog it looks like `VACUUM FULL`.
 
 The first version compared only two catalogs. It could not see an enum value that was added, used and renamed
 while no session ran, so labels in the log are now checked against the catalog. It also missed a partition made
-unlogged and logged again. That is now detected by the TOAST table's OID, and remains open without one.
+unlogged and logged again. The TOAST table's OID showed that, but only if there was one and no column had
+changed.
+
+Since a false alarm costs only a repair, a partition's new file now counts as harmful unless it is proved
+harmless. `TRUNCATE` must stay captured, so it needed a proof without a TOAST table. Options, by reasoning:
+
+| Option | Problem |
+|---|---|
+| Publish each partition by name, which makes PostgreSQL refuse `SET UNLOGGED` | It takes ownership, blocks a migration, and is too late for a new partition. |
+| Match the `pg_class` row's xid with a truncation in the log | `TRUNCATE; SET UNLOGGED; COPY; SET LOGGED` in one transaction matches too. |
+| Consecutive file nodes of the table and its first index (chosen) | Another backend's OID in between is a false alarm. |
+
+No checkpoint is given until the log has passed that truncation, because it could hide an earlier unlogged write.
