@@ -27,6 +27,7 @@ from crossfeed.cluster.capture.retention import (
     list_tables_being_copied,
     release_consumed,
 )
+from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.model.positions import LogOffset
 from crossfeed.model.schema import TableSchema
@@ -38,6 +39,7 @@ from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, ViewSnap
 from crossfeed.storage.segments import Stream, write_segment
 
 _HEAD_PROBE_INTERVAL = 0.5
+_READ_THREAD_COUNT = 32
 
 
 class CaptureSession:
@@ -78,7 +80,9 @@ class CaptureSession:
         self.complete_at = value.complete_at if value.checkpoint else time.time()
         self._next_sequence = value.log.next_sequence
         state_names = map(value.state.get_name, range(value.state.first_sequence, value.state.next_sequence))
-        state = [read_header(store, name, bytes)[0] for name in state_names]
+        state = list(
+            map_in_threads(lambda name: read_header(store, name, bytes)[0], state_names, _READ_THREAD_COUNT)
+        )
         backfilling = {item.table.name for item in value.backfills if item.exact_from is None}
         backfilling |= {r.table.name for r in requests if not any(map(r.is_served_by, value.backfills))}
         self._session = source.open_session(
