@@ -18,8 +18,8 @@ def test_time_from_a_clock_that_was_ahead_does_not_hide_later_lag(cursor_offset_
     cursors = tuple(Cursor(shard_id, 0, position, "", cursor_time) for shard_id in shard_ids)
     record = ViewRecord("view", 1, 1, "view", definition.plan.columns, 1, (), cursors=cursors)
 
-    scheduler = Scheduler(definition, dict.fromkeys(shard_ids, capture))
-    schedule = scheduler.create_schedule(record, STEP_SIZE_PER_RANGE, read_segment=None)
+    scheduler = Scheduler(definition, dict.fromkeys(shard_ids, capture), read_segment=None)
+    schedule = scheduler.create_schedule(record, STEP_SIZE_PER_RANGE)
 
     expected_time = cursor_time if is_kept else reported_time
     assert {cursor.complete_at for cursor in schedule.record.cursors} == {expected_time}
