@@ -117,11 +117,12 @@ def test_backlog_larger_than_one_delta_reaches_a_hidden_table_in_slices(gateway,
         return read_view_snapshot(storage.metadata).records[1]
 
     follower = build_follower.BuildFollower(gateway.database, storage.objects, read_record(), True)
-    assert follower.update_hidden_table()
+    follower.update_hidden_table()
     # Without its first layer the view cannot be loaded again.
     storage.objects.delete([f"{get_view_key(1)}/0-0"])
     writer.commit_values("[2]", "[3]", "[4]")
     follower.receive_record(read_record())
+    assert not follower.update_hidden_table()
     assert follower.update_hidden_table()
     follower.expose_hidden_table()
     assert fetch_rows(gateway, "a") == [([4],)]

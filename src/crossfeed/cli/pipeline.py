@@ -5,6 +5,7 @@ import logging
 import os
 import signal
 import socket
+import threading
 from collections.abc import Awaitable
 from enum import StrEnum
 from typing import TYPE_CHECKING, Annotated, NoReturn
@@ -107,6 +108,7 @@ def run_node(
     config = watcher.config
     process_name = f"capture:{source}:{shard}" if role is Role.CAPTURE else role
     configure_logging(process_name, config.monitoring.log_format)
+    threading.excepthook = _exit_on_thread_error
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
     storage = asyncio.run(retry_transient_errors(lambda: asyncio.to_thread(open_storage, config)))
     node = Node(config, storage, Network(config.cluster, storage.pipeline_id), address, advertise)
@@ -138,6 +140,12 @@ def _start_role(
             from crossfeed.serving.role import run_gateway
 
             return run_gateway(node)
+
+
+def _exit_on_thread_error(failure: threading.ExceptHookArgs) -> NoReturn:
+    """A node must not go on without one of its background threads."""
+    _logger.error("internal error", exc_info=failure.exc_value)
+    os._exit(1)
 
 
 async def _exit_on_error(role: Awaitable[None]) -> NoReturn:

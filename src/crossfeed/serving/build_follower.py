@@ -47,6 +47,7 @@ class BuildFollower:
         self, database: QueryDatabase, store: ObjectStore, record: ViewRecord, is_only_gateway: bool
     ) -> None:
         self.is_withdrawn = False
+        self._is_caught_up = False
         self._is_only_gateway = is_only_gateway
         self.report = ViewReport(record, "starting", False)
         self.served: ViewRecord | None = None
@@ -56,6 +57,11 @@ class BuildFollower:
         self._reported_at = time.monotonic()
         self.errors = RepeatedErrorLog(f"view {record.name!r}")
         self._hidden: tuple[StoredTable, ViewRecord] | None = None
+
+    @property
+    def is_ready_to_expose(self) -> bool:
+        """Whether the build is published, and its hidden table lacks at most the latest versions."""
+        return self._is_caught_up and self.report.record.version is not None
 
     def receive_report(self, report: ViewReport) -> None:
         if _get_rank(report.record) >= _get_rank(self.report.record):
@@ -74,12 +80,15 @@ class BuildFollower:
         return ViewStatus(record.name, None, (), self._find_stop_cause() or progress)
 
     def update_hidden_table(self) -> bool:
-        """Bring the hidden table to the newest record. Return whether it is ready to be exposed."""
-        record = self.report.record
+        """Bring the hidden table to the newest record. Return whether it is ready to be exposed.
+
+        It is not after a full load or a long catch-up, because more has been committed meanwhile.
+        """
+        record, self._is_caught_up = self.report.record, False
         try:
             if self._hidden and (slices := self._read_slices(self._hidden[1], record)) is not None:
                 self._apply_slices(self._hidden[0], record, slices)
-                self._hidden = (self._hidden[0], record)
+                self._hidden, self._is_caught_up = (self._hidden[0], record), len(slices) <= 1
             else:
                 self.drop_hidden_table()
                 self.pinned_sequence = record.manifest.sequence
@@ -94,7 +103,7 @@ class BuildFollower:
             return False
         self.pinned_sequence = record.manifest.sequence
         self.errors.set_error(None)
-        return record.version is not None
+        return self._is_caught_up and record.version is not None
 
     def expose_hidden_table(self) -> None:
         assert self._hidden is not None

@@ -284,16 +284,16 @@ class QueryDatabase:
             try:
                 if has_checkpoint := self._checkpoint_due.wait(1.0):
                     self._write_checkpoint()
-                for name, state in self.get_latest_views().items():
-                    started_at, table = time.monotonic(), state.table
-                    has_overlay = table and any(entries.num_rows for entries in table.get_overlay_entries())
-                    if table and (
+                # A table's id rises with each compaction, so no view waits for another twice.
+                tables = [
+                    (name, state.table) for name, state in self.get_latest_views().items() if state.table
+                ]
+                for name, table in sorted(tables, key=lambda item: item[1].table_id):
+                    started_at = time.monotonic()
+                    has_overlay = any(entries.num_rows for entries in table.get_overlay_entries())
+                    if self._get_table(name) is table and (
                         (has_overlay and started_at >= fold_not_before)
-                        or (
-                            has_checkpoint
-                            and self._get_table(name) is table
-                            and needs_compaction(self._maintainer, table)
-                        )
+                        or (has_checkpoint and needs_compaction(self._maintainer, table))
                     ):
                         self._compact_view(name, table)
                         fold_not_before = started_at + (time.monotonic() - started_at) / _MAX_FOLD_TIME_SHARE

@@ -13,6 +13,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.errors import TransientError
@@ -140,7 +142,7 @@ class Follower:
             self._has_news[build].clear()
             if follower.served:
                 self._served_ranks.setdefault(name, _NO_VERSION)
-            elif name not in self._served_ranks:
+            else:
                 await change_view(lambda: self._declare_pending_view(follower))
             is_current = follower.served and await change_view(follower.update_served_table) is not False
             if not is_current and await call(follower.update_hidden_table):
@@ -157,5 +159,15 @@ class Follower:
         executor.shutdown()
 
     def _declare_pending_view(self, follower: BuildFollower) -> None:
-        if follower.report.record.name not in self._served_ranks:
-            self._database.set_status(follower.build_pending_status())
+        """Say why the view cannot be queried yet, or why the rows of a build that has ended are stale."""
+        pending = follower.build_pending_status()
+        rank = self._served_ranks.get(pending.name)
+        has_ended = rank is not None and rank[0] in self._removed_builds and not follower.is_ready_to_expose
+        if rank is None or (has_ended and not self._is_only_gateway):
+            self._database.set_status(pending)
+            self._served_ranks.pop(pending.name, None)
+        elif has_ended:
+            status = self._database.get_latest_views()[pending.name].status
+            cause = f"the view is being replaced: {pending.message}"
+            shards = tuple(replace(shard, status="stale", message=cause) for shard in status.shards)
+            self._database.set_status(replace(status, shards=shards, message=cause))

@@ -34,6 +34,7 @@ class StoredTable:
 
     def __init__(self, table_id: int, layout: TableLayout) -> None:
         self.name = f"{STORAGE_SCHEMA}.rows_{table_id}"
+        self.table_id = table_id
         self.layout = layout
         keys = [Column(f"k{index}", "BIGINT") for index in range(layout.key_count)]
         data = [Column(get_data_name(index), column.type) for index, column in enumerate(layout.columns)]

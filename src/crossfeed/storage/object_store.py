@@ -93,6 +93,7 @@ class LocalObjectStore(ObjectStore):
             f"{Path(directory).relative_to(self._root)}/{file_name}"
             for directory, _, file_names in os.walk(self._root / prefix)
             for file_name in file_names
+            if not file_name.startswith(".")  # Left by a file manager or NFS.
         ]
 
     def delete(self, names: Sequence[str]) -> None:

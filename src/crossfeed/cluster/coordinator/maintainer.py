@@ -15,7 +15,7 @@ from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.scheduling import STEP_SIZE_PER_RANGE, Schedule, Scheduler, SegmentReader
 from crossfeed.cluster.coordinator.seeding import DonorState, copy_next_mirror
-from crossfeed.cluster.coordinator.step_runner import STRAGGLER_TIMEOUT, SlowWorkerError, run_step
+from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, get_straggler_timeout, run_step
 from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.messages import Attempt, RunStep, ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog
@@ -125,6 +125,7 @@ class ViewMaintainer:
                     self._has_moved_step |= isinstance(error, SlowWorkerError)
                 if isinstance(error, ObjectStoreUnreachableError):
                     self.storage_error = str(error)
+                self._is_taking_over = False
                 self._report_delay(str(error))
                 await asyncio.sleep(_TRANSIENT_RETRY_DELAY)
             else:
@@ -138,7 +139,7 @@ class ViewMaintainer:
         """Report a condition that normally passes by itself, if it has lasted."""
         self._failing_since = self._failing_since or time.monotonic()
         if time.monotonic() - self._failing_since >= _TRANSIENT_ERROR_REPORT_DELAY:
-            self._errors.set_error(cause)
+            self._stop(cause)
 
     def _find_stop_cause(self) -> str | None:
         if self.definition.is_frozen:
@@ -302,7 +303,8 @@ class ViewMaintainer:
         # If the step is slow on the standby too, the cause is the work. So a version moves only once.
         may_move = not self._has_moved_step and self._replicas.has_standbys()
         workers = [runner.worker for runner in runners]
-        results = await run_step(workers, requests, STRAGGLER_TIMEOUT if may_move else None)
+        input_size = sum(part.decoded_size for group in step_input.groups for _, part in group)
+        results = await run_step(workers, requests, get_straggler_timeout(input_size) if may_move else None)
         return tuple(piece for item in results for piece in item.pieces), max(r.next_row_id for r in results)
 
 

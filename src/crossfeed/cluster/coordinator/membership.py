@@ -142,15 +142,19 @@ class Membership:
             connection.notify(report)
 
     def _add_worker(self, connection: Connection, hello: WorkerHello) -> None:
+        for earlier in self.workers:
+            if earlier.address == hello.address and earlier.is_connected:
+                _logger.warning("a worker replaces another at %s; each needs its own address", hello.address)
+                earlier.connection.close()
         worker = Worker(connection, hello.address, {replica_id for replica_id, _ in hello.replicas})
         self.workers.append(worker)
         self._first_worker_at = self._first_worker_at or time.monotonic()
-        # Prefer the copies that exist, and after a change of coordinator also their roles.
+        # Prefer the copies that exist, in the roles that they had.
         for replica_id, has_run in hello.replicas:
             if replica_id.range_count != self.range_count:
                 worker.release_replica(replica_id)
             elif worker not in (holders := self.placement[replica_id.range_index]):
-                holders.insert(0 if has_run and not self._placed_workers else len(holders), worker)
+                holders.insert(0 if has_run else len(holders), worker)
 
     def _add_capture_report(self, connection: Connection, report: CaptureReport) -> None:
         known = self.captures.get(report.shard_id)

@@ -28,6 +28,7 @@ class ReplicaState:
     Attributes:
         head: The manifest that it holds. None if it has not loaded one.
         pinned_sequence: The oldest manifest whose objects it may still read.
+        was_announced: The worker already held it when it connected, so it may be warm.
         has_failed_step: It may be in the middle of a step, and must be synchronized.
         sync_started_at: Set while a synchronization is running.
     """
@@ -35,6 +36,7 @@ class ReplicaState:
     worker: Worker
     replica_id: ReplicaId
     pinned_sequence: int
+    was_announced: bool
     head: ManifestRef | None = None
     has_failed_step: bool = False
     sync_started_at: float | None = None
@@ -88,13 +90,14 @@ class ReplicaSet:
         holders = [worker for worker in self._membership.workers if replica_id in worker.replica_ids]
         for worker in (*placed, *holders):
             if worker not in states:
-                states[worker] = ReplicaState(worker, replica_id, head.sequence)
+                states[worker] = ReplicaState(worker, replica_id, head.sequence, worker in holders)
                 worker.replica_ids.add(replica_id)
 
         primary = states[placed[0]] if placed else None
         for state in list(states.values()):
             is_superseded = primary is not None and primary.is_ready(head) and state.worker not in placed
-            is_useless = state.head is None and bool(placed) and state.worker not in placed
+            is_cold = state.head is None and not state.was_announced
+            is_useless = is_cold and bool(placed) and state.worker not in placed
             if is_superseded or is_useless or not state.worker.is_connected:
                 self._release_replica(state)
             elif not state.is_ready(head) and state.sync_started_at is None:

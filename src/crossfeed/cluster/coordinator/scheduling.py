@@ -21,6 +21,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from crossfeed.engine.dataflow import Channel
+from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.storage.records import (
@@ -40,6 +41,8 @@ SegmentReader = Callable[[str], Segment]
 STEP_SIZE_PER_RANGE = 32 << 20
 """The decoded bytes that a step should give each range."""
 _MAX_SEGMENTS_PER_VERSION = 500
+_PREFETCHED_SEGMENT_COUNT = 64
+_PREFETCH_THREAD_COUNT = 32
 
 
 class _Limits(NamedTuple):
@@ -286,6 +289,7 @@ class Scheduler:
         # One range reads all of a shard's share, so that share is also bounded on its own.
         size_limit = min(step_size, max(step_size // len(record.cursors), 2 * STEP_SIZE_PER_RANGE))
         limits = _NETTED_LIMITS if is_netted else _Limits(size_limit, _MAX_SEGMENTS_PER_VERSION)
+        self._prefetch_segments(record)
         for cursor in record.cursors:
             if cursor.shard_id.key in record.repair_causes:
                 reads, advanced = self._read_repair(record, cursor, limits)
@@ -297,6 +301,18 @@ class Scheduler:
                     steps.append(StepInput())
                 steps[index].groups.append(group)
         return Schedule(steps, replace(record, cursors=tuple(cursors), repair_causes={}))
+
+    def _prefetch_segments(self, record: ViewRecord) -> None:
+        """Fill the cache of `read_segment` in parallel. One request at a time cannot follow many shards."""
+        names = [
+            log.get_name(sequence)
+            for cursor in record.cursors
+            if cursor.shard_id.key not in record.repair_causes
+            for log in [self._captures[cursor.shard_id].log]
+            for sequence in range(cursor.sequence, log.next_sequence)[:_PREFETCHED_SEGMENT_COUNT]
+        ]
+        if len(names) > 2:
+            list(map_in_threads(self._read_segment, names, _PREFETCH_THREAD_COUNT))
 
     def _read_repair(self, record: ViewRecord, cursor: Cursor, limits: _Limits) -> tuple[list[Read], Cursor]:
         shard_id, differences = cursor.shard_id, []

@@ -8,12 +8,18 @@ from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Worker
 from crossfeed.cluster.messages import QueryReplica, ReplicaActivity, RunStep, StepDone
 
-STRAGGLER_TIMEOUT = 5.0
+_MIN_STRAGGLER_TIMEOUT = 5.0
+_MIN_BYTES_PER_SECOND = 8 << 20
 _STRAGGLER_FACTOR = 4
 
 
 class SlowWorkerError(PeerUnreachableError):
     """A worker answers, but has computed for much longer than the others."""
+
+
+def get_straggler_timeout(input_size: int) -> float:
+    """Allow for the step's input, since one worker may have to read all of it while the others wait."""
+    return _MIN_STRAGGLER_TIMEOUT + input_size / _MIN_BYTES_PER_SECOND
 
 
 async def run_step(

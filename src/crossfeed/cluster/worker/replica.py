@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Generator, Iterator, Sequence
+from contextlib import contextmanager
 
 from crossfeed.cluster.messages import ReplicaId, RunStep, StepDone
 from crossfeed.engine.dataflow import Channel, Dataflow, Message
@@ -9,7 +10,7 @@ from crossfeed.engine.relation import Relation
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.deltas import Delta
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
 from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind, prefetch_layers
@@ -45,6 +46,29 @@ class Replica:
 
     def synchronize(self, head: ManifestRef) -> None:
         """Reach the committed `head`: by commit or rollback, by reading newer layers, or by a full load."""
+        with self._clear_after_internal_error():
+            self._reach_manifest(head)
+
+    def run_step(self, request: RunStep) -> Generator[list[Message], list[Message], StepDone]:
+        """Read the inputs, run the dataflow's rounds of exchange, and store the deltas."""
+        with self._clear_after_internal_error():
+            return (yield from self._run_rounds(request))
+
+    @contextmanager
+    def _clear_after_internal_error(self) -> Iterator[None]:
+        """An error such as `MemoryError` can leave a row half inserted, which no rollback would undo."""
+        try:
+            yield
+        except Exception as error:
+            if not isinstance(error, CrossfeedError):
+                self._clear()
+            raise
+
+    def _clear(self) -> None:
+        self._head, self._uncommitted_head = ManifestRef(), None
+        self._dataflow = self._create_dataflow()
+
+    def _reach_manifest(self, head: ManifestRef) -> None:
         known = {self._head, self._uncommitted_head or self._head}
         try:
             if self._head.sequence == 0 and head not in known:
@@ -61,10 +85,9 @@ class Replica:
             self._load_layers(read_manifest(self._store, head).layers)
         self._head = head
 
-    def run_step(self, request: RunStep) -> Generator[list[Message], list[Message], StepDone]:
-        """Read the inputs, run the dataflow's rounds of exchange, and store the deltas."""
+    def _run_rounds(self, request: RunStep) -> Generator[list[Message], list[Message], StepDone]:
         if request.step_index == 0:
-            self.synchronize(request.base)
+            self._reach_manifest(request.base)
         elif self._uncommitted_head != request.target:
             raise TransientError("the replica has missed an earlier step of this version")
         self._uncommitted_head = None
@@ -101,14 +124,13 @@ class Replica:
             yield relation, LayerFold(self._store, layers, name, ranges[name], prefetched)
 
     def _load_layers(self, layers: Sequence[Layer]) -> None:
-        self._dataflow = self._create_dataflow()
-        self._head, self._uncommitted_head = ManifestRef(), None
+        self._clear()
         try:
             for relation, fold in self._fold_layers(layers):
                 for rows in fold.read_all_rows():
                     relation.load_rows(rows)
-        except BaseException:
-            self._dataflow = self._create_dataflow()
+        except CrossfeedError:
+            self._clear()
             raise
 
     def _apply_layers(self, layers: Sequence[Layer]) -> None:
