@@ -20,6 +20,21 @@ A first compaction rule merged runs of equal "level". Large steps, such as fan-o
 leave the layer count unbounded. The rule now picks the window that rewrites the fewest rows per layer
 removed. In a simulation of 4,000 steps it rewrote less than three rows per row changed.
 
+## Compression
+
+Tables from a run at 50,000 changes/s, each encoded once in one process, on a machine at load 70, so only the
+byte counts are precise. Each cell is bytes, then nanoseconds to encode and to decode, per row.
+
+| Codec | Order segments (9,300 rows) | Step pieces (700 rows) | Backfill pieces (380,000 rows) |
+|---|---|---|---|
+| Arrow IPC with zstd 1 per buffer, the first choice | 11.1, 298, 218 | 12.7, 328, 211 | 12.0, 188, 294 |
+| **One zstd 1 frame over the whole IPC stream** | 9.2, 132, 57 | 14.1, 222, 179 | 12.0, 265, 109 |
+| Arrow IPC with LZ4 | 16.9, 126, 26 | 20.3, 90, 58 | 25.4, 113, 90 |
+| Parquet with delta encodings and zstd | 10.4, 131, 70 | 12.4, 390, 253 | 10.0, 112, 55 |
+
+Per-buffer compression pays a set-up cost for each of a table's buffers. Parquet is best for large pieces and
+worst for the small ones, which are on the path of every version. Shipment segments take 14.6 B a change.
+
 ## Commit and takeover
 
 The coordinator never tells a worker that a version committed. The next request names its base manifest,

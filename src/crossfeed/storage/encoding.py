@@ -14,12 +14,13 @@ ValueT = TypeVar("ValueT")
 
 _HEADER_PREFIX = struct.Struct("<II")
 _HEADER_READ_SIZE = 16 * 1024
-_COMPRESSED = pa.ipc.IpcWriteOptions(compression=pa.Codec("zstd", 1), use_threads=False)
+_TABLE_PREFIX = struct.Struct("<Q")
+_CODEC = pa.Codec("zstd", 1)
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
 
 
 class Extent(msgspec.Struct, frozen=True, array_like=True):
-    """The location of one stored table."""
+    """The location of one stored table: the size of its Arrow IPC stream, then that stream as a zstd frame."""
 
     object_name: str
     offset: int
@@ -27,10 +28,10 @@ class Extent(msgspec.Struct, frozen=True, array_like=True):
     checksum: int
 
 
-def serialize_table(table: pa.Table, options: pa.ipc.IpcWriteOptions | None = None) -> pa.Buffer:
+def serialize_table(table: pa.Table) -> pa.Buffer:
     """Return `table` as an Arrow IPC stream."""
     sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema, options=options) as writer:
+    with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
     return sink.getvalue()
 
@@ -45,11 +46,12 @@ class ObjectBuilder:
     def __init__(self, name: str) -> None:
         self.name = name
         self.size = 0
-        self._parts: list[pa.Buffer] = []
+        self._parts: list[bytes] = []
 
     def add_table(self, table: pa.Table) -> Extent:
         """Append `table`. The extent's offset counts from the first table."""
-        data = serialize_table(table.combine_chunks(), _COMPRESSED)
+        stream = serialize_table(table.combine_chunks())
+        data = _TABLE_PREFIX.pack(stream.size) + _CODEC.compress(stream, asbytes=True)
         extent = Extent(self.name, self.size, len(data), zlib.crc32(data))
         self._parts.append(data)
         self.size += len(data)
@@ -67,7 +69,8 @@ def _verify_checksum(data: bytes, checksum: int, object_name: str) -> None:
 def read_table(store: ObjectStore, extent: Extent, prefetched: bytes | None = None) -> pa.Table:
     data = prefetched or store.get(extent.object_name, extent.offset, extent.size)
     _verify_checksum(data, extent.checksum, extent.object_name)
-    return deserialize_table(data)
+    [stream_size] = _TABLE_PREFIX.unpack_from(data)
+    return deserialize_table(_CODEC.decompress(memoryview(data)[_TABLE_PREFIX.size :], stream_size))
 
 
 def encode_header(value: object) -> bytes:
