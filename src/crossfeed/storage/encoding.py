@@ -20,7 +20,7 @@ _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
 
 
 class Extent(msgspec.Struct, frozen=True, array_like=True):
-    """The location of one stored table: the size of its Arrow IPC stream, then that stream as a zstd frame."""
+    """The location of one stored table: its Arrow IPC stream's size, then that stream as a zstd frame."""
 
     object_name: str
     offset: int

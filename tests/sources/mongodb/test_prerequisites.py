@@ -40,6 +40,7 @@ def test_undeclared_table(database):
         ({"city": {"path": "$.dest.city", "type": "VARCHAR"}}, "invalid path"),
         ({"city": {"path": "dest..city", "type": "VARCHAR"}}, "invalid path"),
         ({"sku": {"path": "items[0].sku", "type": "VARCHAR"}}, "invalid path"),
+        ({"deep": {"path": ".".join("a" * 33), "type": "VARCHAR"}}, "more than 32 elements"),
     ],
 )
 def test_invalid_column(database, columns, message):

@@ -16,6 +16,8 @@ SHARD_KEY_COLUMN = Column("__crossfeed_shard_key", "VARCHAR")
 """In the primary key of a sharded cluster's tables, because `_id` is unique only within one shard."""
 
 # A JSONPath subscript, as in `items[0]`, would name a field that never exists.
+# Each element nests the change stream's pipeline further, and the server limits that.
+_MAX_PATH_LENGTH = 32
 _FIELD_NAME_PATTERN = re.compile(r"(?!\$|.*\[(\d+|\*)\]$)[^\0]+")
 
 
@@ -119,6 +121,11 @@ def build_schema(context: ShardContext[MongoConfig], name: str, is_sharded: bool
             raise ConfigError(
                 f"{section}: column {column_name!r} has the invalid path {path!r}",
                 'Separate field names and array indexes with dots, with no leading $, as in "items.0.sku".',
+            )
+        if path.count(".") >= _MAX_PATH_LENGTH:
+            raise ConfigError(
+                f"{section}: the path of column {column_name!r} has more than {_MAX_PATH_LENGTH} elements",
+                "Declare an enclosing field as JSON, and extract the value in the view.",
             )
         columns[column_name.lower()] = Column(column_name, declared.type)
     return TableSchema(context.source_name, name, tuple(columns.values()), primary_key)
