@@ -75,7 +75,9 @@ class MongoStore:
         def write(session):
             counter = self.counters.find_one({"id": 0}, session=session)
             n = counter["value"] + 1
-            self.counters.update_one(counter, {"$set": {"value": n, "region": n % 4}}, session=session)
+            # Row 0 avoids region 1, which migrates. A document cannot move to a shard with its orphan.
+            update = {"$set": {"value": n, "region": (-1, 0, 2, 3)[n % 4]}}
+            self.counters.update_one(counter, update, session=session)
             self.counters.insert_one({"id": n, "value": n, "region": n % 3}, session=session)
             self.counters.delete_many({"id": n / 2}, session=session)
 

@@ -154,6 +154,13 @@ def test_sharded_mongodb_migration_and_shard_restart(views):
         store.cluster.shards[1].start()
 
 
+def test_sharded_mongodb_goes_on_in_a_new_generation_after_its_shard_key_changes(views):
+    view, store = views["sharded"], views["sharded"].store
+    with view.check_under_writes(added_generation_count=1):
+        store.counters.create_index(["region", "id"])
+        store.client.admin.command("refineCollectionShardKey", "db.counters", key={"region": 1, "id": 1})
+
+
 def test_valkey_replica_promotion_and_then_full_resync(views):
     view, store = views["crm"], views["crm"].store
     with view.check_under_writes():

@@ -260,6 +260,16 @@ def test_shard_key_update_before_its_chunk_is_read(database):
         assert_replicated(database, replica)
 
 
+def test_backlog_larger_than_a_batch_is_applied_in_one_step(database):
+    with build_replica(get_url(database), COLUMNS) as replica:
+        replica.backfill()
+        replica.session.close()
+        database.shipments.insert_many({"region": key // 4, "meta": "x" * 2**20} for key in range(80))
+        replica.reopen()
+        replica.read_until(lambda: count_rows(replica))
+        assert count_rows(replica).total() == 80
+
+
 def test_idle_shards_do_not_delay_the_log(database):
     with build_replica(get_url(database), COLUMNS) as replica:
         replica.backfill()
