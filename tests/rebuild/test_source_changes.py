@@ -1,6 +1,8 @@
 """DDL, values that do not fit, failing expressions and other servers. The tests share one pipeline."""
 
 import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -117,6 +119,53 @@ def test_expression_recovers_when_its_row_is_corrected(shop, table):
     shop.execute(f"UPDATE {table} SET code = 'second' WHERE id = 9")
     shop.pipeline.wait_for_status(table, "stale", "second")
     shop.execute(f"UPDATE {table} SET code = '2' WHERE id = 9")
+    shop.wait_until_exact()
+
+
+def test_correction_that_is_too_far_on_in_the_log_is_reached_by_repair(shop, table):
+    shop.execute(f"ALTER TABLE {table} ADD body text")
+    add_sales_view(shop, table, "CAST(s.code AS INTEGER) AS code, length(s.body) AS size")
+    shop.wait_until_exact()
+    shop.execute(f"UPDATE {table} SET code = 'bad' WHERE id = 9")
+    for index in range(32):
+        shop.execute(f"UPDATE {table} SET body = repeat('x', 10000000 + {index}) WHERE id = 1")
+    shop.execute(f"UPDATE {table} SET body = NULL, code = '2' WHERE id IN (1, 9)")
+    shop.wait_until_exact()
+    [build] = shop.pipeline.list_builds(table)
+    assert shop.pipeline.read_views().records[build].repair_counts
+
+
+def test_keys_of_rows_with_unlogged_values_change_during_copy_and_repair(shop, table):
+    """The log omits an unchanged TOAST value, so a key change reads the row at the old key."""
+    shop.execute(
+        f"ALTER TABLE {table} ALTER code SET STORAGE EXTERNAL;"
+        f"UPDATE {table} SET code = repeat(md5(code), 100) WHERE id <= 200"
+    )
+    add_sales_view(shop, table, "md5(s.code) AS digest")
+    shop.wait_until_exact()
+    [generation], has_ended = shop.pipeline.read_generations(table, "shop"), threading.Event()
+
+    def change_keys():
+        for index in itertools.count():
+            shop.execute(f"UPDATE {table} SET id = id + 10000 WHERE id % 10000 = {index % 200 + 1}")
+            if has_ended.is_set():
+                return
+
+    with ThreadPoolExecutor(1) as executor:
+        changes = executor.submit(change_keys)
+        try:
+            shop.set_views(
+                **shop.views,
+                copied=f"SELECT id, code FROM shop.{table}",
+                extended=f"SELECT id, code, amount FROM shop.{table}",
+            )
+            for view_name in ("copied", "extended"):
+                assert shop.pipeline.wait_for(lambda name=view_name: shop.read_rows(name)).total() == 2000
+            drop_slot(shop.url)
+            shop.pipeline.wait_for(lambda: shop.pipeline.read_generations(table, "shop") == [generation + 1])
+        finally:
+            has_ended.set()
+    changes.result()
     shop.wait_until_exact()
 
 

@@ -43,7 +43,7 @@ def run_pipeline(
     """Run every role on this machine, and resume from storage. SIGHUP reloads the sources and views."""
     # Until the nodes run, the file has only just been read.
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
-    from crossfeed.cluster.catalog import reconcile_catalog, store_catalog
+    from crossfeed.cluster.catalog import check_config, store_catalog
     from crossfeed.cluster.network import describe_bind_error
     from crossfeed.cluster.reload import reload_config
     from crossfeed.cluster.supervisor import list_node_arguments, supervise
@@ -52,7 +52,6 @@ def run_pipeline(
     from crossfeed.serving.server import check_listen_address
     from crossfeed.storage.file_lock import acquire_file_lock
     from crossfeed.storage.pipeline_storage import open_storage
-    from crossfeed.storage.records import read_view_snapshot
 
     config, address = load_config(config_path), parse_address(listen)
     configure_logging("supervisor", config.monitoring.log_format)
@@ -68,7 +67,7 @@ def run_pipeline(
 
     def load_next_config(running: "Config") -> "Config":
         edited = reload_config(config_path, running)
-        reconcile_catalog(edited, storage.pipeline_id, read_view_snapshot(storage.metadata))
+        check_config(edited, storage)
         return edited
 
     def list_nodes(running: "Config") -> list[list[str]]:

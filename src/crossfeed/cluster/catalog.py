@@ -57,13 +57,16 @@ def find_reconfigured_mirrors(config: Config, definition: ViewDefinition) -> lis
 
 
 def merge_columns(tables: Iterable[TableSchema]) -> list[TableSchema]:
-    """Return one schema for each table name, with the columns of all `tables` of that name."""
+    """Return one schema for each table name, with the columns of all `tables` of that name.
+
+    The result is sorted, because a connector may read a table again if the order of its columns changes.
+    """
     merged: dict[str, TableSchema] = {}
     for table in tables:
         earlier = merged.get(table.name, table)
         columns = {column.name: column for column in (*earlier.columns, *table.columns)}
-        merged[table.name] = replace(table, columns=tuple(columns.values()))
-    return list(merged.values())
+        merged[table.name] = replace(table, columns=tuple(columns[name] for name in sorted(columns)))
+    return [merged[name] for name in sorted(merged)]
 
 
 def merge_tables(definitions: Iterable[ViewDefinition]) -> dict[ShardId, list[TableSchema]]:
@@ -223,7 +226,7 @@ class _Reconciliation:
             replace(
                 item,
                 is_removed=item.build not in kept,
-                freeze_cause=item.freeze_cause and self._planning_errors.get(item.name, item.freeze_cause),
+                planning_error=self._planning_errors.get(item.name, ""),
             )
             for item in self._definitions
         ]
@@ -255,7 +258,7 @@ class _Reconciliation:
                     raise
                 if find_reconfigured_mirrors(self._config, builds[-1]):
                     raise
-                self._planning_errors[name] = f"a table has changed, and the view cannot be rebuilt: {error}"
+                self._planning_errors[name] = f"the view cannot be rebuilt: {error}"
 
     def _plan_build(self, name: str) -> ViewDefinition:
         references: dict[str, tuple[str, ...]] = {}
@@ -314,6 +317,11 @@ def prune_catalog(views: ViewSnapshot) -> Catalog:
     kept = donors | {served[item.name] for item in definitions if item.build in donors}
     kept |= {item.build for item in live}
     return replace(views.catalog, definitions=tuple(item for item in definitions if item.build in kept))
+
+
+def check_config(config: Config, storage: PipelineStorage) -> None:
+    """Raise unless the catalog can be reconciled with `config`. Nothing is written."""
+    reconcile_catalog(config, storage.pipeline_id, read_view_snapshot(storage.metadata))
 
 
 def store_catalog(config: Config, storage: PipelineStorage) -> None:

@@ -12,11 +12,13 @@ import queue
 import signal
 import sys
 import threading
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from crossfeed.config.loader import load_config
 from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, TransientError
 
 SUPERVISED_VARIABLE = "CROSSFEED_SUPERVISED"
 
@@ -37,9 +39,15 @@ def reload_config(path: Path, running: Config) -> Config:
 
 
 class ConfigWatcher:
-    """`config` is the latest configuration. A supervised process exits when its supervisor does."""
+    """A supervised process exits when its supervisor does.
+
+    Attributes:
+        config: The latest configuration that has been accepted.
+        check_config: Raises to refuse a file that has been read again.
+    """
 
     def __init__(self, path: Path) -> None:
+        self.check_config: Callable[[Config], None] = lambda config: None
         self._path = path
         self._is_supervised = bool(os.environ.get(SUPERVISED_VARIABLE))
         if self._is_supervised:
@@ -55,11 +63,17 @@ class ConfigWatcher:
 
     def read_file_again(self) -> None:
         """Adopt the file's current contents if they are valid, unless a supervisor decides that."""
+        if self._is_supervised:
+            return
         try:
-            if not self._is_supervised:
-                self.config = reload_config(self._path, self.config)
+            config = reload_config(self._path, self.config)
+            with suppress(TransientError):  # The coordinator plans a new view once its source is reachable.
+                self.check_config(config)
         except ConfigError as error:
             _logger.error("the configuration was not reloaded: %s", error)
+        else:
+            self.config = config
+            _logger.info("the configuration has been reloaded")
 
     def _receive_config(self) -> Config:
         try:

@@ -85,6 +85,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         donors: By mirror name. A mirror with no donors is scanned from its source.
         invalid_mirrors: The mirrors whose table has another schema or configuration now. They are not
             captured any more, and the build is *frozen*: it can be read but not updated.
+        planning_error: Why a frozen build has no successor.
         is_removed: The configuration does not need the build. It stays only as a donor.
     """
 
@@ -97,6 +98,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     donors: dict[str, tuple[Donor, ...]] = {}
     invalid_mirrors: frozenset[str] = frozenset()
     freeze_cause: str = ""
+    planning_error: str = ""
     is_removed: bool = False
 
     @property
@@ -259,6 +261,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         state: The connector's state updates, from its last snapshot.
         first_generation: The log is continuous from here. It does not continue any earlier generation.
         gap_cause: Why the log before `first_generation` was abandoned.
+        source_type: The connector that wrote `checkpoint` and `state`.
     """
 
     writer: int
@@ -269,6 +272,7 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     backfills: tuple[Backfill, ...] = ()
     first_generation: int = 1
     gap_cause: str = ""
+    source_type: str = ""
 
     def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
         return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)

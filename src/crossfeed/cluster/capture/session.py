@@ -21,6 +21,7 @@ from crossfeed.cluster.capture.backfill import (
 from crossfeed.cluster.capture.counters import add_to_counters
 from crossfeed.cluster.capture.retention import (
     BackfillRequest,
+    abandon_log,
     add_backfills,
     assign_next_writer,
     is_requested,
@@ -74,8 +75,11 @@ class CaptureSession:
         self._head_probes: deque[tuple[float, LogOffset]] = deque(maxlen=10_000)
         self._stored_objects: deque[StoredObject] = deque()
 
+        source_type, value = source.context.config.type, record.value
+        if value.checkpoint and value.source_type != source_type:
+            value = abandon_log(value, f"the type of {source.context.label} has changed")
         # This write fails in a fenced process, before it can take the source's log from its successor.
-        record.write(assign_next_writer(record.value))
+        record.write(assign_next_writer(replace(value, source_type=source_type)))
         value = record.value
         self.complete_at = value.complete_at if value.checkpoint else time.time()
         self._next_sequence = value.log.next_sequence

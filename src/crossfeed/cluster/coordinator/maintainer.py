@@ -143,7 +143,8 @@ class ViewMaintainer:
 
     def _find_stop_cause(self) -> str | None:
         if self.definition.is_frozen:
-            return self.definition.freeze_cause
+            outcome = self.definition.planning_error or "the view is being rebuilt"
+            return f"{self.definition.freeze_cause}, and {outcome}"
         reports = [
             self._membership.captures[key] for key in self._shard_ids if key in self._membership.captures
         ]
@@ -207,7 +208,7 @@ class ViewMaintainer:
         if (donor := self._builds.maintainers.get(build)) is None:
             return None
         is_stopped = donor._errors.message is not None or donor._is_superseded()
-        return DonorState(donor.definition, donor.store, is_stopped)
+        return DonorState(donor.definition, donor.store, donor.store.record, is_stopped)
 
     async def _request_repairs(self, causes: dict[ShardId, str]) -> None:
         """Ask each shard's capture for the differences between this build's mirrors and the source."""

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.catalog import prune_catalog, reconcile_catalog
+from crossfeed.cluster.catalog import check_config, prune_catalog, reconcile_catalog
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
@@ -18,7 +18,7 @@ from crossfeed.cluster.messages import Message
 from crossfeed.cluster.node import Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, TransientError
+from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import (
     CATALOG_KEY,
@@ -33,6 +33,8 @@ from crossfeed.storage.segments import read_segment
 
 _REPORT_INTERVAL = 0.25
 _RECONCILIATION_RETRY_DELAY = 3.0
+_DELETION_DELAY = 2.0
+"""Lets gateways see that a build has left the catalog before its objects disappear."""
 _SEGMENT_CACHE_SIZE = 8192
 _logger = logging.getLogger(__name__)
 
@@ -114,8 +116,6 @@ class _ActiveCoordinator:
                     catalog = await asyncio.to_thread(reconcile_catalog, *arguments)
                 except CrossfeedError as error:
                     errors.set_error(str(error))
-                    if isinstance(error, ConfigError) and self._watcher.config is config:
-                        self._watcher.config = seen_config = self._config
                 else:
                     errors.set_error(None)
                     self._config, self._is_reconciled = config, True
@@ -171,6 +171,7 @@ class _ActiveCoordinator:
             names = self._storage.objects.list_names(VIEW_RECORD_PREFIX)
             self._storage.objects.delete([name for name in names if int(name.split("/")[-2]) in removed])
 
+        await asyncio.sleep(_DELETION_DELAY)
         try:
             await asyncio.to_thread(delete_builds)
         except TransientError as error:
@@ -184,6 +185,8 @@ async def run_coordinator(
     attach_monitor: Callable[[Address, Callable[[], Membership | None]], None],
 ) -> None:
     """Coordinate with `range_count` partition ranges per view."""
+    # A standby checks too, or it would take over with a configuration that cannot run.
+    watcher.check_config = lambda config: check_config(config, node.storage)
     membership: Membership | None = None
     connections: set[Connection] = set()
 
@@ -199,7 +202,7 @@ async def run_coordinator(
     while True:
         lease = await asyncio.to_thread(Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address)
         # A standby's copy may predate views that its predecessor added, and would remove them.
-        watcher.read_file_again()
+        await asyncio.to_thread(watcher.read_file_again)
         membership = Membership(range_count, node.config.standby_count)
         try:
             coordinator = await asyncio.to_thread(_ActiveCoordinator, node, watcher, lease, membership)

@@ -23,13 +23,16 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import PartitionRange, split_partitions
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import Position
-from crossfeed.storage.records import Backfill, Cursor, Seed, ViewDefinition, list_shards
+from crossfeed.storage.records import Backfill, Cursor, Seed, ViewDefinition, ViewRecord, list_shards
 
 
 @dataclass(frozen=True)
 class DonorState:
+    """`record` is read once, so that the cursors and the manifest belong to one version."""
+
     definition: ViewDefinition
     store: ViewStore
+    record: ViewRecord
     is_stopped: bool
 
     def get_mirror_name(self, mirror: Mirror) -> str:
@@ -39,11 +42,11 @@ class DonorState:
 
     def is_continued(self, mirror: Mirror) -> bool:
         """Return whether capture keeps the log of the mirror's table from this donor's cursors."""
-        is_in_repair = any(key.key in self.store.record.repair_causes for key in list_shards(mirror))
+        is_in_repair = any(key.key in self.record.repair_causes for key in list_shards(mirror))
         return not is_in_repair and self.get_mirror_name(mirror) not in self.definition.invalid_mirrors
 
     def has_reached(self, mirror: Mirror, backfills: Sequence[Backfill]) -> bool:
-        cursors = map(self.store.record.get_cursor, list_shards(mirror))
+        cursors = map(self.record.get_cursor, list_shards(mirror))
         return all(
             cursor.sequence >= backfill.start_sequence
             and cursor.position.log_offset >= backfill.start.position.log_offset
@@ -76,13 +79,15 @@ async def copy_next_mirror(
         if behind or not has_all_donors or not all(donor.is_continued(mirror) for donor in donors):
             cursors = tuple(Cursor(shard_id, 0, Position(0, 0), "", 0.0) for shard_id in list_shards(mirror))
         else:
-            cursors = () if backfills else tuple(map(donors[0].store.record.get_cursor, list_shards(mirror)))
+            cursors = () if backfills else tuple(map(donors[0].record.get_cursor, list_shards(mirror)))
         with ExitStack() as resources:
             attempt = resources.enter_context(store.start_attempt())
+            for donor in donors:
+                resources.enter_context(donor.store.pin_manifest(donor.record.manifest))
             donor_columns = [
                 DonorColumns(
                     donor.definition.plan,
-                    resources.enter_context(donor.store.pin_record()).manifest,
+                    donor.record.manifest,
                     donor.get_mirror_name(mirror),
                     item.columns,
                 )

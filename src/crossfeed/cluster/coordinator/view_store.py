@@ -94,14 +94,13 @@ class ViewStore:
             self._running_attempts.discard(attempt)
 
     @contextmanager
-    def pin_record(self) -> Iterator[ViewRecord]:
-        """Keep the objects of the current record from garbage collection until the block ends."""
-        record = self.record
-        self._pins.append(record.manifest.sequence)
+    def pin_manifest(self, manifest: ManifestRef) -> Iterator[None]:
+        """Keep the objects of a manifest that was just read from garbage collection until the block ends."""
+        self._pins.append(manifest.sequence)
         try:
-            yield record
+            yield
         finally:
-            self._pins.remove(record.manifest.sequence)
+            self._pins.remove(manifest.sequence)
 
     def get_target(self, attempt: Attempt) -> ManifestRef:
         """Return the manifest that `attempt` will commit if it succeeds."""
