@@ -89,7 +89,7 @@ def store_differences(
 
     def read_stored_rows() -> Iterator[pa.Table]:
         batches = read_mirror_rows(store, definition.plan, manifest, mirror.name, PartitionRange())
-        return (batch[shard] for batch in batches if shard in batch)
+        return (batch[shard].select(table.arrow_schema.names) for batch in batches if shard in batch)
 
     last = StoredObject(stream.prefix, None)  # Object 0 does not exist, since there are no descriptors.
     parts = diff_table(source, session, table, backfill.start, read_stored_rows)
