@@ -30,7 +30,7 @@ from crossfeed.testbed.servers import MinioServer
 from crossfeed.testbed.stores import STORE_WRITERS
 from crossfeed.testbed.stores.base import Statement
 from tests.pipeline.checks import wait_until
-from tests.rebuild.support import ObservedPipeline, count_egress, drop_slot
+from tests.rebuild.support import ObservedPipeline, drop_slot
 
 CHANGED_SHARE = 0.001
 TIMEOUT_SECONDS = 900
@@ -45,6 +45,10 @@ LEFT JOIN tms.shipments s ON s.order_id = o.order_id
 LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id
 LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id
 """
+
+
+def count_egress(environment, source):
+    return sum(proxy.get_byte_counts().from_server for proxy in environment.proxies[source])
 
 
 def break_log(source, url):

@@ -82,10 +82,6 @@ class ObservedPipeline(Pipeline):
                     process.resume()
 
 
-def count_egress(environment, source):
-    return sum(proxy.get_byte_counts().from_server for proxy in environment.proxies[source])
-
-
 def drop_slot(url):
     """Drop the pipeline's replication slot in the database at `url`, even while it is in use."""
     condition = "FROM pg_replication_slots WHERE database = current_database()"

@@ -1,11 +1,13 @@
 """Logs are lost while the load goes on. Every sampled version must equal the oracle's join."""
 
-import psycopg
+import shutil
+
 import pymongo
 import pytest
 
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
+from crossfeed.testbed.load.generator import LoadRates
 from tests.pipeline.checks import SampleLog
 from tests.rebuild.support import ObservedPipeline, drop_slot
 
@@ -110,13 +112,24 @@ def test_gap_comes_while_a_view_is_being_built(environment, pipeline):
     log.check_all()
 
 
-def test_collection_is_replaced_without_change_events(environment, pipeline):
-    log = SampleLog(environment, pipeline)
-    with pipeline.pause_role("capture"), pymongo.MongoClient(environment.dataset.urls["tms"][0]) as client:
+def test_collection_is_replaced_and_delta_feed_is_lost(environment, pipeline):
+    [mongo_url], [lake] = environment.dataset.urls["tms"], environment.dataset.urls["warehouse"]
+    with pipeline.pause_role("capture"), pymongo.MongoClient(mongo_url) as client:
         client.get_default_database().shipments.aggregate([{"$out": "shipments"}])
-        with environment.create_load(duration_seconds=1) as load:
+        with environment.create_load(LoadRates(rates=10), duration_seconds=1) as load:
             load.wait_until_finished()
-    pipeline.wait_for(lambda: pipeline.read_generations("freight", "tms") == [2])
-    log.check_all()
-    with psycopg.connect(environment.dataset.urls["erp"][0]) as connection:
-        assert connection.execute("SELECT count(*) FROM pg_replication_slots").fetchone() == (1,)
+        shutil.rmtree(f"{lake}/rates/_change_data")
+    for source in ("tms", "warehouse"):
+        pipeline.wait_for(lambda source=source: pipeline.read_generations("freight", source) == [2])
+    SampleLog(environment, pipeline).check_all()
+
+
+def test_document_that_does_not_fit_stops_the_view_until_it_is_deleted(environment, pipeline):
+    with pymongo.MongoClient(environment.dataset.urls["tms"][0]) as client:
+        shipments = client.get_default_database().shipments
+        shipments.insert_one({"_id": "unfit", "order_id": "not a number"})
+        pipeline.wait_for(lambda: "scan of tms.shipments is suspended" in pipeline.log_path.read_text())
+        pipeline.wait_for_status("freight", "stale", "not a number")
+        shipments.delete_one({"_id": "unfit"})
+    pipeline.wait_for_status("freight", "fresh")
+    SampleLog(environment, pipeline).check_all()

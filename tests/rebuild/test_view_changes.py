@@ -1,21 +1,25 @@
 """Views are added, edited and removed while the pipeline runs under load. The tests share one pipeline."""
 
+import re
+from contextlib import contextmanager
+
+import psycopg
+import pymongo
 import pytest
 
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from tests.pipeline.checks import SampleLog
-from tests.rebuild.support import ObservedPipeline, count_egress
+from tests.rebuild.support import ObservedPipeline
 
-ORDER_COUNT = 20_000
 NOTES_SQL = "SELECT order_id, note FROM erp.orders"
 RATES = LoadRates(orders=100, shipments=30)
 
 
 @pytest.fixture(scope="module")
 def environment():
-    size, shard_counts = FreightSize(ORDER_COUNT, 6_000), {"erp": 2}
+    size, shard_counts = FreightSize(), {"erp": 2}
     with FreightEnvironment(size, shard_counts=shard_counts, extra_views={"notes": NOTES_SQL}) as environment:
         yield environment
 
@@ -40,26 +44,49 @@ def change_views(environment, pipeline, **views):
             pipeline.wait_until_served(name, timeout_seconds=60)
 
 
+@contextmanager
+def record_scans(environment):
+    """Yield a list that then gets the column list of each COPY, and each collection that returns rows."""
+    scans, server = [], environment.servers["erp"][0]
+    with (
+        psycopg.connect(server.url, autocommit=True) as connection,
+        pymongo.MongoClient(environment.dataset.urls["tms"][0]) as client,
+    ):
+        connection.execute("ALTER SYSTEM SET log_statement = 'all'")
+        connection.execute("SELECT pg_reload_conf()")
+        log_size, database = server.log_path.stat().st_size, client.get_default_database()
+        database.command("profile", 2)
+        yield scans
+        database.command("profile", 0)
+        connection.execute("ALTER SYSTEM RESET log_statement")
+        connection.execute("SELECT pg_reload_conf()")
+        scans += re.findall(r"COPY \(SELECT (.*?) FROM", server.log_path.read_bytes()[log_size:].decode())
+        scans += database.system.profile.distinct("command.find", {"nreturned": {"$gt": 0}})
+        database.system.profile.drop()
+
+
 def test_view_over_mirrored_columns_reads_no_rows(environment, pipeline):
-    egress = {source: count_egress(environment, source) for source in ("erp", "tms")}
-    change_views(
-        environment,
-        pipeline,
-        cities="SELECT s.city, o.amount FROM tms.shipments s JOIN erp.orders o USING (order_id)",
-        from_two_views="SELECT amount, note FROM erp.orders",
-    )
-    # A scan of the keys alone would take 14 bytes an order, and 22 a shipment.
-    assert count_egress(environment, "erp") - egress["erp"] < 10 * ORDER_COUNT
-    assert count_egress(environment, "tms") - egress["tms"] < 15 * 6_000
+    with record_scans(environment) as scans:
+        change_views(
+            environment,
+            pipeline,
+            cities="SELECT s.city, o.amount FROM tms.shipments s JOIN erp.orders o USING (order_id)",
+            from_two_views="SELECT amount, note FROM erp.orders",
+        )
+    assert scans == []
     SampleLog(environment, pipeline).check_all()
 
 
 def test_new_column_is_fetched_alone(environment, pipeline):
-    egress = count_egress(environment, "erp")
-    change_views(environment, pipeline, notes="SELECT order_id, note, item_count FROM erp.orders")
-    # The note alone has 80 bytes.
-    assert count_egress(environment, "erp") - egress < 50 * ORDER_COUNT
-    pipeline.wait_for(lambda: pipeline.query("SELECT item_count FROM notes LIMIT 1"))
+    with record_scans(environment) as scans:
+        change_views(
+            environment,
+            pipeline,
+            notes="SELECT order_id, note, item_count FROM erp.orders",
+            cities=environment.views["cities"].replace("s.city", "s.city, s.status"),
+        )
+    assert set(scans) == {'"item_count", "order_id"', "shipments"}
+    pipeline.wait_for(lambda: pipeline.query("SELECT item_count, status FROM notes, cities LIMIT 1"))
     SampleLog(environment, pipeline).check_all()
 
 

@@ -134,10 +134,13 @@ def _freeze(definition: ViewDefinition, mirror: Mirror, cause: str) -> ViewDefin
     return replace(definition, invalid_mirrors=definition.invalid_mirrors | {mirror.name}, freeze_cause=cause)
 
 
-def _freeze_altered(definitions: list[ViewDefinition], source: Source) -> list[ViewDefinition]:
+def _freeze_altered(
+    definitions: list[ViewDefinition], source: Source, is_blocked: bool
+) -> list[ViewDefinition]:
     """Invalidate the mirrors whose table in the shard `source` lacks their key or one of their columns.
 
-    If none of the tables can be described, the URL or the credentials are wrong, and nothing is invalidated.
+    A table that cannot be described counts only if it blocks capture, since a MongoDB collection may be
+    dropped and return. If none can, the URL or the credentials are wrong, and nothing is invalidated.
     """
     shard_id = ShardId(source.context.source_name, source.context.shard)
     references = {
@@ -156,8 +159,10 @@ def _freeze_altered(definitions: list[ViewDefinition], source: Source) -> list[V
     for definition in definitions:
         for mirror in definition.get_captured_mirrors(shard_id) if schemas else ():
             name = mirror.table.name
-            if cause := errors.get(name) or _describe_alteration(mirror.table, schemas[name]):
+            if name in schemas and (cause := _describe_alteration(mirror.table, schemas[name])):
                 definition = _freeze(definition, mirror, cause)
+            elif name in errors and is_blocked:
+                definition = _freeze(definition, mirror, errors[name])
         results.append(definition)
     return results
 
@@ -218,7 +223,8 @@ class _Reconciliation:
         # A new plan has the current schemas, which must not be mixed with older ones in one log.
         for shard_id in sorted({*blocked_shards, *merge_tables(self._added.values())}):
             if shard_id in merge_tables(self._definitions):
-                self._definitions = _freeze_altered(self._definitions, self._sources.create_source(shard_id))
+                source = self._sources.create_source(shard_id)
+                self._definitions = _freeze_altered(self._definitions, source, shard_id in blocked_shards)
         self._plan_missing_builds()
 
         kept = {item.build for name in self._config.views for item in self._list_kept_builds(name)}
