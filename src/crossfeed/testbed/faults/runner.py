@@ -37,6 +37,7 @@ _RETAINED_WAL_SQL = (
 )
 _BACKFILL_PROGRESS_PATTERN = re.compile(r"[1-9][0-9,]* rows read")
 _MONITOR_INTERVAL_SECONDS = 0.5
+_MAX_RESTART_COUNT = 10
 
 
 class FaultTestSettings(msgspec.Struct, frozen=True):
@@ -129,19 +130,21 @@ class _FaultTestRun:
             resources.enter_context(self._cluster)
             resources.enter_context(self._recorder)
             with environment.create_load(settings.rates) as load:
-                self._inject_faults()
+                has_recovered = self._inject_faults()
                 self._report_progress("Stopping the load")
                 loads = load.stop()
             with environment.open_oracle() as oracle:
                 last_positions = oracle.get_last_positions()
-            self._recorder.record_final_samples(last_positions, settings.recovery_timeout_seconds)
+            self._recorder.record_final_samples(
+                last_positions, settings.recovery_timeout_seconds if has_recovered else 10
+            )
         self._report_progress("Checking the history")
         check = check_history(self._recorder.history, environment.record, environment.views)
         check = msgspec.structs.replace(check, violations=[*self._violations, *check.violations])
         return FaultTestReport(check, loads, self._max_retained_wal_bytes, self._peak_memory_bytes)
 
-    def _inject_faults(self) -> None:
-        """Stop at the first fault from which the cluster does not recover."""
+    def _inject_faults(self) -> bool:
+        """Stop, and return false, at the first fault from which the cluster does not recover."""
         settings = self._settings
         self._report_progress("Starting the nodes")
         for node in self._cluster.list_nodes():
@@ -149,7 +152,7 @@ class _FaultTestRun:
         if settings.phase == "backfill":
             self._wait_for_backfill()
         elif not self._wait_for_recovery("the start"):
-            return
+            return False
         if any(spec.kind == "old-disk" for spec in settings.faults):
             self._injector.save_old_disks()
         for spec in settings.faults:
@@ -169,8 +172,9 @@ class _FaultTestRun:
             for host in hosts:
                 host.wait_until_ready()
             if not self._wait_for_recovery(fault.name):
-                return
+                return False
         self._monitor_cluster(settings.settle_seconds)
+        return True
 
     def _wait_for_backfill(self) -> None:
         """Wait until a gateway reports that the backfill has read rows."""
@@ -187,12 +191,11 @@ class _FaultTestRun:
         raise CrossfeedError("The backfill has not started.")
 
     def _wait_for_recovery(self, cause: str) -> bool:
-        timeout_seconds = self._settings.recovery_timeout_seconds
-        deadline = time.monotonic() + timeout_seconds
+        deadline = time.monotonic() + self._settings.recovery_timeout_seconds
         while not self._recorder.wait_until_fresh(timeout_seconds=5):
             self._inspect_cluster()
-            if time.monotonic() > deadline:
-                message = f"The gateways were not all fresh {timeout_seconds:g} s after {cause}."
+            if time.monotonic() > deadline or len(self._violations) > _MAX_RESTART_COUNT:
+                message = f"The gateways did not all become fresh after {cause}."
                 self._violations.append(Violation("recovery", message))
                 return False
         return True

@@ -1,0 +1,74 @@
+"""`python planted_bugs.py BUG ARGUMENT...` runs the `crossfeed` command with one safeguard removed."""
+
+import sys
+import time
+
+from crossfeed.cli.main import main
+
+
+def plant_early_acknowledgement():
+    """Capture releases the source's log before the batch is stored, and does not notice the gap later."""
+    from crossfeed.cluster.capture.session import CaptureSession
+    from crossfeed.sources.postgres import slot
+
+    store_batch = CaptureSession._store_batch
+
+    def acknowledge_then_store(self, batch):
+        if batch.checkpoint:
+            self._session.acknowledge(batch.checkpoint)
+        return store_batch(self, batch)
+
+    CaptureSession._store_batch = acknowledge_then_store
+    slot.check_slot = lambda connection, lsn: lsn
+
+
+def plant_no_fencing():
+    """A record's former owner overwrites what its successor has written, and the coordinator believes it."""
+    from crossfeed.cluster.coordinator.membership import Membership
+    from crossfeed.model.errors import FencedError
+    from crossfeed.storage.owned_record import OwnedRecord
+
+    write, add_capture_report = OwnedRecord.write, Membership._add_capture_report
+
+    def overwrite_record(self, value):
+        is_owner = hasattr(self, "has_written")
+        while True:
+            try:
+                write(self, value)
+                self.has_written = True
+                return
+            except FencedError:
+                if not is_owner:
+                    raise
+                self._revision = self._metadata.get(self._key).revision
+
+    def accept_any_writer(self, connection, report):
+        self.captures.pop(report.shard_id, None)
+        add_capture_report(self, connection, report)
+
+    OwnedRecord.write = overwrite_record
+    Membership._add_capture_report = accept_any_writer
+
+
+def plant_stale_gateway():
+    """A gateway that applies versions slowly answers without confirming that it has the committed one."""
+    from crossfeed.serving.build_follower import BuildFollower
+    from crossfeed.serving.follower import Follower
+
+    update_table = BuildFollower.update_served_table
+
+    async def skip_confirmation(self):
+        pass
+
+    def update_table_slowly(self):
+        result = update_table(self)
+        time.sleep(1)
+        return result
+
+    Follower.wait_for_committed_versions = skip_confirmation
+    BuildFollower.update_served_table = update_table_slowly
+
+
+if __name__ == "__main__":
+    globals()[f"plant_{sys.argv.pop(1)}"]()
+    main()

@@ -1,0 +1,107 @@
+"""The checker on small histories, each with one known violation or one known near miss."""
+
+import numpy as np
+import pytest
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.testbed.benchmark.lag import Commits
+from crossfeed.testbed.faults.checker import check_final_reads, check_monotonic_reads, check_versions
+from crossfeed.testbed.faults.freshness import check_reported_lags, check_statuses, measure_lags
+from crossfeed.testbed.faults.history import Contents, Fault, PositionRow, Read
+from crossfeed.testbed.faults.matrix import FaultSpec
+from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT, FINAL_CLIENT
+
+WARNING = 'source "erp" is 40 seconds behind'
+
+
+def build_read(times, position, *, version=None, generation=1, lag=0, status="fresh", **fields):
+    row = PositionRow("freight", version or position, "erp", 0, generation, position, lag, status)
+    return Read(fields.pop("client", FAILOVER_CLIENT), 0, *times, [row], **fields)
+
+
+def build_commits(times):
+    """The commit at `times[index]` has the position `index + 1`."""
+    count = len(times)
+    arrays = np.zeros(count, int), np.arange(1, count + 1), np.array(times, float), np.zeros(count, bool)
+    return {"erp": Commits("erp", *arrays)}
+
+
+def count_violations(violations):
+    return len(list(violations))
+
+
+def test_only_reads_that_do_not_overlap_are_ordered():
+    newer = build_read((0, 2), 9)
+    assert count_violations(check_monotonic_reads([newer, build_read((1, 3), 8)])) == 0
+    assert count_violations(check_monotonic_reads([newer, build_read((2.5, 3), 8)])) == 1
+
+
+def test_position_may_restart_only_in_a_later_generation():
+    first = build_read((0, 1), 9, generation=2)
+    for generation, expected_count in ((3, 0), (2, 1)):
+        second = build_read((2, 3), 1, version=10, generation=generation)
+        assert count_violations(check_monotonic_reads([first, second])) == expected_count
+
+
+def test_version_must_not_change_in_a_transaction_or_have_two_positions():
+    torn = build_read((0, 1), 5, contents=Contents("freight", 6, 0, "0", []))
+    assert count_violations(check_versions([torn])) == 1
+    assert count_violations(check_versions([build_read((0, 1), 5), build_read((2, 3), 6, version=5)])) == 1
+
+
+def test_history_must_end_at_the_last_commit():
+    final = build_read((0, 1), 5, client=FINAL_CLIENT)
+    assert count_violations(check_final_reads([final], {("erp", 0): 5})) == 0
+    assert count_violations(check_final_reads([final], {("erp", 0): 6})) == 1
+    assert count_violations(check_final_reads([build_read((0, 1), 5)], {("erp", 0): 5})) == 1
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_lag", "expected_count"),
+    [
+        (Fault("kill", 10, 12, 10), 11, 1),
+        (Fault("kill", 10, 12, 60), 11, 0),
+        (Fault("cut", 10, 12, 10, unreachable_source="erp"), 0, 0),
+        (Fault("cut", 10, 12, 10, unreachable_source="tms"), 11, 1),
+    ],
+)
+def test_commit_just_before_a_fault_counts_against_its_limit(fault, expected_lag, expected_count):
+    reads = [build_read((1, 2), 1), build_read((19, 20), 2)]
+    lags, violations = measure_lags(reads, [fault], build_commits([0, 9]))
+    assert (lags[0].max_seconds, len(violations)) == (expected_lag, expected_count)
+
+
+def test_commit_that_is_never_seen_lags_until_the_last_read():
+    reads = [build_read((1, 2), 1), build_read((99, 100), 1)]
+    lags, violations = measure_lags(reads, [], build_commits([0, 9]))
+    assert (lags[-1].max_seconds, len(violations)) == (91, 1)
+
+
+@pytest.mark.parametrize(
+    ("lag", "status", "count"), [(91, "lagging", 0), (5, "lagging", 1), (91, "fresh", 1)]
+)
+def test_reported_lag_must_cover_the_oldest_missing_commit(lag, status, count):
+    read = build_read((100, 101), 1, lag=lag, status=status)
+    assert count_violations(check_reported_lags([read], build_commits([0, 9]), 0)) == count
+
+
+@pytest.mark.parametrize(
+    ("position", "status", "warnings", "expected_count"),
+    [
+        (1, "stale", [WARNING], 0),
+        (2, "stale", [WARNING], 1),
+        (1, "lagging", [WARNING], 1),
+        (1, "stale", [], 1),
+    ],
+)
+def test_view_of_an_unreachable_source_must_stop_and_say_so(position, status, warnings, expected_count):
+    sample = build_read((50, 51), position, status=status, contents=Contents("freight", 1, 0, "0", warnings))
+    reads = [build_read((40, 41), 1, status="stale"), sample]
+    faults = [Fault("cut", 0, 60, unreachable_source="erp")]
+    assert count_violations(check_statuses(reads, faults)) == expected_count
+
+
+@pytest.mark.parametrize("text", ["kill", "kill:erp", "cut:worker", "kill:worker:soon", "kill:worker:1:2"])
+def test_invalid_fault_is_refused_with_the_choices(text):
+    with pytest.raises(ConfigError, match="KIND:TARGET"):
+        FaultSpec.parse(text, 30)

@@ -1,0 +1,65 @@
+"""Faults in a real cluster under a small load. One file, so that only one cluster runs at a time."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from crossfeed.testbed.faults.matrix import FaultSpec
+from crossfeed.testbed.faults.network import find_missing_prerequisite
+from crossfeed.testbed.faults.runner import FaultTestSettings, run_fault_test
+from crossfeed.testbed.freight.tables import FreightSize
+from crossfeed.testbed.load.generator import LoadRates
+
+FAILOVER_SECONDS = 6  # Longer than both the lease and the silence after which a peer counts as lost.
+
+
+def check_faults(directory, faults, **options):
+    specs = [FaultSpec.parse(text, FAILOVER_SECONDS) for text in faults]
+    settings = FaultTestSettings(
+        specs, FreightSize(), LoadRates(), worker_count=2, log_directory=directory / "logs", **options
+    )
+    return run_fault_test(settings, directory).check
+
+
+def check_planted_bug(directory, bug_name, *faults):
+    entry_point = [sys.executable, str(Path(__file__).with_name("planted_bugs.py")), bug_name]
+    return check_faults(directory, faults, entry_point=entry_point)
+
+
+def assert_correct(result, fault_count):
+    """The lag depends on the machine, so its limits are left to `crossfeed fault-test`."""
+    assert result.violated_promises <= {"freshness"}, result.format_text()
+    assert len(result.lags) == fault_count + 1
+    assert result.checked_sample_count > fault_count
+
+
+def test_crashes_and_pauses_change_no_answer(tmp_path):
+    faults = ["pause:coordinator", "pause:capture-erp", "empty-disk:worker:0", "old-disk:gateway:0"]
+    faults += ["kill:etcd:2", "kill:all-minio:2"]
+    assert_correct(check_faults(tmp_path, faults), len(faults))
+
+
+def test_partitions_change_no_answer(tmp_path):
+    if reason := find_missing_prerequisite():
+        pytest.skip(reason)
+    faults = ["drop-received:one-of-each", "partition-except-etcd:coordinator:10"]
+    result = check_faults(tmp_path, faults)
+    assert_correct(result, len(faults))
+    logs = [path.read_text() for path in (tmp_path / "logs").glob("coordinator-*.log")]
+    assert any("no other node can reach this coordinator" in log for log in logs)
+
+
+def test_checker_finds_early_acknowledgement(tmp_path):
+    result = check_planted_bug(tmp_path, "early_acknowledgement", "kill:all-minio:3")
+    assert "exact_contents" in result.violated_promises, result.format_text()
+
+
+def test_checker_finds_missing_fencing(tmp_path):
+    result = check_planted_bug(tmp_path, "no_fencing", "pause:capture-tms:12", "kill:capture-tms:3")
+    assert "exact_contents" in result.violated_promises, result.format_text()
+
+
+def test_checker_finds_stale_gateway(tmp_path):
+    result = check_planted_bug(tmp_path, "stale_gateway", "pause:gateway:4")
+    assert "monotonic_reads" in result.violated_promises, result.format_text()
