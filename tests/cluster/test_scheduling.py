@@ -19,7 +19,7 @@ def test_time_from_a_clock_that_was_ahead_does_not_hide_later_lag(cursor_offset_
     record = ViewRecord("view", 1, 1, "view", definition.plan.columns, 1, (), cursors=cursors)
 
     scheduler = Scheduler(definition, dict.fromkeys(shard_ids, capture), read_segment=None)
-    schedule = scheduler.create_schedule(record, STEP_SIZE_PER_RANGE)
+    schedule = scheduler.create_schedule(record, STEP_SIZE_PER_RANGE, is_netted=False)
 
     expected_time = cursor_time if is_kept else reported_time
     assert {cursor.complete_at for cursor in schedule.record.cursors} == {expected_time}
