@@ -53,7 +53,7 @@ def replace_view(database, status, columns, key_count, batches, overlay_columns=
 
 
 def apply_delta(database, status, deleted_keys, batches, patches=()):
-    database.apply_delta(status, TableDelta(deleted_keys, batches, patches))
+    database.apply_deltas(status, [TableDelta(deleted_keys, batches, patches)])
 
 
 def load_view(database, name, sql, version=1):

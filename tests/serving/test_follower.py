@@ -126,3 +126,19 @@ def test_backlog_larger_than_one_delta_reaches_a_hidden_table_in_slices(gateway,
     assert follower.update_hidden_table()
     follower.expose_hidden_table()
     assert fetch_rows(gateway, "a") == [([4],)]
+
+
+def test_version_of_several_slices_is_applied_wholly_or_not_at_all(gateway, storage, monkeypatch):
+    monkeypatch.setattr(build_follower, "_MAX_DELTA_SIZE", 1)
+    writer = Writer(storage, "a", 1)
+
+    async def scenario(follower, wait_for_state):
+        writer.commit_values("[1]")
+        await wait_for_state("a", lambda status: status.version == 1)
+        writer.commit_values("[2]", "[3]")
+        await wait_for_state("a", lambda status: status.version == 3)
+        writer.commit_values("[4]", "not a list")
+        await wait_for_state("a", lambda status: "does not fit" in status.message)
+        assert fetch_rows(gateway, "a") == [([3],)]
+
+    follow(gateway, storage, True, scenario)

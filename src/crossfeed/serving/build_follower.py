@@ -4,6 +4,7 @@ A build is loaded and followed in a hidden table while it is still backfilling, 
 a swap, both for a new view and for the successor of an edited one.
 """
 
+import itertools
 import time
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -22,8 +23,10 @@ from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.records import ViewRecord
 
 _COORDINATOR_SILENCE_TIMEOUT = 10.0
-# In compressed bytes. A delta is held in memory, while a full load is streamed.
-_MAX_DELTA_SIZE = 256 << 20
+# In compressed bytes. One delta at a time is held in memory.
+_MAX_DELTA_SIZE = 16 << 20
+# Beyond this, one transaction would hold back the other views for longer than a full load does.
+_MAX_SERVED_SLICE_COUNT = 64
 
 
 def _drop_partitions(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
@@ -77,7 +80,9 @@ class BuildFollower:
         """Return the view's status while no build of it is exposed."""
         record = self.report.record
         progress = self.report.message if record.version is None else "the gateway is loading it"
-        return ViewStatus(record.name, None, (), self._find_stop_cause() or progress)
+        return ViewStatus(
+            record.name, None, (), self.errors.message or self._find_pipeline_error() or progress
+        )
 
     def update_hidden_table(self) -> bool:
         """Bring the hidden table to the newest record. Return whether it is ready to be exposed.
@@ -87,7 +92,8 @@ class BuildFollower:
         record, self._is_caught_up = self.report.record, False
         try:
             if self._hidden and (slices := self._read_slices(self._hidden[1], record)) is not None:
-                self._apply_slices(self._hidden[0], record, slices)
+                if slices:
+                    self._database.update_table(self._hidden[0], self._read_deltas(record, slices))
                 self._hidden, self._is_caught_up = (self._hidden[0], record), len(slices) <= 1
             else:
                 self.drop_hidden_table()
@@ -100,6 +106,8 @@ class BuildFollower:
                 )
         except CrossfeedError as error:
             self.errors.set_error(str(error))
+            if isinstance(error, ObjectNotFoundError):
+                self.drop_hidden_table()
             return False
         self.pinned_sequence = record.manifest.sequence
         self.errors.set_error(None)
@@ -125,15 +133,15 @@ class BuildFollower:
         record = self.report.record
         try:
             slices = None if self._hidden else self._read_slices(self.served, record)
-            if slices is None or len(slices) > 1:
+            if slices is None or len(slices) > _MAX_SERVED_SLICE_COUNT:
                 self._report_falling_behind("the gateway is loading it")
                 return False
-            delta = self._read_delta(record, slices[0]) if slices else None
-            self.errors.set_error(None)
-            if delta:
-                self._database.apply_delta(self._build_status(record), delta)
+            status = self._build_status(record)
+            if slices:
+                self._database.apply_deltas(status, self._read_deltas(record, slices))
             else:
-                self._database.set_status(self._build_status(record))
+                self._database.set_status(status)
+            self.errors.set_error(None)
             self.served, self.pinned_sequence, self.is_withdrawn = record, record.manifest.sequence, False
         except CrossfeedError as error:
             self.errors.set_error(str(error))
@@ -146,26 +154,17 @@ class BuildFollower:
         assert self.served is not None
         self.is_withdrawn = not self._is_only_gateway
         withdrawn = ViewStatus(self.served.name, None, (), cause)
-        self._database.set_status(withdrawn if self.is_withdrawn else self._build_status(self.served))
+        self._database.set_status(
+            withdrawn if self.is_withdrawn else self._build_status(self.served, self.errors.message)
+        )
 
-    def _apply_slices(
-        self, table: StoredTable, record: ViewRecord, slices: Sequence[Sequence[Layer]]
-    ) -> None:
-        for index, layers in enumerate(slices):
-            try:
-                self._database.update_table(table, self._read_delta(record, layers))
-            except CrossfeedError as error:
-                if index > 0 or isinstance(error, ObjectNotFoundError):
-                    self.drop_hidden_table()
-                raise
-
-    def _find_stop_cause(self) -> str:
+    def _find_pipeline_error(self) -> str:
         if time.monotonic() - self._reported_at > _COORDINATOR_SILENCE_TIMEOUT:
-            return self.errors.message or "the gateway cannot reach the coordinator"
-        return self.errors.message or (self.report.message if self.report.is_stopped else "")
+            return "the gateway cannot reach the coordinator"
+        return self.report.message if self.report.is_stopped else ""
 
-    def _build_status(self, record: ViewRecord) -> ViewStatus:
-        cause, lagging_before = self._find_stop_cause(), time.time() - LAGGING_THRESHOLD
+    def _build_status(self, record: ViewRecord, error: str | None = None) -> ViewStatus:
+        cause, lagging_before = error or self._find_pipeline_error(), time.time() - LAGGING_THRESHOLD
         shards = tuple(
             ShardStatus(
                 *cursor.shard_id,
@@ -198,6 +197,11 @@ class BuildFollower:
                 slices[-1].append(layer)
                 slice_size += size
         return slices
+
+    def _read_deltas(self, record: ViewRecord, slices: Sequence[Sequence[Layer]]) -> Iterator[TableDelta]:
+        """Read the first slice now, before the writer is locked, so a slow store delays no other view."""
+        deltas = (self._read_delta(record, layers) for layers in slices)
+        return itertools.chain(iter([next(deltas)]), deltas)
 
     def _read_delta(self, record: ViewRecord, layers: Sequence[Layer]) -> TableDelta:
         fold = self._fold_layers(record, layers)

@@ -131,11 +131,11 @@ class QueryDatabase:
                 raise
         return table
 
-    def update_table(self, table: StoredTable, delta: TableDelta) -> None:
-        """Apply `delta` to a table that has not been exposed."""
+    def update_table(self, table: StoredTable, deltas: Iterable[TableDelta]) -> None:
+        """Atomically apply `deltas` to a table that has not been exposed."""
         with self._write_lock:
             with self._write_transaction():
-                entries = self._write_delta(table, delta)
+                entries = self._write_deltas(table, deltas)
             table.set_overlay_entries(entries)
 
     def expose_table(self, status: ViewStatus, table: StoredTable) -> None:
@@ -154,23 +154,24 @@ class QueryDatabase:
         with self._write_lock:
             table.drop(self._writer)
 
-    def apply_delta(self, status: ViewStatus, delta: TableDelta) -> None:
-        """Atomically apply `delta` to the view's table, and set `status`."""
+    def apply_deltas(self, status: ViewStatus, deltas: Iterable[TableDelta]) -> None:
+        """Atomically apply `deltas` to the view's table, and set `status`. Memory holds one at a time."""
         with self._write_lock:
             table = self._get_table(status.name)
             if table is None:
-                raise ValueError(f"apply_delta was called for view {status.name!r} before expose_table")
+                raise ValueError(f"apply_deltas was called for view {status.name!r} before expose_table")
+            compaction = self._compaction if self._compaction and self._compaction.source is table else None
+            changed_keys: list[pa.Table] = []
             with self._write_view(status.name, table, status):
-                entries = self._write_delta(table, delta)
+                entries = self._write_deltas(table, deltas, changed_keys if compaction else None)
                 if any(
                     new.num_rows and not old.entries.num_rows
                     for new, old in zip(entries, table.overlays, strict=True)
                 ):
                     table.expose_as(self._writer, status.name, entries)
             table.set_overlay_entries(entries)
-            if self._compaction and self._compaction.source is table:
-                keys = map(table.copy_key_columns, [delta.deleted_keys, *delta.inserted])
-                self._compaction.record_keys(pa.concat_tables(keys))
+            if compaction and changed_keys:
+                compaction.record_keys(pa.concat_tables(changed_keys))
 
     def remove_view(self, name: str) -> None:
         """Remove the view `name`, if it exists. Open transactions keep it."""
@@ -216,17 +217,25 @@ class QueryDatabase:
                     f"the view names {name!r} and {view_name!r} differ only in case", "rename one of them"
                 )
 
-    def _write_delta(self, table: StoredTable, delta: TableDelta) -> list[pa.Table]:
-        """Write `delta` in the current transaction, and return the table's new overlay entries."""
-        table.delete_keys(self._writer, table.copy_key_columns(delta.deleted_keys))
-        inserted = list(table.coalesce_batches(delta.inserted))
-        for rows in inserted:
-            table.insert_rows(self._writer, rows)
-        entries = [overlay.compute_entries(delta.patches, inserted) for overlay in table.overlays]
+    def _write_deltas(
+        self, table: StoredTable, deltas: Iterable[TableDelta], changed_keys: list[pa.Table] | None = None
+    ) -> list[pa.Table]:
+        """Write `deltas` in the current transaction, and return the table's new overlay entries."""
+        entries = table.get_overlay_entries()
+        for delta in deltas:
+            table.delete_keys(self._writer, table.copy_key_columns(delta.deleted_keys))
+            self._count_unflushed_bytes(delta.deleted_keys.num_rows * _BYTES_PER_DELETE)
+            inserted = list(table.coalesce_batches(delta.inserted))
+            for rows in inserted:
+                table.insert_rows(self._writer, rows)
+                self._count_unflushed_bytes(rows.nbytes)
+            entries = [
+                overlay.compute_entries(old_entries, delta.patches, inserted)
+                for overlay, old_entries in zip(table.overlays, entries, strict=True)
+            ]
+            if changed_keys is not None:
+                changed_keys += map(table.copy_key_columns, [delta.deleted_keys, *inserted])
         table.write_overlays(self._writer, entries)
-        self._count_unflushed_bytes(
-            delta.deleted_keys.num_rows * _BYTES_PER_DELETE + sum(r.nbytes for r in inserted)
-        )
         return entries
 
     def _count_unflushed_bytes(self, byte_count: int) -> None:

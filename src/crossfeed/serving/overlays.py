@@ -51,13 +51,15 @@ class Overlay:
         entries_sql = f"SELECT {key}, {values} FROM {self.name} GROUP BY {key}"
         return f"LEFT JOIN ({entries_sql}) {alias} ON {alias}.{key} = t.{key}"
 
-    def compute_entries(self, patches: Sequence[pa.Table], inserted: Sequence[pa.Table]) -> pa.Table:
-        """Return the entries after a delta. Those of `patches` that belong to other overlays are ignored."""
-        names = self.entries.column_names
-        parts = [self.entries, *(item.select(names) for item in patches if item.column_names[0] == names[0])]
+    def compute_entries(
+        self, old_entries: pa.Table, patches: Sequence[pa.Table], inserted: Sequence[pa.Table]
+    ) -> pa.Table:
+        """Return `old_entries` after a delta. Any `patches` of other overlays are ignored."""
+        names = old_entries.column_names
+        parts = [old_entries, *(item.select(names) for item in patches if item.column_names[0] == names[0])]
         entries = pa.concat_tables(parts)
         if entries.num_rows == 0:
-            return self.entries
+            return old_entries
         refreshed = [rows.select(names).filter(find_patches(rows, entries).is_valid()) for rows in inserted]
         return keep_last_patches(pa.concat_tables([entries, *refreshed]))
 

@@ -19,6 +19,7 @@ from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.segments import read_changes
 
 _READ_THREAD_COUNT = 4
+_MAX_REVERSIBLE_STEP_COUNT = 2
 
 
 class Replica:
@@ -90,6 +91,11 @@ class Replica:
             self._reach_manifest(request.base)
         elif self._uncommitted_head != request.target:
             raise TransientError("the replica has missed an earlier step of this version")
+        elif request.step_index >= _MAX_REVERSIBLE_STEP_COUNT:
+            # Free the rows that a large transaction has replaced. No manifest has the resulting state, so
+            # if the version fails now, the replica is loaded again.
+            self._dataflow.commit()
+            self._head = ManifestRef(request.target.sequence, "")
         self._uncommitted_head = None
         result = yield from self._dataflow.run_step(request.step, self._read_inputs(request))
 

@@ -1,0 +1,95 @@
+"""A worker's replica through commits, abandoned attempts and errors, on a real directory."""
+
+import pyarrow as pa
+import pytest
+
+from crossfeed.cluster.messages import Attempt, ReplicaId, RunStep
+from crossfeed.cluster.worker.replica import Replica
+from crossfeed.columnar.hash_index import HashIndex
+from crossfeed.engine.dataflow import Step
+from crossfeed.model.changes import Changes
+from crossfeed.model.partitions import PartitionRange
+from crossfeed.model.schema import TableDescription
+from crossfeed.planner.planner import plan_view
+from crossfeed.storage.layers import LayerFold
+from crossfeed.storage.manifest import Manifest, ManifestRef
+from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.segments import read_segment, write_segment
+from tests.planner.catalog import build_table
+
+TABLE = build_table("db.items", "id BIGINT; value BIGINT").schema
+PLAN = plan_view("view", {"view": "FROM db.items"}, lambda *_: TableDescription(TABLE, 0))
+
+
+class Driver:
+    """Plays the coordinator of one range."""
+
+    def __init__(self, directory):
+        self.store = LocalObjectStore(directory)
+        self.manifest = Manifest(ManifestRef(), (), ())
+        self._attempt_number = 0
+
+    def create_replica(self):
+        return Replica(ReplicaId(1, 1, 0), PLAN, self.store, 10**9)
+
+    def run_version(self, replica, steps, is_committed=True):
+        """Each of `steps` maps ids to values."""
+        self._attempt_number += 1
+        attempt, base, layers = Attempt(1, self._attempt_number), self.manifest.head, []
+        target = ManifestRef(base.sequence + 1, attempt.get_object_name(1, "manifest"))
+        for index, values in enumerate(steps):
+            rows = pa.table([list(values), list(values.values())], schema=TABLE.arrow_schema)
+            write_segment(self.store, "segment", {"items": Changes.from_rows(rows)})
+            reads = [((PLAN.mirrors[0].name, 0), read_segment(self.store, "segment").parts["items"].extent)]
+            step = Step(1000 * attempt.number + 100 * index, False, True)
+            rounds = replica.run_step(
+                RunStep(ReplicaId(1, 1, 0), attempt, index, base, target, [], step, reads)
+            )
+            with pytest.raises(StopIteration) as stop:
+                rounds.send(next(rounds))
+            layers.append(stop.value.value.pieces)
+        if is_committed:
+            self.manifest = self.manifest.append_layers(self.store, target.name, layers)
+
+    def read_view(self):
+        fold = LayerFold(self.store, self.manifest.layers, PLAN.stages[-1].name, PartitionRange())
+        return sorted((row["c0"], row["c1"]) for table in fold.read_all_rows() for row in table.to_pylist())
+
+
+@pytest.mark.parametrize("step_count", [1, 2, 4])
+@pytest.mark.parametrize("is_committed", [True, False])
+def test_next_version_starts_from_the_committed_one(tmp_path, step_count, is_committed):
+    driver = Driver(tmp_path)
+    replica = driver.create_replica()
+    driver.run_version(replica, [{1: 0, 2: 0}])
+    driver.run_version(replica, [{1: 5, 3: index} for index in range(step_count)], is_committed)
+    driver.run_version(replica, [{1: 5, 3: 9}])
+    assert driver.read_view() == [(1, 5), (2, 0), (3, 9)]
+
+
+def test_standby_takes_over_from_another_replica(tmp_path):
+    driver = Driver(tmp_path)
+    primary, standby = driver.create_replica(), driver.create_replica()
+    driver.run_version(primary, [{1: 0, 2: 0}])
+    standby.synchronize(driver.manifest.head)
+    driver.run_version(primary, [{1: 1}])
+    driver.run_version(primary, [{2: 7}], is_committed=False)
+    driver.run_version(standby, [{1: 2}])
+    driver.run_version(primary, [{1: 1, 2: 7}])
+    assert driver.read_view() == [(1, 1), (2, 7)]
+
+
+def test_error_in_the_middle_of_an_insert_leaves_no_row(tmp_path, monkeypatch):
+    driver = Driver(tmp_path)
+    replica = driver.create_replica()
+    driver.run_version(replica, [{1: 0}])
+
+    def raise_memory_error(*arguments):
+        raise MemoryError
+
+    with monkeypatch.context() as patch, pytest.raises(MemoryError):
+        patch.setattr(HashIndex, "add", raise_memory_error)
+        driver.run_version(replica, [{1: 1, 2: 1}])
+    driver.run_version(replica, [{1: 1, 2: 1}])
+    driver.run_version(replica, [{1: 2, 2: 2}])
+    assert driver.read_view() == [(1, 2), (2, 2)]
