@@ -9,7 +9,7 @@ from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from tests.pipeline.checks import SampleLog
-from tests.rebuild.support import ObservedPipeline, drop_slot
+from tests.rebuild.support import drop_slot
 
 VIEWS = {"statuses": "SELECT order_id, status FROM erp.orders"}
 
@@ -18,14 +18,6 @@ VIEWS = {"statuses": "SELECT order_id, status FROM erp.orders"}
 def environment():
     with FreightEnvironment(FreightSize(10_000, 3_000), shard_counts={"erp": 2}, extra_views=VIEWS) as result:
         yield result
-
-
-@pytest.fixture(scope="module")
-def pipeline(environment):
-    with ObservedPipeline(environment.config_path) as pipeline:
-        for view_name in environment.views:
-            pipeline.wait_until_served(view_name, timeout_seconds=120)
-        yield pipeline
 
 
 def sample_until_generations(log, pipeline, source, generations, view_names=("freight", "statuses")):

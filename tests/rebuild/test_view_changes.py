@@ -11,7 +11,6 @@ from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL, FreightEnvir
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from tests.pipeline.checks import SampleLog
-from tests.rebuild.support import ObservedPipeline
 
 NOTES_SQL = "SELECT order_id, note FROM erp.orders"
 RATES = LoadRates(orders=100, shipments=30)
@@ -22,14 +21,6 @@ def environment():
     size, shard_counts = FreightSize(), {"erp": 2}
     with FreightEnvironment(size, shard_counts=shard_counts, extra_views={"notes": NOTES_SQL}) as environment:
         yield environment
-
-
-@pytest.fixture(scope="module")
-def pipeline(environment):
-    with ObservedPipeline(environment.config_path) as pipeline:
-        for view_name in environment.views:
-            pipeline.wait_until_served(view_name, timeout_seconds=120)
-        yield pipeline
 
 
 def change_views(environment, pipeline, **views):
