@@ -16,7 +16,7 @@ from typing import Literal
 
 from crossfeed.model.errors import CrossfeedError
 
-PRIVATE_ADDRESS = "10.77.0.1"
+PRIVATE_ADDRESS = "198.18.0.1"
 """A second address of the namespace's loopback interface. Distributed MinIO refuses peers on 127.0.0.1."""
 
 Direction = Literal["sent", "received"]
