@@ -8,7 +8,9 @@ from crossfeed.engine.dataflow import Channel, Step
 from crossfeed.model.addresses import Address
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
+from crossfeed.model.positions import LogOffset, Position
 from crossfeed.model.schema import TableSchema
+from crossfeed.model.status import EgressTotal
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import ManifestRef
@@ -70,6 +72,7 @@ class CaptureCounters(msgspec.Struct, frozen=True):
 
     change_count: int = 0
     written_byte_count: int = 0
+    egress: tuple[EgressTotal, ...] = ()
 
 
 class CaptureReport(_Message, frozen=True):
@@ -78,6 +81,7 @@ class CaptureReport(_Message, frozen=True):
     Attributes:
         is_blocked: A retry will not cure `error`. The schema of a table may have changed.
         backfill_errors: By build, why its backfill or repair is suspended while the log goes on.
+        history_start: The offset from which lookups are exact, if a build needs them and there is one.
     """
 
     shard_id: ShardId
@@ -86,6 +90,31 @@ class CaptureReport(_Message, frozen=True):
     counters: CaptureCounters = CaptureCounters()
     is_blocked: bool = False
     backfill_errors: dict[int, str] = {}
+    history_start: LogOffset | None = None
+
+
+class LookUpRows(_Message, frozen=True):
+    """Read rows of `table` as of `position`. A worker sends it, and the coordinator relays it to capture.
+
+    Attributes:
+        keys: The compressed argument of `SourceSession.look_up_rows`.
+        page_token: If set, the argument of `SourceSession.read_page`, and `keys` is empty.
+    """
+
+    shard_id: ShardId
+    table: TableSchema
+    position: Position
+    keys: bytes = b""
+    page_token: bytes | None = None
+
+
+class RowsFound(_Message, frozen=True):
+    """Compressed rows, with the source's traffic for them."""
+
+    rows: bytes
+    query_count: int
+    source_byte_count: int
+    next_page_token: bytes | None = None
 
 
 class GatewayReport(_Message, frozen=True):
@@ -206,6 +235,8 @@ Message = (
     | WorkerHello
     | CompactorHello
     | CaptureReport
+    | LookUpRows
+    | RowsFound
     | GatewayReport
     | ViewReport
     | SynchronizeReplica

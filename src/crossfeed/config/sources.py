@@ -3,7 +3,7 @@
 from typing import Annotated, Any, Literal
 
 import duckdb
-from pydantic import AfterValidator, Field, model_validator
+from pydantic import AfterValidator, ByteSize, Field, model_validator
 
 from crossfeed.config.base import Section
 from crossfeed.model.types import normalize_type
@@ -19,11 +19,26 @@ def _parse_type(type_text: str) -> str:
 SqlType = Annotated[str, AfterValidator(_parse_type)]
 
 
+AccessMode = Literal["auto", "mirror", "lookup", "prefilter"]
+
+
 class BaseSourceConfig(Section):
+    """Settings of every type of source.
+
+    Attributes:
+        access: Overrides the cost model's choice of how the source's tables are read.
+        max_mirror_bytes: The size above which a view's mirror of one table evicts rows that cannot join.
+        max_log_delay: In seconds. The cost model relies on lookups only if they stay exact with the log
+            this late.
+    """
+
     urls: list[str] = Field(min_length=1, repr=False)
     max_queries_per_second: float | None = Field(default=None, gt=0)
     egress_cost_per_gb: float = Field(default=0.0, ge=0)
     backfill_parallelism: int = Field(default=4, ge=1, le=64)
+    access: AccessMode = "auto"
+    max_mirror_bytes: ByteSize | None = None
+    max_log_delay: float = Field(default=900.0, gt=0)
 
 
 class PostgresConfig(BaseSourceConfig):

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 import msgspec
 import pyarrow as pa
 
+from crossfeed.model.predicates import Predicate
 from crossfeed.model.types import get_arrow_type
 
 HIDDEN_COLUMN_PREFIX = "__crossfeed_"
@@ -31,12 +32,14 @@ class TableSchema(msgspec.Struct, frozen=True):
         name: The connector's canonical name for the table, such as `orders` or `billing.invoices`.
         columns: Always includes the primary key's columns.
         primary_key: Column names. The key is unique within one shard and never NULL.
+        predicate: Rows that fail it are not needed. A connector may leave them out, or any of them.
     """
 
     source: str
     name: str
     columns: tuple[Column, ...]
     primary_key: tuple[str, ...]
+    predicate: Predicate = ()
 
     @property
     def label(self) -> str:
@@ -66,3 +69,23 @@ class TableDescription(msgspec.Struct, frozen=True):
     estimated_row_count: int
     unsupported_columns: dict[str, str] = {}
     shard_count: int = 1
+
+
+class TableProfile(msgspec.Struct, frozen=True):
+    """What the choice of an access path needs to know about the columns and the predicate of a table.
+
+    The defaults describe a store that can only be mirrored in full.
+
+    Attributes:
+        row_size: The estimated bytes on the wire for one row of a scan.
+        selectivity: The estimated share of the rows that a scan with the predicate returns.
+        has_partial_updates: Whether the log can report a change with `Changes.unchanged` columns.
+        history_seconds: How late the log may be while lookups stay exact. 0 if there are no lookups.
+        indexed_columns: The columns that lead an index, or by which a lookup is cheap for another reason.
+    """
+
+    row_size: float = 50.0
+    selectivity: float = 1.0
+    has_partial_updates: bool = False
+    history_seconds: float = 0.0
+    indexed_columns: frozenset[str] = frozenset()

@@ -27,6 +27,23 @@ class ShardStatus(msgspec.Struct, frozen=True):
     message: str = ""
 
 
+EgressCause = Literal["log", "backfill", "lookup", "repair"]
+
+
+class EgressTotal(msgspec.Struct, frozen=True):
+    """The traffic of one source shard for one cause. Heartbeats and catalog queries count as `log`.
+
+    Attributes:
+        source_byte_count: Bytes on the wire from the source to capture.
+        forwarded_byte_count: Bytes from capture to the rest of the pipeline.
+    """
+
+    cause: EgressCause
+    query_count: int = 0
+    source_byte_count: int = 0
+    forwarded_byte_count: int = 0
+
+
 class ViewStatus(msgspec.Struct, frozen=True):
     """A view's version and the state of its sources.
 

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from crossfeed.model.status import Freshness
+from crossfeed.model.status import EgressTotal, Freshness
 
 STATUS_KEY = "status"
 """The metadata key under which the active coordinator publishes a `PipelineStatus` every second."""
@@ -64,6 +64,7 @@ class CaptureStatus(msgspec.Struct, frozen=True):
     written_byte_count: int
     written_bytes_per_second: float
     cost: float
+    egress: tuple[EgressTotal, ...] = ()
 
 
 class NodeStatus(msgspec.Struct, frozen=True):

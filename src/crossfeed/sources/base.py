@@ -16,6 +16,13 @@ table is exact from there on. A `MOVE` with `unchanged` columns is the exception
 key's row, which may be missing or newer. While the table is being backfilled, a connector must follow such
 a change with an upsert of the complete row, and delay `SourceSession.try_end_backfill` until that is exact.
 
+Predicates
+----------
+`TableSchema.predicate` is a permission, not a duty. Chunks and lookups may omit any row that fails it, and
+must return every row that passes it in DuckDB. The log may omit the insert of a row that fails it. It may
+omit other changes only to rows that fail it both before and afterwards, and must then report a row that
+begins to pass as a complete upsert, and one that ceases to as a delete.
+
 Errors
 ------
 Methods raise `TransientError` for a lost connection or timeout, `ConfigError` for a missing prerequisite,
@@ -36,8 +43,9 @@ import pyarrow as pa
 from crossfeed.config.sources import BaseSourceConfig
 from crossfeed.model.changes import Changes
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
-from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.checksums import TableChecksums
+from crossfeed.sources.metering import EgressMeter
 from crossfeed.sources.rate_limit import RateLimiter
 
 ConfigT = TypeVar("ConfigT", bound=BaseSourceConfig)
@@ -90,6 +98,14 @@ class Chunk:
 
 
 @dataclass(frozen=True)
+class Page:
+    """Complete rows with `TableSchema.arrow_schema`. `next_token` is None after a table's last page."""
+
+    rows: pa.Table
+    next_token: bytes | None
+
+
+@dataclass(frozen=True)
 class SessionRequest:
     """What a session captures, and where it resumes.
 
@@ -116,7 +132,7 @@ class SourceSession(ABC):
     """An open log, with the reads that are tied to its positions.
 
     One thread calls `read_log`, `acknowledge` and `try_end_backfill`. After the first checkpoint, other
-    threads call `fetch_head`, `plan_backfill` and `read_chunk` concurrently.
+    threads call the other methods concurrently.
     """
 
     @abstractmethod
@@ -150,6 +166,32 @@ class SourceSession(ABC):
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         """Read one chunk. No primary key is in two chunks."""
 
+    def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
+        """Keep what lookups at or after `oldest_offset` need. None means that there will be no lookups.
+
+        Called by the log's thread after each checkpoint. Returns the offset from which lookups are exact
+        now, which may be later than the checkpoint, or None if there is none yet.
+        """
+        return None
+
+    def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
+        """Return the rows whose columns equal one of the distinct `keys`, exactly as of `position`.
+
+        `position` is that of a durable checkpoint, possibly of an earlier session. `keys` has columns of
+        `table` in their own types, no NULL, and any number of rows. The result may have further rows, if
+        they are as exact, but no primary key twice. Raises `TransientError` if the history of `position`
+        is gone, with a message that names the setting which extends it.
+        """
+        raise NotImplementedError
+
+    def read_page(self, table: TableSchema, token: bytes, position: Position) -> Page:
+        """Return the next rows of a scan, exactly as of `position`, in about a quarter of a second.
+
+        The first token is empty. Tokens stay valid in later sessions, and positions never decrease. The
+        pages together have every row whose primary key exists from the first position to the last.
+        """
+        raise NotImplementedError
+
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> TableChecksums | None:
         """Return checksums whose reads are as valid as chunks, up to a later `fetch_head`.
 
@@ -178,6 +220,7 @@ class ShardContext(Generic[ConfigT]):
         pipeline_id: 12 hex digits that are unique to the pipeline's storage. Use them in the names of
             objects created in the source.
         rate_limiter: Acquire it before each request to the source.
+        meter: Add each request and the bytes of its reply to it.
     """
 
     source_name: str
@@ -185,6 +228,7 @@ class ShardContext(Generic[ConfigT]):
     config: ConfigT
     pipeline_id: str
     rate_limiter: RateLimiter = field(default_factory=lambda: RateLimiter(None))
+    meter: EgressMeter = field(default_factory=EgressMeter)
 
     @property
     def url(self) -> str:
@@ -216,6 +260,10 @@ class Source(ABC, Generic[ConfigT]):
         `name_parts` are the identifiers after the source's name in view SQL: `["orders"]` or
         `["billing", "invoices"]`. As in DuckDB they match in any letter case; an exact match wins.
         """
+
+    def profile_table(self, table: TableSchema) -> TableProfile:
+        """Estimate from statistics or a small sample, without changing the source."""
+        return TableProfile()
 
     @abstractmethod
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:

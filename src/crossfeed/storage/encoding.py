@@ -20,7 +20,7 @@ _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
 
 
 class Extent(msgspec.Struct, frozen=True, array_like=True):
-    """The location of one stored table: its Arrow IPC stream's size, then that stream as a zstd frame."""
+    """The location of one stored table, in the form that `compress_table` returns."""
 
     object_name: str
     offset: int
@@ -40,6 +40,17 @@ def deserialize_table(data: bytes | pa.Buffer) -> pa.Table:
     return pa.ipc.open_stream(data, options=_READ_OPTIONS).read_all()
 
 
+def compress_table(table: pa.Table) -> bytes:
+    """Return the size of the Arrow IPC stream of `table`, then that stream as a zstd frame."""
+    stream = serialize_table(table.combine_chunks())
+    return _TABLE_PREFIX.pack(stream.size) + _CODEC.compress(stream, asbytes=True)
+
+
+def decompress_table(data: bytes) -> pa.Table:
+    [stream_size] = _TABLE_PREFIX.unpack_from(data)
+    return deserialize_table(_CODEC.decompress(memoryview(data)[_TABLE_PREFIX.size :], stream_size))
+
+
 class ObjectBuilder:
     """Collects the tables of one object."""
 
@@ -50,8 +61,7 @@ class ObjectBuilder:
 
     def add_table(self, table: pa.Table) -> Extent:
         """Append `table`. The extent's offset counts from the first table."""
-        stream = serialize_table(table.combine_chunks())
-        data = _TABLE_PREFIX.pack(stream.size) + _CODEC.compress(stream, asbytes=True)
+        data = compress_table(table)
         extent = Extent(self.name, self.size, len(data), zlib.crc32(data))
         self._parts.append(data)
         self.size += len(data)
@@ -69,8 +79,7 @@ def _verify_checksum(data: bytes, checksum: int, object_name: str) -> None:
 def read_table(store: ObjectStore, extent: Extent, prefetched: bytes | None = None) -> pa.Table:
     data = prefetched or store.get(extent.object_name, extent.offset, extent.size)
     _verify_checksum(data, extent.checksum, extent.object_name)
-    [stream_size] = _TABLE_PREFIX.unpack_from(data)
-    return deserialize_table(_CODEC.decompress(memoryview(data)[_TABLE_PREFIX.size :], stream_size))
+    return decompress_table(data)
 
 
 def encode_header(value: object) -> bytes:

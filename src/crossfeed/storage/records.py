@@ -178,6 +178,16 @@ class Seed(msgspec.Struct, frozen=True):
         ]
 
 
+class PartialMirror(msgspec.Struct, frozen=True):
+    """The state of a mirror that lacks rows which cannot join.
+
+    Attributes:
+        needs_lookups: False if the log has every row that begins to join in full.
+    """
+
+    needs_lookups: bool
+
+
 class ViewRecord(msgspec.Struct, frozen=True):
     """The committed state of one build. Writing it commits a version.
 
@@ -192,6 +202,8 @@ class ViewRecord(msgspec.Struct, frozen=True):
         repair_counts: By `ShardId.key`, the number of the last repair that was requested.
         repair_causes: By `ShardId.key`, for the repairs that are pending. While there is one, `manifest`
             stays as it is.
+        partial_mirrors: By mirror name. The other mirrors are full.
+        lookup_offsets: By `ShardId.key`, the position of the last lookups, until the build is published.
     """
 
     name: str
@@ -210,6 +222,8 @@ class ViewRecord(msgspec.Struct, frozen=True):
     previewed_sequences: dict[str, int] = {}
     repair_counts: dict[str, int] = {}
     repair_causes: dict[str, str] = {}
+    partial_mirrors: dict[str, PartialMirror] = {}
+    lookup_offsets: dict[str, LogOffset] = {}
 
     def get_cursor(self, shard_id: ShardId) -> Cursor:
         return next(cursor for cursor in self.cursors if cursor.shard_id == shard_id)
@@ -287,6 +301,20 @@ class ViewSnapshot:
 
     def is_published(self, build: int) -> bool:
         return build in self.records and self.records[build].version is not None
+
+    def find_oldest_lookup_offset(self, shard_id: ShardId) -> LogOffset | None:
+        """Return a lower bound on the positions of all later lookups, or None if no build needs any."""
+        offsets = [
+            max(
+                [record.lookup_offsets.get(shard_id.key, (0, 0))]
+                + [cursor.position.log_offset for cursor in record.cursors if cursor.shard_id == shard_id]
+            )
+            for definition in self.catalog.definitions
+            if not definition.is_frozen and (record := self.records.get(definition.build))
+            for mirror in definition.get_captured_mirrors(shard_id)
+            if mirror.name in record.partial_mirrors and record.partial_mirrors[mirror.name].needs_lookups
+        ]
+        return min(offsets, default=None)
 
     def list_uncopied_mirrors(self, definition: ViewDefinition) -> list[str]:
         """Return the mirrors of `definition` that have yet to be copied from their donors."""

@@ -1,0 +1,41 @@
+"""Conditions on one table that are simple enough for a source to evaluate."""
+
+from collections.abc import Iterable
+from typing import Literal
+
+import msgspec
+
+Operator = Literal["IN", "NOT IN", "<", "<=", ">", ">=", "IS NULL", "IS NOT NULL"]
+
+_MAX_CLAUSE_COUNT = 16
+
+
+class Comparison(msgspec.Struct, frozen=True):
+    """`column operator values`, with DuckDB's meaning: text compares by its bytes, and NULL fails.
+
+    Attributes:
+        values: Constants of the column's type in DuckDB's text form, none of them NULL.
+        modulus: If positive, the integer column is replaced by `column % modulus`, which has its sign.
+    """
+
+    column: str
+    operator: Operator
+    values: tuple[str, ...] = ()
+    modulus: int = 0
+
+
+Predicate = tuple[tuple[Comparison, ...], ...]
+"""A conjunction of clauses, each a disjunction of comparisons. The empty predicate accepts every row."""
+
+
+def list_predicate_columns(predicate: Predicate) -> list[str]:
+    return list(dict.fromkeys(comparison.column for clause in predicate for comparison in clause))
+
+
+def unite_predicates(predicates: Iterable[Predicate]) -> Predicate:
+    """Return a predicate that accepts at least the rows that one of the non-empty `predicates` accepts."""
+    united, *others = dict.fromkeys(predicates)
+    for other in others:
+        clauses = (tuple(dict.fromkeys(left + right)) for left in united for right in other)
+        united = tuple(sorted(dict.fromkeys(clauses), key=len)[:_MAX_CLAUSE_COUNT])
+    return united
