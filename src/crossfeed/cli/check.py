@@ -12,7 +12,13 @@ from crossfeed.cluster.catalog import SourceCatalog, merge_tables
 from crossfeed.cluster.network import Network
 from crossfeed.config.pipeline import Config
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError, TransientError
+from crossfeed.model.errors import (
+    CONFIG_ERROR_EXIT_CODE,
+    ConfigError,
+    ConfigErrorGroup,
+    CrossfeedError,
+    TransientError,
+)
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.planner.references import find_references
@@ -48,8 +54,9 @@ class CheckResult:
         try:
             yield
         except CrossfeedError as error:
-            if all(error.message != known.message for known in self.errors):
-                self.errors.append(error)
+            known_messages = {known.message for known in self.errors}
+            errors = error.errors if isinstance(error, ConfigErrorGroup) else [error]
+            self.errors += [item for item in errors if item.message not in known_messages]
 
 
 def check_pipeline(config: Config) -> list[CheckResult]:

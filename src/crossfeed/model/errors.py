@@ -1,5 +1,8 @@
 """The exception tree. The type of an error says whether a retry can succeed."""
 
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
 CONFIG_ERROR_EXIT_CODE = 2
 
 
@@ -36,3 +39,35 @@ class TransientError(CrossfeedError):
 
 class FencedError(CrossfeedError):
     """Another process has taken over this process's role."""
+
+
+class ConfigErrorGroup(ConfigError):
+    """Several independent `errors`. The message and the hint have a line for each."""
+
+    def __init__(self, errors: Sequence[ConfigError]) -> None:
+        hints = "\n".join(dict.fromkeys(error.hint for error in errors if error.hint))
+        super().__init__("\n".join(error.message for error in errors), hints or None)
+        self.errors = list(errors)
+
+
+class ProblemList:
+    """Collects the errors of independent checks, so that a user learns of all of them at once."""
+
+    def __init__(self) -> None:
+        self._errors: dict[str, ConfigError] = {}
+
+    def add(self, error: ConfigError) -> None:
+        for item in error.errors if isinstance(error, ConfigErrorGroup) else [error]:
+            self._errors.setdefault(item.message, item)
+
+    @contextmanager
+    def collect(self) -> Iterator[None]:
+        """Add the `ConfigError` that ends the block, instead of raising it."""
+        try:
+            yield
+        except ConfigError as error:
+            self.add(error)
+
+    def raise_errors(self) -> None:
+        if errors := list(self._errors.values()):
+            raise ConfigErrorGroup(errors) if len(errors) > 1 else errors[0]
