@@ -3,6 +3,8 @@
 import time
 from collections import defaultdict
 
+import pyarrow as pa
+
 from crossfeed.model.changes import Operation
 from crossfeed.sources.base import SessionRequest
 
@@ -88,6 +90,15 @@ class Replica:
         for table in self.tables.values():
             self.read_until(lambda table=table: self.session.try_end_backfill(table))
             self.backfilling.discard(table.name)
+
+    def read_pages(self, table):
+        """Return all rows of `table` as of `checkpoint`."""
+        parts, token = [], b""
+        while token is not None:
+            page = self.session.read_page(table, token, self.checkpoint.position)
+            parts.append(page.rows)
+            token = page.next_token
+        return pa.concat_tables(parts)
 
     def _load_chunk(self, table, chunk):
         assert chunk.rows.schema == table.arrow_schema

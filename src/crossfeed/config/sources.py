@@ -64,6 +64,8 @@ class MongoTableConfig(Section):
 class MongoConfig(BaseSourceConfig):
     type: Literal["mongodb"]
     tables: dict[str, MongoTableConfig] = {}
+    max_keys_per_query: int = Field(default=5_000, ge=1)
+    max_key_bytes_per_query: ByteSize = Field(default=ByteSize(500_000), gt=0, le=15_000_000)
 
 
 class ValkeyTableConfig(Section):

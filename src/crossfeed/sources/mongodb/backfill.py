@@ -19,12 +19,11 @@ from bson.raw_bson import RawBSONDocument
 from crossfeed.sources.mongodb.client import Client, to_timestamp
 from crossfeed.sources.mongodb.decoder import decode_documents
 from crossfeed.sources.mongodb.layout import CollectionLayout
-from crossfeed.sources.mongodb.raw_bson import RawValues
 
 _SAMPLES_PER_CHUNK = 32
 _UNLIMITED_BATCH_SIZE = 2**31 - 1  # The server still ends a reply at 16 MB.
-_MIN_BOUND = bson.encode({"_id": bson.MinKey()})
-_MAX_BOUND = bson.encode({"_id": bson.MaxKey()})
+MIN_BOUND = bson.encode({"_id": bson.MinKey()})
+MAX_BOUND = bson.encode({"_id": bson.MaxKey()})
 
 
 class ChunkDescriptor(msgspec.Struct, frozen=True):
@@ -53,28 +52,33 @@ def plan_chunks(client: Client, collection_name: str, start_time: int, chunk_row
             {"$project": {"_id": "$_id.min"}},
         ]
         command = {"aggregate": collection_name, "pipeline": pipeline, "allowDiskUse": True, "cursor": {}}
-        for batch in client.read_batches(command):
-            bounds.extend(bson.encode({"_id": key}) for key in _list_keys(batch))
+        bounds = list_bounds(client, command)
     return [
         msgspec.msgpack.encode(ChunkDescriptor(1, start_time, lower, upper))
-        for lower, upper in pairwise([_MIN_BOUND, *bounds[1:], _MAX_BOUND])
+        for lower, upper in pairwise([MIN_BOUND, *bounds[1:], MAX_BOUND])
     ]
 
 
-def _list_keys(documents: RawValues) -> list[Any]:
-    (keys,) = documents.find_fields(["_id"])
-    return [keys.get_python(index) for index in range(len(keys))]
+def list_bounds(client: Client, command: dict[str, Any]) -> list[bytes]:
+    """Return the results of `command`, which have only an `_id`, as bounds."""
+    return list(map(bson.encode, client.read_documents(command)))
 
 
 def read_chunk_rows(client: Client, layout: CollectionLayout, descriptor: bytes) -> pa.Table:
     """Read one range. The read concern keeps out writes that an election could roll back."""
     chunk = msgspec.msgpack.decode(descriptor, type=ChunkDescriptor)
-    queries: list[dict[str, Any]] = [
-        {"min": RawBSONDocument(chunk.lower), "max": RawBSONDocument(chunk.upper), "hint": {"_id": 1}}
-    ]
-    if chunk.upper == _MAX_BOUND:
-        queries.append({"filter": RawBSONDocument(_MAX_BOUND)})
     read_concern = {"level": "majority", "afterClusterTime": to_timestamp(chunk.start_time)}
+    return read_range(client, layout, chunk.lower, chunk.upper, read_concern)
+
+
+def read_range(
+    client: Client, layout: CollectionLayout, lower: bytes, upper: bytes, read_concern: dict[str, Any]
+) -> pa.Table:
+    queries: list[dict[str, Any]] = [
+        {"min": RawBSONDocument(lower), "max": RawBSONDocument(upper), "hint": {"_id": 1}}
+    ]
+    if upper == MAX_BOUND:
+        queries.append({"filter": {"_id": bson.MaxKey()}})
     return pa.concat_tables(
         find_rows(client, layout, query | {"readConcern": read_concern}) for query in queries
     )
@@ -86,7 +90,8 @@ def find_rows(client: Client, layout: CollectionLayout, options: dict[str, Any])
 
 
 def stream_rows(client: Client, layout: CollectionLayout, options: dict[str, Any]) -> Iterator[pa.Table]:
-    """Yield the rows of each reply to a `find` command with `options`."""
+    """Yield the rows of each reply to a `find` command with `options` and the layout's filter."""
     command = {"find": layout.table.name, "projection": layout.projection, "batchSize": _UNLIMITED_BATCH_SIZE}
-    for batch in client.read_batches(command | options):
+    command |= options | layout.query_options | {"filter": options.get("filter", {}) | layout.filter}
+    for batch in client.read_batches(command):
         yield decode_documents(layout, batch)

@@ -53,6 +53,10 @@ _CHANGE_STREAM_HISTORY_LOST = 286
 _BSON_OBJECT_TOO_LARGE = 10334
 
 
+class CommandError(TransientError):
+    """The server has answered with an error that no other type describes."""
+
+
 class SnapshotUnavailableError(TransientError):
     """The server cannot read at the requested cluster time."""
 
@@ -73,6 +77,10 @@ def to_timestamp(cluster_time: int) -> Timestamp:
     return Timestamp(*divmod(cluster_time, 2**32))
 
 
+def build_snapshot_concern(cluster_time: int) -> dict[str, Any]:
+    return {"level": "snapshot", "atClusterTime": to_timestamp(cluster_time)}
+
+
 def format_cluster_time(cluster_time: int) -> str:
     seconds, increment = divmod(cluster_time, 2**32)
     return f"{seconds}.{increment}"
@@ -83,6 +91,7 @@ class Client:
 
     def __init__(self, context: ShardContext[MongoConfig]) -> None:
         self.label = context.label
+        self.config = context.config
         self._rate_limiter = context.rate_limiter
         self._router_address: tuple[str, int | None] | None = None
         try:
@@ -150,10 +159,16 @@ class Client:
             while not cursor.is_exhausted:
                 yield cursor.fetch_batch().documents
 
+    def read_documents(
+        self, command: dict[str, Any], database_name: str | None = None
+    ) -> list[dict[str, Any]]:
+        """Return the few results of `command`, decoded."""
+        batches = self.read_batches(command, database_name)
+        return [batch.get_python(index) for batch in batches for index in range(len(batch))]
+
     def list_collections(self, names: Collection[str]) -> dict[str, dict[str, Any]]:
         """Return the `listCollections` entry of each of `names` that exists."""
-        batches = self.read_batches({"listCollections": 1, "filter": {"name": {"$in": list(names)}}})
-        entries = [batch.get_python(index) for batch in batches for index in range(len(batch))]
+        entries = self.read_documents({"listCollections": 1, "filter": {"name": {"$in": list(names)}}})
         return {entry["name"]: entry for entry in entries}
 
     def fetch_head(self) -> int:
@@ -233,7 +248,7 @@ class Client:
                 f"{self.label}: the declared fields of one change event exceed 16 MB: {reason}",
                 "Remove the largest field from the table's columns.",
             )
-        return TransientError(f"{self.label}: server error {error.code}: {reason}")
+        return CommandError(f"{self.label}: server error {error.code}: {reason}")
 
 
 class Cursor:

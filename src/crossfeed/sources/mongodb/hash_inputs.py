@@ -13,24 +13,26 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from bson import Binary, DatetimeConversion, DatetimeMS, Decimal128, Int64, ObjectId, json_util
-from bson.errors import BSONError
+from bson import Binary, DatetimeMS, Decimal128, Int64, ObjectId
 
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.hash_inputs import evaluate_expression, join_bytes
 from crossfeed.sources.mongodb.columns import split_shard_keys
 from crossfeed.sources.mongodb.pipeline import Expression
 from crossfeed.sources.mongodb.raw_bson import is_array_index
-from crossfeed.sources.mongodb.scalars import MILLISECONDS_PER_DAY, KeyType, format_json
+from crossfeed.sources.mongodb.scalars import (
+    MILLISECONDS_PER_DAY,
+    ConversionError,
+    KeyType,
+    format_json,
+    parse_json,
+)
 
 _VALUE = "$$value"
 _TEXT = {"$toString": _VALUE}
 _NUMBER_TYPES = ("int", "long", "double", "decimal")
 _MAX_JSON_DEPTH = 6
 _MAX_JSON_ELEMENT_COUNT = 1000  # `$reduce` copies the text so far for each element.
-_JSON_OPTIONS = json_util.RELAXED_JSON_OPTIONS.with_options(
-    datetime_conversion=DatetimeConversion.DATETIME_MS
-)
 _CANONICAL_BINARY_TYPE = 30
 _UNMATCHED_TEXT = "?"
 
@@ -250,10 +252,9 @@ def _format_double(number: float) -> str:
 
 def _format_json_text(text: str) -> str:
     try:
-        value = json_util.loads(text, json_options=_JSON_OPTIONS)
+        value = parse_json(text)
         return _format_json_value(value) if format_json(value) == text else _UNMATCHED_TEXT
-    except (ValueError, TypeError, LookupError, ArithmeticError, BSONError):
-        # A document's own field names can make its text invalid Extended JSON.
+    except (ConversionError, KeyError, ValueError):
         return _UNMATCHED_TEXT
 
 

@@ -1,13 +1,17 @@
 """The mapping between a collection's fields and a table's columns."""
 
+import copy
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.sources.base import ShardContext
+from crossfeed.sources.mongodb.candidates import has_candidates
+from crossfeed.sources.mongodb.filters import QueryField, build_filter
 from crossfeed.sources.mongodb.raw_bson import is_array_index
 from crossfeed.sources.mongodb.scalars import is_supported_type
 
@@ -56,15 +60,23 @@ class CollectionLayout:
         nodes: Every node below `root`. Change events refer to a node by its index here.
         json_paths: The paths of JSON columns, which can change without being assigned.
         shard_key: None in a replica set.
+        collation: The collection's default collation, if it has one.
         projection: A `find` projection that keeps what the columns need.
+        query_fields: The columns that a query can compare, by name.
+        filter: Keeps at least the documents that pass `table.predicate`, in a command with `query_options`.
     """
 
     def __init__(
-        self, context: ShardContext[MongoConfig], table: TableSchema, shard_key: ShardKey | None
+        self,
+        context: ShardContext[MongoConfig],
+        table: TableSchema,
+        shard_key: ShardKey | None,
+        collation: dict[str, Any] | None = None,
     ) -> None:
         self.table = table
         self.label = f"{context.label}, collection {table.name!r}"
         self.shard_key = shard_key
+        self.collation = collation
         self.shard_key_paths = shard_key.paths if shard_key else ()
         if self.shard_key_paths and SHARD_KEY_COLUMN not in table.columns:
             raise ConfigError(
@@ -86,6 +98,21 @@ class CollectionLayout:
         paths += [path for child in self.root.children.values() for path in _list_projected_paths(child)]
         # The server refuses a projection that has both a path and its ancestor.
         self.projection = {path: 1 for path in paths if not any(path.startswith(f"{p}.") for p in paths)}
+        self.query_fields = {"_id": QueryField(KEY_COLUMNS[0], "_id", is_id=True)} | {
+            column.name: QueryField(column, node.path)
+            for node in self.nodes
+            for column in node.columns
+            if has_candidates(column.type)
+        }
+        self.filter = build_filter(table.predicate, self.query_fields, has_collation=bool(collation))
+        # The filter must stay right if the collection is replaced by one that has a collation.
+        self.query_options = {"collation": {"locale": "simple"}} if self.filter and not collation else {}
+
+    def remove_filter(self) -> "CollectionLayout":
+        """Return a layout that reads every document."""
+        layout = copy.copy(self)
+        layout.filter, layout.query_options = {}, {}
+        return layout
 
 
 def _list_projected_paths(node: PathNode) -> Iterator[str]:

@@ -28,7 +28,7 @@ from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time
 from crossfeed.sources.mongodb.decoder import DdlEvent, decode_events
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout
-from crossfeed.sources.mongodb.lookups import PendingLookups
+from crossfeed.sources.mongodb.pending_reads import PendingReads
 from crossfeed.sources.mongodb.pipeline import build_pipeline
 from crossfeed.sources.mongodb.raw_bson import RawValues
 from crossfeed.sources.mongodb.sharding import CommitBarrier
@@ -75,7 +75,7 @@ class LogReader:
         self._history = history
         self._generation = generation
         self._use_post_images = use_post_images
-        self._lookups = PendingLookups(client, layouts)
+        self._pending_reads = PendingReads(client, layouts)
         self._rows: dict[str, list[_BufferedChanges]] = defaultdict(list)
         self._ddl_events: list[DdlEvent] = []
         self._buffered_bytes = 0
@@ -155,7 +155,7 @@ class LogReader:
                     f"{self._layouts[name].label}: a position lacks the change at "
                     f"{format_cluster_time(first_time)}, so this may be a different replica set"
                 )
-            self._lookups.add_events(name, events, name in self.backfilling_tables)
+            self._pending_reads.add_events(name, events, name in self.backfilling_tables)
             self._rows[name].append(buffered)
             self._last_event_time = max(self._last_event_time, int(buffered.times.max()))
 
@@ -171,7 +171,7 @@ class LogReader:
         changes = self._take_changes(end_time)
         if not self._history.is_verified(end_time):
             return LogBatch(changes, None)
-        upserts = self._lookups.try_resolve(end_time)
+        upserts = self._pending_reads.try_resolve(end_time)
         if upserts is None:
             return LogBatch(changes, None)
         for name, upsert in upserts.items():

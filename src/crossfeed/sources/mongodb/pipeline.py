@@ -19,13 +19,12 @@ contains a dot: its path reads like a nested one, `disambiguatedPaths` reports i
 """
 
 from collections.abc import Sequence
-from itertools import accumulate
 from typing import Any
 
 from bson.binary import UUID_SUBTYPE, Binary
 
 from crossfeed.sources.mongodb.layout import CollectionLayout, PathNode, ShardKey
-from crossfeed.sources.mongodb.raw_bson import is_array_index
+from crossfeed.sources.mongodb.raw_bson import is_array_index, list_prefixes
 
 Expression = Any
 
@@ -84,7 +83,7 @@ def _build_shard_keys(paths: Sequence[str]) -> dict[str, Expression]:
     for index, path in enumerate(paths):
         value: Expression = {"$getField": {"field": path, "input": "$documentKey"}}
         old[str(index)] = value
-        for prefix in _list_prefixes(path):
+        for prefix in list_prefixes(path):
             assigned = {"$getField": {"field": prefix, "input": _UPDATED}}
             is_assigned = {"$ne": [{"$type": assigned}, "missing"]}
             is_removed = {"$in": [prefix, _REMOVED]}
@@ -108,15 +107,11 @@ def _is_shard_key_unknown(shard_key: ShardKey) -> Expression:
     if shard_key.collection_uuid:
         conditions.append({"$ne": ["$collectionUUID", Binary(shard_key.collection_uuid, UUID_SUBTYPE)]})
     if shard_key.paths:
-        prefixes = [prefix for path in shard_key.paths for prefix in _list_prefixes(path)]
+        prefixes = [prefix for path in shard_key.paths for prefix in list_prefixes(path)]
         conditions.append(
             {"$cond": [_is_operation("update"), _is_undetermined(prefixes, shard_key.paths), False]}
         )
     return {"$or": conditions}
-
-
-def _list_prefixes(path: str) -> list[str]:
-    return list(accumulate(path.split("."), "{}.{}".format))
 
 
 def _build_row_event(layout: CollectionLayout, header: dict[str, Any]) -> Expression:

@@ -5,6 +5,7 @@ The layout of each type is specified at https://bsonspec.org/spec.html.
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import Any
 
 import bson
@@ -124,6 +125,11 @@ def compile_kernels() -> None:
     """Run each compiled loop on a small document."""
     [array] = RawValues.from_document(bson.encode({"array": [{}]})).find_fields(["array"])
     array.list_documents().read_variable(0, np.zeros(1, np.int64))
+
+
+def list_prefixes(path: str) -> list[str]:
+    """Return the dotted `path` after each of its ancestors."""
+    return list(accumulate(path.split("."), "{}.{}".format))
 
 
 def is_array_index(name: str) -> bool:

@@ -11,8 +11,9 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-from bson import Binary, Code, DatetimeMS, Decimal128, ObjectId, json_util
+from bson import Binary, Code, DatetimeConversion, DatetimeMS, Decimal128, ObjectId, json_util
 from bson.binary import UUID_SUBTYPE
+from bson.errors import BSONError
 
 from crossfeed.model.types import get_arrow_type
 
@@ -22,6 +23,7 @@ MAX_DATE_MILLISECONDS = 9 * 10**15
 
 _DECIMAL_CONTEXT = Context(prec=800)  # Holds every double exactly.
 _JSON_OPTIONS = json_util.RELAXED_JSON_OPTIONS
+_PARSE_OPTIONS = _JSON_OPTIONS.with_options(datetime_conversion=DatetimeConversion.DATETIME_MS)
 
 
 class KeyType(IntEnum):
@@ -53,6 +55,18 @@ def is_supported_type(sql_type: str) -> bool:
 def format_json(value: Any) -> str:
     """Return `value` as compact relaxed Extended JSON."""
     return json_util.dumps(value, json_options=_JSON_OPTIONS, ensure_ascii=False, separators=(",", ":"))
+
+
+def parse_json(text: str) -> Any:
+    """The inverse of `format_json`. A document's own field names can make its text invalid Extended JSON."""
+    try:
+        return json_util.loads(text, json_options=_PARSE_OPTIONS, parse_int=_parse_integer)
+    except (ValueError, TypeError, LookupError, ArithmeticError, AttributeError, RecursionError, BSONError):
+        raise ConversionError from None
+
+
+def _parse_integer(text: str) -> int | float:
+    return int(text) if -(2**63) <= int(text) < 2**63 else float(text)
 
 
 def convert_key(value: Any) -> tuple[str, KeyType]:

@@ -48,10 +48,9 @@ def fetch_shard_keys(client: Client, names: Collection[str]) -> dict[str, ShardK
         "readConcern": {"level": "majority", "afterClusterTime": to_timestamp(client.fetch_head())},
     }
     keys = dict.fromkeys(names, ShardKey())
-    for batch in client.read_batches(command, "config"):
-        for entry in map(batch.get_python, range(len(batch))):
-            paths = tuple(path for path in entry["key"] if path.partition(".")[0] != "_id")
-            keys[namespaces[entry["_id"]]] = ShardKey(bytes(entry["uuid"]), paths, tuple(entry["key"]))
+    for entry in client.read_documents(command, "config"):
+        paths = tuple(path for path in entry["key"] if path.partition(".")[0] != "_id")
+        keys[namespaces[entry["_id"]]] = ShardKey(bytes(entry["uuid"]), paths, tuple(entry["key"]))
     return keys
 
 

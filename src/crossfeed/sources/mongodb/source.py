@@ -4,15 +4,18 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
+import pyarrow as pa
+
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
-from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import (
     DEFAULT_CHUNK_ROW_COUNT,
     Chunk,
     LogBatch,
+    Page,
     SessionRequest,
     ShardContext,
     Source,
@@ -24,9 +27,12 @@ from crossfeed.sources.mongodb.client import Client, Cursor
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout, build_schema
 from crossfeed.sources.mongodb.log import LogReader
+from crossfeed.sources.mongodb.lookups import look_up_rows, read_page
+from crossfeed.sources.mongodb.profile import fetch_history_seconds, profile_collection
 from crossfeed.sources.mongodb.raw_bson import compile_kernels
 from crossfeed.sources.mongodb.sharding import fetch_shard_keys, list_committing_transactions
 
+_HISTORY_CHECK_INTERVAL_SECONDS = 10
 _MIN_WIRE_VERSION = 21  # MongoDB 7.0, the first major release with `disambiguatedPaths`.
 _MIN_SHARDED_VERSION = [8, 2, 1]  # The first with `showCommitTimestamp`.
 
@@ -43,6 +49,11 @@ class MongoSource(Source[MongoConfig]):
             schema = build_schema(self.context, name, client.is_sharded)
             _check_collections(client, [name])
             return TableDescription(schema, estimate_document_count(client, name))
+
+    def profile_table(self, table: TableSchema) -> TableProfile:
+        with Client(self.context) as client:
+            _check_collections(client, [table.name])
+            return profile_collection(client, _build_layouts(self.context, client, [table])[table.name])
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         with Client(self.context) as client:
@@ -96,7 +107,10 @@ class MongoSession(SourceSession):
         self._client = client
         self._chunk_row_count = request.chunk_row_count
         checkpoint = request.checkpoint
-        self._opened_at = client.fetch_head()
+        self._opened_at = self._last_head = client.fetch_head()
+        self._history_seconds = 0
+        self._history_checked_at = 0
+        self._derived_layouts: dict[TableSchema, CollectionLayout] = {}
         self._layouts = layouts = _build_layouts(context, client, request.tables)
         self._generation, start_time = (
             checkpoint.position.log_offset if checkpoint else (request.first_generation, self._opened_at)
@@ -123,7 +137,8 @@ class MongoSession(SourceSession):
         return self._log.read_batch(duration)
 
     def fetch_head(self) -> LogOffset:
-        return (self._generation, self._client.fetch_head())
+        self._last_head = head = self._client.fetch_head()
+        return (self._generation, head)
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         # The log omits a new table's events from before this session, so its chunks must include them.
@@ -133,6 +148,23 @@ class MongoSession(SourceSession):
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         rows = read_chunk_rows(self._client, self._build_layout(table), descriptor)
         return Chunk(rows, self.fetch_head())
+
+    def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
+        """The server keeps a fixed window of history, whatever its clients need."""
+        if oldest_offset is None:
+            return None
+        head_seconds = self._last_head >> 32
+        if head_seconds >= self._history_checked_at + _HISTORY_CHECK_INTERVAL_SECONDS:
+            self._history_seconds = fetch_history_seconds(self._client)
+            self._history_checked_at = head_seconds
+        return (self._generation, max(head_seconds - self._history_seconds + 1, 0) << 32)
+
+    def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
+        return look_up_rows(self._client, self._build_layout(table), keys, self._get_cluster_time(position))
+
+    def read_page(self, table: TableSchema, token: bytes, position: Position) -> Page:
+        cluster_time = self._get_cluster_time(position)
+        return read_page(self._client, self._build_layout(table), token, cluster_time, self._chunk_row_count)
 
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> MongoChecksums:
         return MongoChecksums(self._client, self._build_layout(table), self._chunk_row_count)
@@ -146,15 +178,34 @@ class MongoSession(SourceSession):
         self._client.close()
 
     def _build_layout(self, table: TableSchema) -> CollectionLayout:
-        """`table` may have fewer columns than the session captures."""
-        return CollectionLayout(self._context, table, self._layouts[table.name].shard_key)
+        """`table` may have fewer columns than the session captures, and another predicate."""
+        if table not in self._derived_layouts:
+            captured = self._layouts[table.name]
+            layout = CollectionLayout(self._context, table, captured.shard_key, captured.collation)
+            self._derived_layouts[table] = layout
+        return self._derived_layouts[table]
+
+    def _get_cluster_time(self, position: Position) -> int:
+        if position.generation != self._generation:
+            raise TransientError(
+                f"{self._context.label}: position {position.text} is in generation {position.generation}, "
+                f"whose history was replaced by that of generation {self._generation}"
+            )
+        return position.offset
 
 
 def _build_layouts(
     context: ShardContext[MongoConfig], client: Client, tables: Sequence[TableSchema]
 ) -> dict[str, CollectionLayout]:
-    shard_keys = fetch_shard_keys(client, [table.name for table in tables])
-    return {table.name: CollectionLayout(context, table, shard_keys.get(table.name)) for table in tables}
+    names = [table.name for table in tables]
+    shard_keys = fetch_shard_keys(client, names)
+    collations = {
+        name: entry["options"].get("collation") for name, entry in client.list_collections(names).items()
+    }
+    return {
+        table.name: CollectionLayout(context, table, shard_keys.get(table.name), collations.get(table.name))
+        for table in tables
+    }
 
 
 def _get_uuid(collection: dict[str, Any] | None) -> bytes | None:
