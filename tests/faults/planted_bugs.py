@@ -15,7 +15,7 @@ def plant_early_acknowledgement():
 
     def acknowledge_then_store(self, batch):
         if batch.checkpoint:
-            self._session.acknowledge(batch.checkpoint)
+            self.source_session.acknowledge(batch.checkpoint)
         return store_batch(self, batch)
 
     CaptureSession._store_batch = acknowledge_then_store

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextvars import copy_context
 from typing import TypeVar
 
 ItemT = TypeVar("ItemT")
@@ -17,7 +18,7 @@ def map_in_threads(
     futures: deque[Future[ResultT]] = deque()
     try:
         for item in items:
-            futures.append(executor.submit(function, item))
+            futures.append(executor.submit(copy_context().run, function, item))
             if len(futures) >= thread_count + lookahead:
                 yield futures.popleft().result()
         while futures:

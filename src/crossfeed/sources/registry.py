@@ -4,6 +4,7 @@ import pkgutil
 
 from crossfeed.config.sources import SourceConfig
 from crossfeed.sources.base import ShardContext, Source
+from crossfeed.sources.metering import EgressMeter
 from crossfeed.sources.rate_limit import RateLimiter
 
 # Imported on use, so that a process loads only the drivers that it needs.
@@ -16,9 +17,16 @@ _CONNECTOR_CLASSES = {
 }
 
 
-def create_source(source_name: str, shard: int, config: SourceConfig, pipeline_id: str) -> Source:
+def create_source(
+    source_name: str, shard: int, config: SourceConfig, pipeline_id: str, meter: EgressMeter | None = None
+) -> Source:
     """Return the connector for `config.urls[shard]`."""
     context = ShardContext(
-        source_name, shard, config, pipeline_id, RateLimiter(config.max_queries_per_second)
+        source_name,
+        shard,
+        config,
+        pipeline_id,
+        RateLimiter(config.max_queries_per_second),
+        meter or EgressMeter(),
     )
     return pkgutil.resolve_name(_CONNECTOR_CLASSES[config.type])(context)

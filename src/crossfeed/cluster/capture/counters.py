@@ -1,36 +1,35 @@
-"""Totals of what this capture process has read and written since it started. A process has one shard."""
+"""Totals of what a capture process has read and forwarded since it started."""
 
-import threading
 from collections.abc import Sequence
 
 from crossfeed.cluster.messages import CaptureCounters
+from crossfeed.sources.metering import EgressMeter
 from crossfeed.storage.object_store import ObjectStore
 
-_lock = threading.Lock()
-_counters = CaptureCounters()
+
+class CaptureTotals:
+    """Outlives sessions, reloads and leases. Only the log's thread adds to `change_count`."""
+
+    def __init__(self) -> None:
+        self.meter = EgressMeter()
+        self.change_count = 0
+
+    def get_counters(self) -> CaptureCounters:
+        egress = self.meter.get_totals()
+        written_byte_count = sum(total.forwarded_byte_count for total in egress if total.cause != "lookup")
+        return CaptureCounters(self.change_count, written_byte_count, egress)
 
 
-def add_to_counters(change_count: int = 0, written_byte_count: int = 0) -> None:
-    global _counters
-    with _lock:
-        _counters = CaptureCounters(
-            _counters.change_count + change_count, _counters.written_byte_count + written_byte_count
-        )
+class MeteredObjectStore(ObjectStore):
+    """Adds the bytes that are written to `store` to `meter`."""
 
-
-def get_counters() -> CaptureCounters:
-    return _counters
-
-
-class CountingObjectStore(ObjectStore):
-    """Counts the bytes that are written to `store`."""
-
-    def __init__(self, store: ObjectStore) -> None:
+    def __init__(self, store: ObjectStore, meter: EgressMeter) -> None:
         self._store = store
+        self._meter = meter
 
     def put(self, name: str, data: bytes) -> None:
         self._store.put(name, data)
-        add_to_counters(written_byte_count=len(data))
+        self._meter.add("log", forwarded_byte_count=len(data))
 
     def get(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         return self._store.get(name, offset, size)

@@ -4,15 +4,17 @@ import asyncio
 import logging
 import threading
 import time
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from msgspec.structs import replace
 
 from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.capture.backfill import BackfillError
-from crossfeed.cluster.capture.counters import CountingObjectStore, get_counters
+from crossfeed.cluster.capture.counters import CaptureTotals
+from crossfeed.cluster.capture.lookups import LookupService
 from crossfeed.cluster.capture.retention import (
+    BackfillRequest,
     abandon_log,
     find_garbage,
     find_readers,
@@ -23,7 +25,7 @@ from crossfeed.cluster.capture.suspensions import Suspensions
 from crossfeed.cluster.catalog import SourceCatalog, find_reconfigured_mirrors, merge_tables
 from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import CaptureReport
-from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog, ignore_message
+from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import (
@@ -35,6 +37,8 @@ from crossfeed.model.errors import (
     TransientError,
 )
 from crossfeed.model.schema import TableSchema
+from crossfeed.sources.base import Source
+from crossfeed.sources.registry import create_source
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.segments import Stream
@@ -64,14 +68,18 @@ class _ActiveCapture:
         shard_id: ShardId,
         lease: Lease,
         report: Callable[[CaptureReport], None],
+        totals: CaptureTotals,
+        lookups: LookupService,
     ) -> None:
         self._node = node
         self._watcher = watcher
         self._shard_id = shard_id
         self._lease = lease
         self._report = report
+        self._totals = totals
+        self._lookups = lookups
         self._config = self._seen_config = node.config
-        self._source = SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id)
+        self._source = self._create_source()
         self._suspensions = Suspensions()
         self._gap_backoff = Backoff(*_GAP_BACKOFF_DELAYS)
         self._errors = RepeatedErrorLog("capture")
@@ -124,8 +132,12 @@ class _ActiveCapture:
         if self._find_conflict(config, views) and not self._find_conflict(self._config, views):
             return False
         self._config = config
-        self._source = SourceCatalog(config, self._node.storage.pipeline_id).create_source(self._shard_id)
+        self._source = self._create_source()
         return True
+
+    def _create_source(self) -> Source:
+        config = self._config.sources[self._shard_id.source]
+        return create_source(*self._shard_id, config, self._node.storage.pipeline_id, self._totals.meter)
 
     def _find_conflict(self, config: Config, views: ViewSnapshot) -> ViewDefinition | None:
         """Return a build that was planned for other settings of this shard's tables than `config` has."""
@@ -145,8 +157,7 @@ class _ActiveCapture:
             return
         requests = self._suspensions.select_runnable(list_backfill_requests(views, self._shard_id))
         interval = self._config.cluster.version_interval_seconds
-        store = CountingObjectStore(self._node.storage.objects)
-        with closing(CaptureSession(self._source, store, self._record, tables, requests, views)) as session:
+        with self._open_session(tables, requests, views) as session:
             while True:
                 self._lease.check()
                 session.capture_batch(interval, views)
@@ -163,6 +174,19 @@ class _ActiveCapture:
                         return
                     if not requests and self._gap_backoff.is_due():
                         self._gap_backoff.reset()
+
+    @contextmanager
+    def _open_session(
+        self, tables: list[TableSchema], requests: list[BackfillRequest], views: ViewSnapshot
+    ) -> Iterator[CaptureSession]:
+        store = self._node.storage.objects
+        session = CaptureSession(self._source, store, self._record, tables, requests, views, self._totals)
+        self._lookups.session = session
+        try:
+            yield session
+        finally:
+            self._lookups.session = None
+            session.close()
 
     def _get_tables(self, views: ViewSnapshot) -> list[TableSchema]:
         if definition := self._find_conflict(self._config, views):
@@ -221,9 +245,10 @@ class _ActiveCapture:
                 self._shard_id,
                 record,
                 error,
-                get_counters(),
+                self._totals.get_counters(),
                 is_blocked,
                 self._suspensions.list_errors(record),
+                self._lookups.session.history_start if self._lookups.session else None,
             )
         )
 
@@ -263,7 +288,9 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
         )
     loop = asyncio.get_running_loop()
     last_report: CaptureReport | None = None
-    link = CoordinatorLink(node, ignore_message, lambda: last_report)
+    totals = CaptureTotals()
+    lookups = LookupService(totals.meter)
+    link = CoordinatorLink(node, lookups.handle_message, lambda: last_report)
 
     def send_report(report: CaptureReport) -> None:
         nonlocal last_report
@@ -277,7 +304,7 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
         while True:
             lease = Lease(node.storage.metadata, f"leases/{shard_id.key}")
             try:
-                return _ActiveCapture(node, watcher, shard_id, lease, send_report).run()
+                return _ActiveCapture(node, watcher, shard_id, lease, send_report, totals, lookups).run()
             except (FencedError, TransientError) as error:
                 _logger.warning("waiting as a standby: %s", error)
             finally:

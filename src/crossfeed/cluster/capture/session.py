@@ -18,7 +18,7 @@ from crossfeed.cluster.capture.backfill import (
     store_differences,
     store_remaining_chunks,
 )
-from crossfeed.cluster.capture.counters import add_to_counters
+from crossfeed.cluster.capture.counters import CaptureTotals, MeteredObjectStore
 from crossfeed.cluster.capture.retention import (
     BackfillRequest,
     abandon_log,
@@ -30,7 +30,7 @@ from crossfeed.cluster.capture.retention import (
 )
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import DataError, LogGapError
-from crossfeed.model.positions import LogOffset
+from crossfeed.model.positions import LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import LogBatch, SessionRequest, Source, StateUpdate
 from crossfeed.storage.encoding import encode_header, read_header
@@ -50,6 +50,7 @@ class CaptureSession:
         changed_at: By table name, the monotonic time at which the log last had a change to it.
         complete_at: A Unix time such that the durable checkpoint includes every commit made before it.
             It comes from probes of the log's head, so it does not depend on the source's clock.
+        history_start: The last result of `SourceSession.retain_history`.
     """
 
     def __init__(
@@ -60,14 +61,17 @@ class CaptureSession:
         tables: Sequence[TableSchema],
         requests: Sequence[BackfillRequest],
         views: ViewSnapshot,
+        totals: CaptureTotals,
     ) -> None:
         self.tables = tables
         self.requests = requests
         self.changed_at: dict[str, float] = {}
+        self.history_start: LogOffset | None = None
+        self._totals = totals
         self._first_views = views
         self._source = source
         self._shard_id = ShardId(source.context.source_name, source.context.shard)
-        self._store = store
+        self._store = MeteredObjectStore(store, totals.meter)
         self._record = record
         self._has_checkpoint = False
         self._is_closed = threading.Event()
@@ -89,7 +93,7 @@ class CaptureSession:
         )
         backfilling = {item.table.name for item in value.backfills if item.exact_from is None}
         backfilling |= {r.table.name for r in requests if not any(map(r.is_served_by, value.backfills))}
-        self._session = source.open_session(
+        self.source_session = source.open_session(
             SessionRequest(
                 tables,
                 value.checkpoint,
@@ -101,12 +105,12 @@ class CaptureSession:
 
     def capture_batch(self, duration: float, views: ViewSnapshot) -> None:
         """Read the log for about `duration` seconds, and make all progress durable."""
-        batch = self._session.read_log(duration)
+        batch = self.source_session.read_log(duration)
         if self._background_error:
             raise self._background_error
         self.changed_at |= dict.fromkeys(batch.changes, time.monotonic())
         record = self._store_batch(batch)
-        add_to_counters(change_count=sum(map(len, batch.changes.values())))
+        self._totals.change_count += sum(map(len, batch.changes.values()))
         if batch.checkpoint is None:
             return
         if not self._has_checkpoint:
@@ -115,15 +119,29 @@ class CaptureSession:
         record = self._advance_backfills(record, batch.checkpoint.position.log_offset, views)
         if record != self._record.value:
             self._record.write(replace(record, complete_at=self.complete_at))
-        self._session.acknowledge(batch.checkpoint)
+        self.source_session.acknowledge(batch.checkpoint)
+        self.history_start = self.source_session.retain_history(
+            views.find_oldest_lookup_offset(self._shard_id)
+        )
         if not self._has_checkpoint:
             self._has_checkpoint = True
             self._start_thread(self._probe_head)
             self._start_thread(lambda: self._run_backfills(record.backfills))
 
+    def has_reached(self, position: Position) -> bool:
+        """Return whether this session has stored a checkpoint at or after `position`, in the same log."""
+        checkpoint = self._record.value.checkpoint
+        return (
+            self._has_checkpoint
+            and not self._is_closed.is_set()
+            and checkpoint is not None
+            and position.generation == checkpoint.position.generation
+            and position.offset <= checkpoint.position.offset
+        )
+
     def close(self) -> None:
         self._is_closed.set()
-        self._session.close()
+        self.source_session.close()
 
     def _store_batch(self, batch: LogBatch) -> CaptureRecord:
         """Write the batch's objects, and return the record that registers all objects written so far."""
@@ -159,7 +177,7 @@ class CaptureSession:
         scanning |= list_tables_being_copied(record, views, self._shard_id)
         for table in self.tables:
             is_waiting = [item.table.name == table.name and item.exact_from is None for item in backfills]
-            if any(is_waiting) and table.name not in scanning and self._session.try_end_backfill(table):
+            if any(is_waiting) and table.name not in scanning and self.source_session.try_end_backfill(table):
                 backfills = [
                     replace(item, exact_from=offset) if waits else item
                     for item, waits in zip(backfills, is_waiting, strict=True)
@@ -177,7 +195,7 @@ class CaptureSession:
 
     def _probe_head(self) -> None:
         while not self._is_closed.is_set():
-            self._head_probes.append((time.time(), self._session.fetch_head()))
+            self._head_probes.append((time.time(), self.source_session.fetch_head()))
             self._is_closed.wait(_HEAD_PROBE_INTERVAL)
 
     def _run_backfills(self, backfills: Sequence[Backfill]) -> None:
@@ -187,7 +205,8 @@ class CaptureSession:
                 continue
             started_at = time.monotonic()
             try:
-                self._run_backfill(backfill)
+                with self._totals.meter.attribute_to("repair" if backfill.repair_number else "backfill"):
+                    self._run_backfill(backfill)
             except LogGapError:
                 raise
             except DataError as error:
@@ -195,10 +214,12 @@ class CaptureSession:
 
     def _run_backfill(self, backfill: Backfill) -> None:
         if backfill.repair_number:
-            objects = store_differences(self._source, self._session, self._store, backfill, self._first_views)
+            objects = store_differences(
+                self._source, self.source_session, self._store, backfill, self._first_views
+            )
         else:
             thread_count = self._source.context.config.backfill_parallelism
-            objects = store_remaining_chunks(self._session, self._store, backfill, thread_count)
+            objects = store_remaining_chunks(self.source_session, self._store, backfill, thread_count)
         for stored in objects:
             self._stored_objects.append(stored)
             is_needed = any(item.stream.prefix == stored.prefix for item in self._record.value.backfills)
