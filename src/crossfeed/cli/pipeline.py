@@ -107,6 +107,7 @@ def run_node(
     config = watcher.config
     process_name = f"capture:{source}:{shard}" if role is Role.CAPTURE else role
     configure_logging(process_name, config.monitoring.log_format)
+    logging.getLogger("crossfeed").setLevel(config.monitoring.log_level.upper())
     threading.excepthook = _exit_on_thread_error
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
     storage = asyncio.run(retry_transient_errors(lambda: asyncio.to_thread(open_storage, config)))

@@ -14,3 +14,4 @@ class MonitoringConfig(Section):
 
     listen: str | None = None
     log_format: Literal["text", "json"] = "text"
+    log_level: Literal["info", "debug"] = "info"

@@ -1,5 +1,6 @@
 """The top level of the configuration file."""
 
+import re
 from pathlib import Path
 from typing import Annotated, Any, Self
 
@@ -19,17 +20,38 @@ def _check_storage_url(url: str) -> str:
     return url
 
 
+def _check_bucket_url(url: str) -> str:
+    if not re.fullmatch("s3://[^@?]+", url):
+        raise ValueError("must be s3://bucket/prefix, with any credentials in options")
+    return url
+
+
+class BucketConfig(Section):
+    """A further bucket. `options` override those of `[storage]`."""
+
+    url: Annotated[str, AfterValidator(_check_bucket_url)]
+    options: dict[str, Any] = Field(default={}, repr=False)
+
+
 class StorageConfig(Section):
     """Where versions are stored.
 
     Attributes:
         options: S3 client settings, such as `endpoint`, `region` and `access_key_id`.
+        extra_buckets: Objects are spread over `url` and these. They are fixed at the first start.
         local_directory: Holds caches, and the metadata file if there is no `[metadata]` section.
     """
 
     url: Annotated[str, AfterValidator(_check_storage_url)] = Field(min_length=1)
     options: dict[str, Any] = Field(default={}, repr=False)
+    extra_buckets: list[BucketConfig] = []
     local_directory: Path | None = None
+
+    @model_validator(mode="after")
+    def check_extra_buckets(self) -> Self:
+        if self.extra_buckets and self.is_local:
+            raise ValueError("extra_buckets needs a url of the form s3://bucket/prefix")
+        return self
 
     @property
     def is_local(self) -> bool:

@@ -1,13 +1,18 @@
 """Bounded parallelism for blocking I/O."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import copy_context
 from typing import TypeVar
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
+
+
+def map_concurrently(function: Callable[[ItemT], ResultT], items: Collection[ItemT]) -> list[ResultT]:
+    """Return `function(item)` for all `items`, for short requests. A single item needs no thread."""
+    return list(map(function, items) if len(items) < 2 else map_in_threads(function, items, 32, len(items)))
 
 
 def map_in_threads(

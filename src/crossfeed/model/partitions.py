@@ -26,6 +26,15 @@ class PartitionRange(msgspec.Struct, frozen=True, array_like=True):
         return rows.filter((partitions >= self.start) & (partitions < self.end))
 
 
+ALL_PARTITIONS = PartitionRange()
+
+
+def find_overlapping_ranges(partitions: PartitionRange, range_count: int) -> range:
+    """Return the indexes of the ranges in `split_partitions(range_count)` that overlap `partitions`."""
+    first_index = ((partitions.start + 1) * range_count - 1) // PARTITION_COUNT
+    return range(first_index, (partitions.end * range_count - 1) // PARTITION_COUNT + 1)
+
+
 def split_partitions(range_count: int) -> list[PartitionRange]:
     """Return `range_count` ranges of nearly equal size that cover all partitions, in order."""
     bounds = [index * PARTITION_COUNT // range_count for index in range(range_count + 1)]

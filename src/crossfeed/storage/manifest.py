@@ -3,18 +3,29 @@
 Each commit writes one node with the layers that it adds and a reference to its parent. Compaction, and
 every `_MAX_CHAIN_LENGTH`-th commit, also writes a snapshot of the whole list. A new reader walks back to
 the last snapshot, and a follower walks back to the node that it already has.
+
+A node or snapshot is split by partition into *parts*, one object each. So the bytes that a reader of some
+partitions fetches, and the readers of one object, do not grow with the cluster.
 """
 
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import chain
+from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
+from crossfeed.model.concurrency import map_concurrently
+from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange, find_overlapping_ranges
 from crossfeed.storage.encoding import encode_header, read_header
-from crossfeed.storage.layers import Layer
+from crossfeed.storage.layers import Layer, Piece
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 
+ValueT = TypeVar("ValueT")
+
 _MAX_CHAIN_LENGTH = 128
+_RANGES_PER_PART = 16
 
 
 class ManifestRef(msgspec.Struct, frozen=True):
@@ -22,12 +33,13 @@ class ManifestRef(msgspec.Struct, frozen=True):
 
     sequence: int = 0
     name: str = ""
+    part_count: int = 1
 
 
 class _Node(msgspec.Struct, frozen=True):
     parent: ManifestRef
     added_layers: tuple[Layer, ...]
-    snapshot_name: str | None
+    has_snapshot: bool
 
 
 @dataclass(frozen=True)
@@ -41,64 +53,116 @@ class Manifest:
     def get_object_names(self) -> set[str]:
         return {piece.extent.object_name for layer in self.layers for piece in layer} | set(self.chain_names)
 
-    def append_layers(self, store: ObjectStore, name: str, added: Sequence[Layer]) -> "Manifest":
+    def append_layers(
+        self, store: ObjectStore, name: str, added: Sequence[Layer], part_count: int = 1
+    ) -> "Manifest":
         """Write the node `name`, which adds layers, and return the manifest at it."""
-        layers = (*self.layers, *added)
-        return self._write_node(store, name, added, layers, len(self.chain_names) >= _MAX_CHAIN_LENGTH)
+        node = _Node(self.head, tuple(added), len(self.chain_names) >= _MAX_CHAIN_LENGTH * part_count)
+        return self._write_node(store, name, part_count, node, (*self.layers, *added))
 
     def replace_layers(
-        self, store: ObjectStore, name: str, start: int, end: int, merged: Layer
+        self, store: ObjectStore, name: str, start: int, end: int, merged: Layer, part_count: int = 1
     ) -> "Manifest":
         """Write the node `name`, in which the equivalent `merged` replaces `layers[start:end]`."""
-        return self._write_node(store, name, (), (*self.layers[:start], merged, *self.layers[end:]), True)
+        layers = (*self.layers[:start], merged, *self.layers[end:])
+        return self._write_node(store, name, part_count, _Node(self.head, (), True), layers)
 
     def _write_node(
-        self,
-        store: ObjectStore,
-        name: str,
-        added: Sequence[Layer],
-        layers: tuple[Layer, ...],
-        has_snapshot: bool,
+        self, store: ObjectStore, name: str, part_count: int, node: _Node, layers: tuple[Layer, ...]
     ) -> "Manifest":
-        snapshot_name = f"{name}-snapshot" if has_snapshot else None
-        if snapshot_name:
-            store.put(snapshot_name, encode_header(layers))
-        store.put(name, encode_header(_Node(self.head, tuple(added), snapshot_name)))
-        chain_names = (snapshot_name, name) if snapshot_name else (*self.chain_names, name)
-        return Manifest(ManifestRef(self.head.sequence + 1, name), layers, chain_names)
+        values: dict[str, object] = {}
+        for index, part in enumerate(split_layers(layers, part_count) if node.has_snapshot else ()):
+            values[f"{name}-snapshot-{index}"] = part
+        for index, part in enumerate(split_layers(node.added_layers, part_count)):
+            values[f"{name}-{index}"] = replace(node, added_layers=part)
+        map_concurrently(lambda item: store.put(item, encode_header(values[item])), values)
+        chain_names = tuple(values) if node.has_snapshot else (*self.chain_names, *values)
+        return Manifest(ManifestRef(self.head.sequence + 1, name, part_count), layers, chain_names)
 
 
-def _walk_nodes(store: ObjectStore, head: ManifestRef, oldest_sequence: int) -> Iterator[tuple[str, _Node]]:
-    """Yield the name and contents of each node after `oldest_sequence`, newest first."""
-    while head.sequence > oldest_sequence:
-        node, _ = read_header(store, head.name, _Node)
-        yield head.name, node
-        head = node.parent
+def choose_part_count(range_count: int) -> int:
+    return -(-range_count // _RANGES_PER_PART)
 
 
-def read_manifest(store: ObjectStore, head: ManifestRef) -> Manifest:
+def split_layers(layers: Sequence[Layer], range_count: int) -> list[tuple[Layer, ...]]:
+    """Return, for each of `range_count` partition ranges, `layers` with the pieces that overlap it."""
+    shares: list[list[list[Piece]]] = [[[] for _ in layers] for _ in range(range_count)]
+    for layer_index, layer in enumerate(layers):
+        for piece in layer:
+            for range_index in find_overlapping_ranges(piece.partitions, range_count):
+                shares[range_index][layer_index].append(piece)
+    return [tuple(map(tuple, share)) for share in shares]
+
+
+def read_manifest(
+    store: ObjectStore, head: ManifestRef, partitions: PartitionRange = ALL_PARTITIONS
+) -> Manifest:
+    """Return the manifest at `head`, with only the pieces that overlap `partitions`."""
     layers: tuple[Layer, ...] = ()
     chain_names: tuple[str, ...] = ()
-    for name, node in _walk_nodes(store, head, 0):
-        if node.snapshot_name:
-            snapshot, _ = read_header(store, node.snapshot_name, tuple[Layer, ...])
-            return Manifest(head, snapshot + layers, (node.snapshot_name, name, *chain_names))
-        layers, chain_names = node.added_layers + layers, (name, *chain_names)
+    for reference, node in _walk_nodes(store, head, 0, partitions):
+        part_indexes = range(reference.part_count)
+        chain_names = (*(f"{reference.name}-{index}" for index in part_indexes), *chain_names)
+        if node.has_snapshot:
+            name = f"{reference.name}-snapshot"
+            parts = _read_parts(store, name, reference.part_count, partitions, tuple[Layer, ...])
+            layers = _join_parts(parts, reference.part_count, partitions) + layers
+            return Manifest(head, layers, (*(f"{name}-{index}" for index in part_indexes), *chain_names))
+        layers = node.added_layers + layers
     return Manifest(head, layers, chain_names)
 
 
 def read_added_layers(
-    store: ObjectStore, head: ManifestRef, known: Collection[ManifestRef]
+    store: ObjectStore,
+    head: ManifestRef,
+    known: Collection[ManifestRef],
+    partitions: PartitionRange = ALL_PARTITIONS,
 ) -> tuple[ManifestRef, tuple[Layer, ...]]:
     """Return the newest of `known` that is `head` or its ancestor, and the layers added since.
 
-    Raises `ObjectNotFoundError` if there is none, or if the history has been collected.
+    The layers have only the pieces that overlap `partitions`.
+    Raises `ObjectNotFoundError` if there is no such ancestor, or if the history has been collected.
     """
     if head in known:
         return head, ()
     layers: tuple[Layer, ...] = ()
-    for _, node in _walk_nodes(store, head, min(item.sequence for item in known)):
+    for _, node in _walk_nodes(store, head, min(item.sequence for item in known), partitions):
         layers = node.added_layers + layers
         if node.parent in known:
             return node.parent, layers
     raise ObjectNotFoundError(f"the manifest {head.name} does not descend from a known one")
+
+
+def _walk_nodes(
+    store: ObjectStore, head: ManifestRef, oldest_sequence: int, partitions: PartitionRange
+) -> Iterator[tuple[ManifestRef, _Node]]:
+    """Yield each node after `oldest_sequence`, newest first."""
+    while head.sequence > oldest_sequence:
+        parts = _read_parts(store, head.name, head.part_count, partitions, _Node)
+        added = _join_parts([part.added_layers for part in parts], head.part_count, partitions)
+        yield head, replace(parts[0], added_layers=added)
+        head = parts[0].parent
+
+
+def _read_parts(
+    store: ObjectStore, name: str, part_count: int, partitions: PartitionRange, value_type: type[ValueT]
+) -> list[ValueT]:
+    indexes = find_overlapping_ranges(partitions, part_count)
+    return map_concurrently(lambda index: read_header(store, f"{name}-{index}", value_type)[0], indexes)
+
+
+def _join_parts(
+    parts: Sequence[Sequence[Layer]], part_count: int, partitions: PartitionRange
+) -> tuple[Layer, ...]:
+    """Undo `split_layers` for the result of `_read_parts`. A piece counts in the first part that has it."""
+    indexes = find_overlapping_ranges(partitions, part_count)
+
+    def select_pieces(index: int, layer: Layer) -> list[Piece]:
+        return [
+            piece
+            for piece in layer
+            if piece.partitions.overlaps(partitions)
+            and index in (indexes[0], find_overlapping_ranges(piece.partitions, part_count)[0])
+        ]
+
+    return tuple(tuple(chain(*map(select_pieces, indexes, shares))) for shares in zip(*parts, strict=True))

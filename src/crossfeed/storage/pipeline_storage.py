@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from crossfeed.config.pipeline import Config
+from crossfeed.config.pipeline import Config, StorageConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore, SqliteMetadataStore
@@ -14,6 +14,7 @@ from crossfeed.storage.object_store import LocalObjectStore, ObjectStore
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
 from crossfeed.storage.s3 import S3ObjectStore
+from crossfeed.storage.sharded_store import ShardedObjectStore
 
 _METADATA_FILE_NAME = "metadata.sqlite3"
 
@@ -35,7 +36,9 @@ def open_storage(config: Config) -> PipelineStorage:
     """Open the pipeline's storage, and create the pipeline if it is new."""
     metadata = _open_metadata(config)
     while (record := read_record(metadata, PIPELINE_KEY, PipelineRecord)) is None:
-        new_record = PipelineRecord(FORMAT_VERSION, create_pipeline_id(), config.storage.url)
+        new_record = PipelineRecord(
+            FORMAT_VERSION, create_pipeline_id(), config.storage.url, _list_extra_bucket_urls(config)
+        )
         metadata.compare_and_swap(PIPELINE_KEY, ABSENT, msgspec.msgpack.encode(new_record))
     return _open_objects(config, metadata, record)
 
@@ -47,6 +50,19 @@ def open_existing_storage(config: Config) -> PipelineStorage | None:
     metadata = _open_metadata(config)
     record = read_record(metadata, PIPELINE_KEY, PipelineRecord)
     return None if record is None else _open_objects(config, metadata, record)
+
+
+def open_buckets(config: StorageConfig, pipeline_id: str) -> ObjectStore:
+    buckets = [(config.url, config.options), *((item.url, item.options) for item in config.extra_buckets)]
+    stores = [
+        S3ObjectStore(f"{url.rstrip('/')}/{pipeline_id}", config.options | options)
+        for url, options in buckets
+    ]
+    return ShardedObjectStore(stores) if config.extra_buckets else stores[0]
+
+
+def _list_extra_bucket_urls(config: Config) -> list[str]:
+    return [bucket.url for bucket in config.storage.extra_buckets]
 
 
 def _open_metadata(config: Config) -> MetadataStore:
@@ -67,8 +83,13 @@ def _open_objects(config: Config, metadata: MetadataStore, record: PipelineRecor
             f"metadata.prefix {config.metadata.prefix!r} belongs to the pipeline in {record.storage_url}",
             "Give each pipeline its own metadata.prefix, or restore storage.url.",
         )
+    if record.extra_bucket_urls != _list_extra_bucket_urls(config):
+        raise ConfigError(
+            "storage.extra_buckets has changed since the pipeline's first start",
+            f"Restore its URLs, in this order: {record.extra_bucket_urls}.",
+        )
     if config.storage.is_local:
         objects: ObjectStore = LocalObjectStore(Path(url) / record.pipeline_id)
     else:
-        objects = S3ObjectStore(f"{url.rstrip('/')}/{record.pipeline_id}", config.storage.options)
+        objects = open_buckets(config.storage, record.pipeline_id)
     return PipelineStorage(record.pipeline_id, metadata, objects)

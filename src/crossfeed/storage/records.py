@@ -65,6 +65,7 @@ class PipelineRecord(msgspec.Struct, frozen=True):
     format_version: int
     pipeline_id: str
     storage_url: str
+    extra_bucket_urls: list[str] = []
 
 
 class Donor(msgspec.Struct, frozen=True):
@@ -114,7 +115,11 @@ class ViewDefinition(msgspec.Struct, frozen=True):
 
     def get_captured_mirrors(self, shard_id: ShardId) -> list[Mirror]:
         return [
-            m for m in self.plan.mirrors if m.name not in self.invalid_mirrors and shard_id in list_shards(m)
+            mirror
+            for mirror in self.plan.mirrors
+            if mirror.table.source == shard_id.source
+            and shard_id.shard < mirror.shard_count
+            and mirror.name not in self.invalid_mirrors
         ]
 
     def find_mirror(self, table: TableSchema) -> Mirror | None:

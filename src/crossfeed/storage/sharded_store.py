@@ -1,0 +1,45 @@
+"""One object store over several buckets, for more requests per second than one bucket takes."""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Sequence
+
+from crossfeed.model.concurrency import map_concurrently
+from crossfeed.storage.object_store import ObjectStore
+from crossfeed.storage.records import CAPTURE_RECORD_PREFIX
+
+
+class ShardedObjectStore(ObjectStore):
+    """An object's name decides which of `stores` holds it, so their number and order must never change.
+
+    All objects of one source shard are in one store, so that each capture lists only that one.
+    """
+
+    def __init__(self, stores: Sequence[ObjectStore]) -> None:
+        self._stores = stores
+
+    def put(self, name: str, data: bytes) -> None:
+        self._find_store(name).put(name, data)
+
+    def get(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        return self._find_store(name).get(name, offset, size)
+
+    def list_names(self, prefix: str) -> list[str]:
+        capture_store = self._find_capture_store(prefix)
+        stores = [capture_store] if capture_store else self._stores
+        return [name for names in map_concurrently(lambda s: s.list_names(prefix), stores) for name in names]
+
+    def delete(self, names: Sequence[str]) -> None:
+        groups = defaultdict(list)
+        for name in names:
+            groups[self._find_store(name)].append(name)
+        map_concurrently(lambda store: store.delete(groups[store]), groups)
+
+    def _find_store(self, name: str) -> ObjectStore:
+        return self._find_capture_store(name) or self._stores[zlib.crc32(name.encode()) % len(self._stores)]
+
+    def _find_capture_store(self, name: str) -> ObjectStore | None:
+        parts = name.split("/")
+        if not name.startswith(CAPTURE_RECORD_PREFIX) or len(parts) < 3 or not parts[2].isdecimal():
+            return None
+        return self._stores[(zlib.crc32(parts[1].encode()) + int(parts[2])) % len(self._stores)]
