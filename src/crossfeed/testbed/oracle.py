@@ -10,7 +10,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Self
 
+import duckdb
 import psycopg
+import pyarrow as pa
 
 from crossfeed.model.errors import DataError
 from crossfeed.model.types import quote_identifier
@@ -56,15 +58,27 @@ def read_sample(connection: psycopg.Connection, view_name: str, fetch_rows: bool
 
 
 class Oracle:
-    """A context manager that evaluates `views`, SQL by name, at any positions within `record`."""
+    """A context manager that evaluates `views`, SQL by name, at any positions within `record`.
 
-    def __init__(self, record: CommitRecord, views: Mapping[str, str]) -> None:
+    `other_tables` has, by name, the rows of each table that `record` lacks.
+    """
+
+    def __init__(
+        self, record: CommitRecord, views: Mapping[str, str], other_tables: Mapping[str, pa.Table] = {}
+    ) -> None:
+        self._tables = record.list_tables()
         self._connection = record.connect()
         self._connection.execute(
             "CREATE TABLE sampled_positions (source VARCHAR, shard BIGINT, position BIGINT)"
         )
-        for table in TABLES.values():
+        for table in self._tables:
             self._create_source_view(table)
+        for name, rows in other_tables.items():
+            source = TABLES[name].source
+            self._connection.register(f"{name}_rows", rows)
+            self._connection.execute(
+                f"CREATE SCHEMA {source}; CREATE VIEW {source}.{name} AS FROM {name}_rows"
+            )
         for name, sql in views.items():
             self._connection.execute(f"CREATE VIEW {quote_identifier(name)} AS {sql}")
 
@@ -78,7 +92,7 @@ class Oracle:
         """Return the position of each shard's last recorded commit, or 0 if it has only initial rows."""
         return {
             (table.source, shard): position
-            for table in TABLES.values()
+            for table in self._tables
             for shard, position in self._connection.execute(
                 f"SELECT _shard, max(_position) FROM history.{table.name} GROUP BY _shard"
             ).fetchall()
@@ -86,11 +100,19 @@ class Oracle:
 
     def compute_rows(self, view_name: str, positions: Mapping[SourceShard, int]) -> Counter[TextRow]:
         """Return the view's rows at `positions`, with each value as text."""
-        return Counter(self._query_view(_ROWS_SQL, view_name, positions))
+        return Counter(self._query_view(_ROWS_SQL, view_name, positions).fetchall())
+
+    def compute_checksum(self, view_name: str, positions: Mapping[SourceShard, int]) -> tuple[int, str]:
+        """Return the view's row count and checksum at `positions`. Both are sums over its rows."""
+        [(row_count, checksum)] = self._query_view(_CHECKSUM_SQL, view_name, positions).fetchall()
+        return row_count, checksum
+
+    def compute_table(self, view_name: str, positions: Mapping[SourceShard, int]) -> pa.Table:
+        return self._query_view("FROM {view}", view_name, positions).to_arrow_table()
 
     def find_mismatch(self, sample: ViewSample) -> str | None:
         """Describe how `sample` differs from the join at its positions, or return None if it is equal."""
-        [(row_count, checksum)] = self._query_view(_CHECKSUM_SQL, sample.view_name, sample.positions)
+        row_count, checksum = self.compute_checksum(sample.view_name, sample.positions)
         differences = []
         if (sample.row_count, sample.checksum) != (row_count, checksum):
             differences.append(
@@ -126,21 +148,25 @@ class Oracle:
             f"""
             CREATE SCHEMA {table.source};
             CREATE VIEW {table.source}.{table.name} AS
-            SELECT * EXCLUDE ({", ".join(METADATA_COLUMNS)})
-            FROM history.{table.name}
-            SEMI JOIN (
-                SELECT _shard, {table.key_column}, max(_sequence) AS _sequence
+            WITH images AS NOT MATERIALIZED (
                 FROM history.{table.name}
-                JOIN sampled_positions ON source = '{table.source}' AND shard = _shard
-                WHERE _position <= position
-                GROUP BY ALL
-            ) USING (_shard, {table.key_column}, _sequence)
-            WHERE NOT _is_deleted
+                SEMI JOIN sampled_positions
+                ON source = '{table.source}' AND shard = _shard AND _position <= position
+            )
+            SELECT images.* EXCLUDE ({", ".join(METADATA_COLUMNS)})
+            FROM images
+            LEFT JOIN (
+                SELECT _shard, {table.key_column}, max(_sequence) AS last_sequence
+                FROM images WHERE _sequence > 0 GROUP BY ALL
+            ) USING (_shard, {table.key_column})
+            WHERE _sequence = coalesce(last_sequence, 0) AND NOT _is_deleted
             """
         )
 
-    def _query_view(self, sql: str, view_name: str, positions: Mapping[SourceShard, int]) -> list[tuple]:
+    def _query_view(
+        self, sql: str, view_name: str, positions: Mapping[SourceShard, int]
+    ) -> duckdb.DuckDBPyConnection:
         self._connection.execute("DELETE FROM sampled_positions")
         rows = [(*source_shard, position) for source_shard, position in positions.items()]
         self._connection.executemany("INSERT INTO sampled_positions VALUES (?, ?, ?)", rows)
-        return self._connection.execute(sql.format(view=quote_identifier(view_name))).fetchall()
+        return self._connection.execute(sql.format(view=quote_identifier(view_name)))

@@ -19,7 +19,7 @@ import pyarrow.parquet as pq
 from numpy.typing import ArrayLike
 
 from crossfeed.model.errors import DataError
-from crossfeed.testbed.freight.tables import ORDERS, TABLES
+from crossfeed.testbed.freight.tables import ORDERS, TABLES, FreightTable
 
 METADATA_COLUMNS = ("_shard", "_sequence", "_is_deleted", "_is_fanout", "_committed_at", "_position")
 
@@ -63,6 +63,10 @@ class CommitRecord:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
 
+    def list_tables(self) -> list[FreightTable]:
+        """Return the tables that have rows. The record of one host's part of a data set has only some."""
+        return [table for name, table in TABLES.items() if (self.directory / name).exists()]
+
     def append_rows(self, table_name: str, annotated_rows: pa.Table) -> None:
         self._write_file(table_name, annotated_rows)
 
@@ -76,10 +80,11 @@ class CommitRecord:
         """Return a database with a view `history.TABLE` per table, which has `METADATA_COLUMNS`."""
         connection = duckdb.connect(config={"temp_directory": str(self.directory / "spill")})
         connection.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false; CREATE SCHEMA history")
-        for name in (*TABLES, "commit_lsns"):
+        table_names = [table.name for table in self.list_tables()]
+        for name in (*table_names, "commit_lsns"):
             paths = [str(path) for path in (self.directory / name).glob("*.parquet")]
             connection.read_parquet(paths).create_view(f"{name}_files")
-        for name in TABLES:
+        for name in table_names:
             rows_sql = f"SELECT * EXCLUDE (_token), _token AS _position FROM {name}_files"
             if name == ORDERS.name:
                 rows_sql = (
@@ -87,7 +92,8 @@ class CommitRecord:
                     "FROM orders_files LEFT JOIN commit_lsns_files USING (_shard, _token)"
                 )
             connection.execute(f"CREATE VIEW history.{name} AS {rows_sql}")
-        if connection.execute("SELECT _shard FROM history.orders WHERE _position IS NULL LIMIT 1").fetchall():
+        missing_lsn_sql = "SELECT _shard FROM history.orders WHERE _position IS NULL LIMIT 1"
+        if ORDERS.name in table_names and connection.execute(missing_lsn_sql).fetchall():
             connection.close()
             raise DataError(
                 "The record has orders with no commit LSN.", hint="Stop the load generator first."

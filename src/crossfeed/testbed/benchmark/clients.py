@@ -5,17 +5,16 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
+from typing import Protocol
 
 import psycopg
 
 from crossfeed.testbed.benchmark.lag import Observation
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.oracle import SourceShard, ViewSample, read_sample
-from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.record import parse_position
 
 _POLL_INTERVAL_SECONDS = 0.05
-_ANALYST_INTERVAL_SECONDS = 10.0
 _ANALYST_QUERIES = (
     "SELECT tier, count(*), sum(amount) FROM freight GROUP BY tier",
     "SELECT city, sum(rate) AS total FROM freight WHERE order_id > %(order_id)s "
@@ -24,10 +23,14 @@ _ANALYST_QUERIES = (
 )
 
 
+class Gateway(Protocol):
+    def connect(self) -> psycopg.Connection: ...
+
+
 class SqlClient(ABC):
     """Repeats a request on one connection. After an error it records the message and reconnects."""
 
-    def __init__(self, pipeline: Pipeline) -> None:
+    def __init__(self, pipeline: Gateway) -> None:
         self.errors: list[str] = []
         self._pipeline = pipeline
 
@@ -51,7 +54,7 @@ class SqlClient(ABC):
 class PositionPoller(SqlClient):
     """Records when each position was first seen, and each time that a position went back."""
 
-    def __init__(self, pipeline: Pipeline) -> None:
+    def __init__(self, pipeline: Gateway) -> None:
         super().__init__(pipeline)
         self.observations: dict[SourceShard, list[Observation]] = defaultdict(list)
         self.regressions: list[str] = []
@@ -82,7 +85,7 @@ class VersionSampler(SqlClient):
     """Reads `sample_count` distinct versions, spread evenly over `duration_seconds` from now."""
 
     def __init__(
-        self, pipeline: Pipeline, sample_count: int, duration_seconds: float, fetch_rows: bool
+        self, pipeline: Gateway, sample_count: int, duration_seconds: float, fetch_rows: bool
     ) -> None:
         super().__init__(pipeline)
         self.samples: list[ViewSample] = []
@@ -105,7 +108,9 @@ class VersionSampler(SqlClient):
 class Analyst(SqlClient):
     """Sends dashboard queries at seeded random times. Latency counts from the time that a query was due."""
 
-    def __init__(self, pipeline: Pipeline, seed: str, order_count: int) -> None:
+    interval_seconds = 10.0
+
+    def __init__(self, pipeline: Gateway, seed: str, order_count: int) -> None:
         super().__init__(pipeline)
         self.latencies_seconds: list[float] = []
         self._random = random.Random(seed)
@@ -113,7 +118,7 @@ class Analyst(SqlClient):
         self._due_time = time.monotonic()
 
     def _get_wait_seconds(self) -> float:
-        self._due_time += self._random.expovariate(1 / _ANALYST_INTERVAL_SECONDS)
+        self._due_time += self._random.expovariate(1 / self.interval_seconds)
         return self._due_time - time.monotonic()
 
     def _send_request(self, connection: psycopg.Connection) -> None:

@@ -71,6 +71,11 @@ def find_seen_times(
     return seen_times
 
 
+def compute_lag_seconds(commits: Commits, seen_times: np.ndarray, end_time: float) -> np.ndarray:
+    # A version can be served before the writer has read its commit's acknowledgment.
+    return np.maximum(0, np.minimum(seen_times, end_time) - commits.times)
+
+
 def compute_lags(
     record: CommitRecord,
     observations: Mapping[SourceShard, Sequence[Observation]],
@@ -83,8 +88,7 @@ def compute_lags(
         for table in TABLES.values():
             commits = read_commits(connection, table, start_time)
             seen_times = find_seen_times(commits, observations)
-            # A version can be served before the writer has read its commit's acknowledgment.
-            seconds = np.maximum(0, np.minimum(seen_times, end_time) - commits.times)
+            seconds = compute_lag_seconds(commits, seen_times, end_time)
             lags[table.source] = SourceLag(
                 summarize_latencies(seconds),
                 int(np.isinf(seen_times).sum()),

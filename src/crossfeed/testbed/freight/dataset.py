@@ -4,8 +4,9 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 
-from crossfeed.testbed.freight.tables import FreightSize, FreightTable
+from crossfeed.testbed.freight.tables import TABLES, FreightSize, FreightTable
 
 ABSENT = -1
 """The shard index of a key that has no row."""
@@ -14,21 +15,45 @@ _KEY_CAPACITY = 2**31
 
 
 class Dataset(msgspec.Struct, frozen=True):
-    """A data set.
+    """A data set, or the part of one that a single host generates.
+
+    A part has the keys equal to `key_offset` modulo `key_stride`. Generators number them from 0.
 
     Attributes:
         directory: Holds the rows' current codes and the commit record.
-        urls: The direct URL of each shard, by source name.
+        urls: The direct URL of each shard, by source name. Other sources are not generated.
+        order_id_stride: Shipments refer only to the orders equal to `key_offset` modulo this.
     """
 
     directory: str
     seed: int
     size: FreightSize
     urls: dict[str, list[str]]
+    key_stride: int = 1
+    key_offset: int = 0
+    order_id_stride: int = 1
+
+    @property
+    def tables(self) -> dict[str, FreightTable]:
+        return {name: table for name, table in TABLES.items() if table.source in self.urls}
 
     @property
     def record_directory(self) -> Path:
         return Path(self.directory) / "record"
+
+    def get_row_count(self, table_name: str) -> int:
+        """Return the number of initial rows in this part."""
+        return len(range(self.key_offset, self.size.get_row_count(table_name), self.key_stride))
+
+    def generate_codes(
+        self, table: FreightTable, random: np.random.Generator, order_ids: np.ndarray
+    ) -> np.ndarray:
+        """Return a matrix with the codes of one new row for each of `order_ids`."""
+        aligned_ids = order_ids + (self.key_offset - order_ids) % self.order_id_stride
+        return np.column_stack(table.generate_codes(random, self.size, aligned_ids))
+
+    def render_rows(self, table: FreightTable, keys: np.ndarray, codes: np.ndarray) -> pa.Table:
+        return table.render_rows(keys * self.key_stride + self.key_offset, codes)
 
 
 class TableState:

@@ -20,15 +20,17 @@ _SHIPMENT_DELAY_ORDERS = 1_000
 def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> None:
     """Create the tables and load them. The rows depend only on the data set's seed and size."""
     writers = [
-        STORE_WRITERS[table.name](url) for table in TABLES.values() for url in dataset.urls[table.source]
+        STORE_WRITERS[table.name](url)
+        for table in dataset.tables.values()
+        for url in dataset.urls[table.source]
     ]
     executor = ThreadPoolExecutor(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
     try:
         for writer in writers:
             writer.create_table()
         CommitRecord(dataset.record_directory).append_commit_lsns(0, [])
-        states = {name: TableState(dataset, table) for name, table in TABLES.items()}
-        row_counts = {name: dataset.size.get_row_count(name) for name in TABLES}
+        states = {name: TableState(dataset, table) for name, table in dataset.tables.items()}
+        row_counts = {name: dataset.get_row_count(name) for name in dataset.tables}
         # Sorted by their fraction of the table, so that all stores load at the same time.
         chunks = sorted(
             (first_key / row_count, name, first_key)
@@ -53,15 +55,15 @@ def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> No
 
 
 def _load_chunk(dataset: Dataset, table: FreightTable, state: TableState, first_key: int) -> int:
-    row_count = dataset.size.get_row_count(table.name)
+    row_count = dataset.get_row_count(table.name)
     keys = np.arange(first_key, min(first_key + _CHUNK_ROW_COUNT, row_count))
     random = np.random.default_rng([dataset.seed, list(TABLES).index(table.name), first_key])
     order_ids = keys * dataset.size.orders // row_count
     order_ids = np.abs(order_ids - random.integers(_SHIPMENT_DELAY_ORDERS, size=len(keys)))
-    codes = np.column_stack(table.generate_codes(random, dataset.size, order_ids))
+    codes = dataset.generate_codes(table, random, order_ids)
     urls = dataset.urls[table.source]
     shards = random.integers(len(urls), size=len(keys))
-    rows = table.render_rows(keys, codes)
+    rows = dataset.render_rows(table, keys, codes)
     for shard, url in enumerate(urls):
         if shard in shards:
             with closing(STORE_WRITERS[table.name](url)) as writer:

@@ -7,6 +7,7 @@ only codes; `render_rows` turns them into the columns that the stores and the co
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from typing import Literal
 
 import numpy as np
@@ -18,7 +19,7 @@ from crossfeed.model.errors import ConfigError
 NULL_CODE = -1
 LARGE_CUSTOMER_ID = 0
 LARGE_CUSTOMER_SHARE = 0.3
-MAX_INITIAL_ROW_COUNT = 1_000_000_000  # Leaves room for inserts below the limit of a 32-bit code.
+MAX_INITIAL_ROW_COUNT = 2_000_000_000  # Leaves room for inserts below the limit of a 32-bit code.
 TIER_NAMES = ("basic", "silver", "gold", "platinum")
 
 _NULL_KEY_SHARE = 0.002
@@ -27,6 +28,7 @@ _ORDER_STATUSES = ("new", "paid", "ready", "packed", "shipped", "returned", "del
 _SHIPMENT_STATUSES = ("held", "moved", "loaded", "arrived")
 _CITIES = ("São Paulo", "Zürich", "東京", "L'Aquila", *(f"City {index}" for index in range(496)))
 _FIRST_ORDER_MICROSECONDS = 1_700_000_000_000_000
+_ORDER_INTERVAL_MICROSECONDS = 100_003
 _MAX_CODE = 2**31 - 1
 _HEX_DIGITS = np.frombuffer(b"0123456789abcdef", np.uint8)
 
@@ -35,10 +37,17 @@ Operation = Literal["insert", "update", "delete", "change_key", "move"]
 
 @dataclass(frozen=True)
 class FreightSize:
-    """Initial row counts. The defaults suit tests."""
+    """Initial row counts. The defaults suit tests.
+
+    Attributes:
+        max_tiers: Limits the number of customers, which is otherwise a tenth of `orders`.
+        large_customer_share: The share of orders that belong to the customer whose tier change fans out.
+    """
 
     orders: int = 5_000
     shipments: int = 1_500
+    max_tiers: int = MAX_INITIAL_ROW_COUNT
+    large_customer_share: float = LARGE_CUSTOMER_SHARE
 
     def __post_init__(self) -> None:
         for name, row_count in (("orders", self.orders), ("shipments", self.shipments)):
@@ -47,7 +56,7 @@ class FreightSize:
 
     @property
     def tiers(self) -> int:
-        return max(100, self.orders // 10)
+        return max(100, min(self.orders // 10, self.max_tiers))
 
     @property
     def rates(self) -> int:
@@ -119,7 +128,7 @@ class Orders(FreightTable):
         row_count = len(order_ids)
         customer_ids = 1 + _draw_foreign_keys(random, size.tiers, row_count)
         customer_ids[customer_ids == NULL_CODE + 1] = NULL_CODE
-        customer_ids[random.random(row_count) < LARGE_CUSTOMER_SHARE] = LARGE_CUSTOMER_ID
+        customer_ids[random.random(row_count) < size.large_customer_share] = LARGE_CUSTOMER_ID
         limits = (len(_ORDER_STATUSES), 10**6, 3, 500_000, 200, 2)
         return [
             customer_ids,
@@ -129,7 +138,9 @@ class Orders(FreightTable):
         ]
 
     def _render_columns(self, keys: np.ndarray, codes: dict[str, np.ndarray]) -> dict[str, pa.Array]:
-        created_at = _FIRST_ORDER_MICROSECONDS + codes["created_at"].astype(np.int64) * 100_003
+        created_at = (
+            _FIRST_ORDER_MICROSECONDS + codes["created_at"].astype(np.int64) * _ORDER_INTERVAL_MICROSECONDS
+        )
         return {
             "order_id": pa.array(keys),
             "customer_id": _render_foreign_keys(codes["customer_id"]),
@@ -235,6 +246,13 @@ class Rates(FreightTable):
 
 ORDERS, SHIPMENTS, TIERS, RATES = Orders(), Shipments(), Tiers(), Rates()
 TABLES: dict[str, FreightTable] = {table.name: table for table in (ORDERS, SHIPMENTS, TIERS, RATES)}
+
+
+def get_order_time(order_id: int) -> datetime:
+    """Return about when the initial order `order_id` was created."""
+    return datetime.fromtimestamp(
+        (_FIRST_ORDER_MICROSECONDS + order_id * _ORDER_INTERVAL_MICROSECONDS) / 1e6, UTC
+    )
 
 
 def _draw_zipf(random: np.random.Generator, value_count: int, row_count: int) -> np.ndarray:

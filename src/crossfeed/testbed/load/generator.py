@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import asdict, dataclass
@@ -15,7 +16,7 @@ import msgspec
 
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.testbed.freight.dataset import Dataset
-from crossfeed.testbed.freight.tables import ORDERS, TABLES, TIERS
+from crossfeed.testbed.freight.tables import ORDERS, RATES, TABLES, TIERS
 from crossfeed.testbed.load.schedule import WriterSpec
 from crossfeed.testbed.load.writer import WriterReport
 from crossfeed.testbed.record import CommitRecord
@@ -32,6 +33,7 @@ class LoadRates:
     """Changes per second in each table, over all its shards. The defaults suit tests.
 
     The large customer's tier changes every `fanout_interval_seconds`, first after half that time.
+    Likewise, all rates change at once every `rate_card_interval_seconds`.
     `writer_multiplier` gives orders and shipments more writers, to hide the round trip to a remote store.
     """
 
@@ -41,6 +43,7 @@ class LoadRates:
     rates: float = 1
     fanout_interval_seconds: float | None = 4
     writer_multiplier: float = 1
+    rate_card_interval_seconds: float | None = None
 
     def __post_init__(self) -> None:
         for name, value in asdict(self).items():
@@ -78,7 +81,7 @@ class LoadGenerator:
         self._duration_seconds = duration_seconds
         self._progress_path = Path(dataset.directory) / "progress.json"
         self._log_path = Path(dataset.directory) / "writers.log"
-        self._progress = _Progress(0, {name: dataset.size.get_row_count(name) for name in TABLES})
+        self._progress = _Progress(0, {name: dataset.get_row_count(name) for name in TABLES})
         self._writers: list[tuple[str, subprocess.Popen[bytes]]] = []
         self._writers_stopped = threading.Event()
         self._resources = ExitStack()
@@ -93,14 +96,14 @@ class LoadGenerator:
             if exception_type is None:
                 self.stop()
 
-    def start(self) -> None:
-        """Start the writers, and return when their schedules begin."""
+    def start(self, start_time: float = 0.0) -> None:
+        """Start the writers, and return when their schedules begin, not before the Unix `start_time`."""
         if self._progress_path.exists():
             self._progress = msgspec.json.decode(self._progress_path.read_bytes(), type=_Progress)
         with ExitStack() as resources:
-            urls = self._dataset.urls[ORDERS.source]
+            urls = self._dataset.urls.get(ORDERS.source, [])
             readers = [resources.enter_context(closing(WalCommitReader(url))) for url in urls]
-            executor = resources.enter_context(ThreadPoolExecutor(len(readers)))
+            executor = resources.enter_context(ThreadPoolExecutor(len(readers) or 1))
             resources.callback(self._writers_stopped.set)
             self._wal_futures = [
                 executor.submit(self._record_commit_lsns, *item) for item in enumerate(readers)
@@ -119,6 +122,7 @@ class LoadGenerator:
                 self._writers.append((spec.table_name, process.child))
             for table_name, child in self._writers:
                 self._read_line(table_name, child)
+            time.sleep(max(0.0, start_time - time.time()))
             for _, child in self._writers:
                 child.send_signal(signal.SIGUSR1)
             self._resources = resources.pop_all()
@@ -139,7 +143,7 @@ class LoadGenerator:
     def wait_until_finished(self) -> dict[str, TableLoad]:
         """Like `stop`, but first let the writers commit all that is due within `duration_seconds`."""
         if self._loads is None:
-            reports: dict[str, list[WriterReport]] = {name: [] for name in TABLES}
+            reports: dict[str, list[WriterReport]] = {name: [] for name in self._dataset.tables}
             with self._resources:
                 for table_name, child in self._writers:
                     report = msgspec.json.decode(self._read_line(table_name, child), type=WriterReport)
@@ -147,20 +151,27 @@ class LoadGenerator:
                     child.wait()
             for future in self._wal_futures:
                 future.result()
-            key_limits = {name: max(report.next_key for report in reports[name]) for name in TABLES}
+            key_limits = self._progress.key_limits | {
+                name: max(report.next_key for report in reports[name]) for name in reports
+            }
             self._progress_path.write_bytes(
                 msgspec.json.encode(_Progress(self._progress.run_index + 1, key_limits))
             )
-            self._loads = {
-                name: _summarize_reports(getattr(self._rates, name), reports[name]) for name in TABLES
-            }
+            self._loads = {name: _summarize_reports(self._get_rate(name), reports[name]) for name in reports}
         return self._loads
+
+    def _get_rate(self, table_name: str) -> float:
+        return getattr(self._rates, table_name) / self._dataset.key_stride
 
     def _build_writer_specs(self) -> list[WriterSpec]:
         new_key_share = sum(kind.share for kind in ORDERS.change_kinds if kind.operation == "insert")
         specs = []
-        for name in TABLES:
-            rate = getattr(self._rates, name)
+        fanout_intervals = {
+            TIERS.name: None if self._dataset.key_offset else self._rates.fanout_interval_seconds,
+            RATES.name: self._rates.rate_card_interval_seconds,
+        }
+        for name in self._dataset.tables:
+            rate = self._get_rate(name)
             local_writer_count = rate / _CHANGES_PER_WRITER_SECOND.get(name, math.inf)
             writer_count = max(1, math.ceil(local_writer_count * self._rates.writer_multiplier))
             specs += [
@@ -173,9 +184,7 @@ class LoadGenerator:
                     changes_per_second=rate,
                     key_limits=self._progress.key_limits,
                     new_orders_per_second=new_key_share * self._rates.orders,
-                    fanout_interval_seconds=self._rates.fanout_interval_seconds
-                    if name == TIERS.name
-                    else None,
+                    fanout_interval_seconds=fanout_intervals.get(name),
                     duration_seconds=self._duration_seconds,
                     planning_interval_seconds=_PLANNING_INTERVAL_SECONDS * self._rates.writer_multiplier,
                 )

@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -101,7 +101,7 @@ class WriterSchedule:
         transactions = []
         while min(self._due_seconds, self._fanout_due_seconds) < end_seconds:
             if self._fanout_due_seconds <= self._due_seconds:
-                transactions.append(self._plan_fanout())
+                transactions += self._plan_fanout()
                 continue
             planned = [transaction for transaction in self._plan_changes() if transaction.statements]
             change_count = max(1, sum(transaction.change_count for transaction in planned))
@@ -109,16 +109,22 @@ class WriterSchedule:
             transactions += planned
         return transactions
 
-    def _plan_fanout(self) -> PlannedTransaction:
-        shard = self._state.get_shard(LARGE_CUSTOMER_ID)
-        codes = self._state.get_codes(LARGE_CUSTOMER_ID)
-        tier_index = self._table.code_names.index("tier")
-        codes[tier_index] = (codes[tier_index] + 1) % len(TIER_NAMES)
-        statement = PlannedStatement([], [self._write_row(LARGE_CUSTOMER_ID, shard, codes)], ("tier",))
-        transaction = PlannedTransaction(self._fanout_due_seconds, shard, [statement], is_fanout=True)
+    def _plan_fanout(self) -> list[PlannedTransaction]:
+        """Change the large customer's tier, or every rate."""
+        is_tier, column = self._table is TIERS, self._table.code_names[0]
+        rows = defaultdict(list)
+        for key in [LARGE_CUSTOMER_ID] if is_tier else range(self.next_key):
+            if (shard := self._state.get_shard(key)) != ABSENT:
+                codes = self._state.get_codes(key)
+                codes[0] = (codes[0] + 1) % len(TIER_NAMES) if is_tier else codes[0] + 1
+                rows[shard].append(self._write_row(key, shard, codes))
+        due_seconds = self._fanout_due_seconds
         assert self._spec.fanout_interval_seconds is not None
         self._fanout_due_seconds += self._spec.fanout_interval_seconds
-        return transaction
+        return [
+            PlannedTransaction(due_seconds, shard, [PlannedStatement([], images, (column,))], is_fanout=True)
+            for shard, images in rows.items()
+        ]
 
     def _plan_changes(self) -> list[PlannedTransaction]:
         """Plan one transaction, plus the other half of its moves, which a second shard commits."""
@@ -214,10 +220,11 @@ class WriterSchedule:
     def _draw_codes(self) -> list[int]:
         if not self._code_pool:
             order_count = (
-                self._spec.key_limits["orders"] + self._spec.new_orders_per_second * self._due_seconds
+                self._spec.key_limits["orders"] * self._spec.dataset.key_stride
+                + self._spec.new_orders_per_second * self._due_seconds
             )
             ages = self._array_random.exponential(order_count / 50, _CODE_POOL_SIZE)
             order_ids = np.abs(order_count - ages).astype(np.int64)
-            codes = self._table.generate_codes(self._array_random, self._spec.dataset.size, order_ids)
-            self._code_pool = np.column_stack(codes).tolist()
+            codes = self._spec.dataset.generate_codes(self._table, self._array_random, order_ids)
+            self._code_pool = codes.tolist()
         return self._code_pool.pop()

@@ -83,7 +83,7 @@ class Writer:
             for key, codes in rows
         ]
         matrix = np.array(images, np.int64)
-        rows = self._table.render_rows(matrix[:, 2], matrix[:, 3:])
+        rows = self._spec.dataset.render_rows(self._table, matrix[:, 2], matrix[:, 3:])
         row_iterator = iter(rows.to_pylist())
         tokens, commit_times = [], []
         for transaction in transactions:

@@ -27,7 +27,7 @@ class Server(ABC):
 
     `settings` overrides `default_settings`, under the server's own names. Changes to the attribute
     `settings` apply at the next `start`, as do changes to `group_id`, by which a packet filter can tell
-    the server's sockets from others.
+    the server's sockets from others. etcd and MinIO also accept another `host` and `port`.
     """
 
     default_settings: Settings = {}
@@ -40,7 +40,7 @@ class Server(ABC):
         self.log_path = self.directory / "server.log"
         self.settings = {**self.default_settings, **(settings or {})}
         self._reservation = PortReservation()
-        self.port = self._reservation.port
+        self.host, self.port = LOOPBACK_HOST, self._reservation.port
         self._process: GuardedProcess | None = None
 
     @property
@@ -95,6 +95,10 @@ class Server(ABC):
             self._process.kill()
             self._process = None
 
+    def discard(self) -> None:
+        """Stop at once, without saving the data."""
+        self.kill()
+
     def __enter__(self) -> Self:
         self.start()
         return self
@@ -129,7 +133,7 @@ class Server(ABC):
 
     def _probe_http_path(self, path: str) -> bool:
         try:
-            with closing(http.client.HTTPConnection(LOOPBACK_HOST, self.port, timeout=2)) as connection:
+            with closing(http.client.HTTPConnection(self.host, self.port, timeout=2)) as connection:
                 connection.request("GET", path)
                 return connection.getresponse().status == http.HTTPStatus.OK
         except (OSError, http.client.HTTPException):

@@ -6,7 +6,7 @@ from typing import Self
 
 from crossfeed.testbed.servers.base import Server, Settings
 from crossfeed.testbed.servers.binaries import get_executable
-from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
+from crossfeed.testbed.servers.ports import PortReservation, get_bind_host
 
 
 class EtcdMember(Server):
@@ -19,20 +19,24 @@ class EtcdMember(Server):
         super().__init__(directory, settings)
         self.name = directory.name
         self._peer_reservation = PortReservation()
-        self.peer_url = f"http://{LOOPBACK_HOST}:{self._peer_reservation.port}"
+        self.peer_port = self._peer_reservation.port
+
+    @property
+    def peer_url(self) -> str:
+        return f"http://{self.host}:{self.peer_port}"
 
     @property
     def url(self) -> str:
-        return f"etcd://{LOOPBACK_HOST}:{self.port}"
+        return f"etcd://{self.host}:{self.port}"
 
     def _build_command(self) -> Sequence[str | Path]:
-        client_url = f"http://{LOOPBACK_HOST}:{self.port}"
+        bind_host = get_bind_host(self.host)
         settings = {
             "name": self.name,
             "data-dir": self.data_directory,
-            "listen-client-urls": client_url,
-            "advertise-client-urls": client_url,
-            "listen-peer-urls": self.peer_url,
+            "listen-client-urls": f"http://{bind_host}:{self.port}",
+            "advertise-client-urls": f"http://{self.host}:{self.port}",
+            "listen-peer-urls": f"http://{bind_host}:{self.peer_port}",
             "initial-advertise-peer-urls": self.peer_url,
             **self.settings,
         }

@@ -6,7 +6,7 @@ from typing import Any
 
 from crossfeed.testbed.servers.base import Server
 from crossfeed.testbed.servers.binaries import get_executable
-from crossfeed.testbed.servers.ports import LOOPBACK_HOST
+from crossfeed.testbed.servers.ports import get_bind_host
 
 
 class MinioServer(Server):
@@ -27,7 +27,7 @@ class MinioServer(Server):
 
     @property
     def endpoint(self) -> str:
-        return f"http://{LOOPBACK_HOST}:{self.port}"
+        return f"http://{self.host}:{self.port}"
 
     @property
     def options(self) -> dict[str, Any]:
@@ -51,7 +51,7 @@ class MinioServer(Server):
         return options
 
     def _build_command(self) -> Sequence[str | Path]:
-        return [get_executable("minio"), "server", f"--address={LOOPBACK_HOST}:{self.port}", "."]
+        return [get_executable("minio"), "server", f"--address={get_bind_host(self.host)}:{self.port}", "."]
 
     def _probe_readiness(self) -> bool:
         return self._probe_http_path("/minio/health/cluster")

@@ -4,6 +4,7 @@ import random
 import socket
 import weakref
 
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -11,6 +12,11 @@ LOOPBACK_HOST = "127.0.0.1"
 # Below the ephemeral range, so the kernel never assigns one of these ports to another socket.
 _PORT_RANGE = range(12000, 27000)
 _ATTEMPT_COUNT = 1000
+
+
+def get_bind_host(host: str) -> str:
+    """Return the address on which a server listens so that it is reached at this machine's name `host`."""
+    return socket.gethostbyname(host) if Address(host, 0).is_loopback else "0.0.0.0"
 
 
 class PortReservation:

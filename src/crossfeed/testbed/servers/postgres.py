@@ -36,6 +36,10 @@ class PostgresServer(Server):
     def url(self) -> str:
         return f"postgresql://postgres@{LOOPBACK_HOST}:{self.port}/postgres"
 
+    def discard(self) -> None:
+        self.stop_signal = signal.SIGQUIT  # Unlike SIGKILL, an immediate shutdown frees shared memory.
+        self.stop()
+
     def _get_data_path(self) -> str:
         # The working directory is entered before privileges are dropped, and this link reaches it
         # without search permission on its ancestors.

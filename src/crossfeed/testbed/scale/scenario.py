@@ -1,0 +1,178 @@
+"""The description of a run, and the roles that follow from it for each host."""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Literal, NamedTuple, get_args
+
+import msgspec
+
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import ConfigError
+from crossfeed.testbed.freight.tables import TABLES, FreightSize
+from crossfeed.testbed.load.generator import LoadRates
+
+NodeRole = Literal["coordinator", "capture", "worker", "compactor", "query", "gateway"]
+Role = Literal["director", "analysts", "etcd", "bucket", "erp", "tms", "crm", "warehouse", NodeRole]
+Count = Annotated[int, msgspec.Meta(ge=1)]
+
+SOURCE_TABLES = {table.source: table for table in TABLES.values()}
+_OPTIONAL_ROLES = ("analysts", "capture", "query")
+_PORTS_PER_MEMBER = 2
+_VIEW_SQL = """
+SELECT o.order_id, o.customer_id, o.created_at, o.amount,
+       s._id AS shipment_id, s.carrier_id, s.city, t.tier, r.rate
+FROM erp.orders o
+LEFT JOIN tms.shipments s ON s.order_id = o.order_id
+LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id
+LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id
+"""
+
+
+class HostGroup(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The next `host_count` hosts of the list. `roles` has the number of members that each of them runs."""
+
+    roles: dict[Role, Count]
+    host_count: Count = 1
+
+
+class Outage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A period in which `count` nodes of `role` are dead or paused. Times count from the start of the load.
+
+    Attributes:
+        first_index: The first of the nodes. By default they are drawn at random.
+        start_seconds: By default the nodes do not run before `end_seconds`.
+        stagger_seconds: Each node's period is this much later than that of the one before.
+    """
+
+    role: NodeRole
+    count: Count = 1
+    first_index: int | None = None
+    action: Literal["kill", "pause"] = "kill"
+    start_seconds: float = -math.inf
+    end_seconds: float = math.inf
+    stagger_seconds: float = 0.0
+
+
+class Scenario(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A scenario file.
+
+    Attributes:
+        groups: Without the role `capture`, each source shard's host runs its capture.
+        sample_count: How many versions are checked under load. The last version is always checked.
+        start_delay_seconds: The time that hosts get to start their writers, once the view is served.
+        settings: Further keys of the pipeline's configuration, by section.
+    """
+
+    groups: list[HostGroup]
+    size: FreightSize
+    load: LoadRates
+    duration_seconds: Annotated[float, msgspec.Meta(gt=0)]
+    outages: list[Outage] = []
+    analyst_count: int = 0
+    analyst_start_seconds: float = 0.0
+    sample_count: int = 2
+    report_period_seconds: Count = 30
+    start_delay_seconds: float = 10.0
+    seed: int = 1
+    view_sql: str = _VIEW_SQL
+    settings: dict[str, dict[str, int | float | str]] = {}
+
+
+class Member(NamedTuple):
+    """One instance of a role. It may listen on the port of `address`, and on the next one."""
+
+    role: str
+    number: int
+    address: Address
+
+    @property
+    def name(self) -> str:
+        return f"{self.role}-{self.number}"
+
+
+@dataclass(frozen=True)
+class Layout:
+    """The members of each role. Every host publishes its results on `first_port`."""
+
+    scenario: Scenario
+    members: dict[str, list[Member]]
+    first_port: int
+
+    @property
+    def director(self) -> Member:
+        return self.members["director"][0]
+
+    def list_shards(self) -> list[Member]:
+        return [member for source in SOURCE_TABLES for member in self.members[source]]
+
+    def group_by_host(self) -> dict[str, list[Member]]:
+        hosts: dict[str, list[Member]] = {}
+        for members in self.members.values():
+            for member in members:
+                hosts.setdefault(member.address.host, []).append(member)
+        return hosts
+
+    def get_results_address(self, member: Member) -> Address:
+        return Address(member.address.host, self.first_port)
+
+    def list_outages(self, member: Member) -> list[Outage]:
+        """Return the outages of `member`, with its own times."""
+        outages = []
+        for outage_index, outage in enumerate(self.scenario.outages):
+            numbers = list(range(len(self.members[outage.role])))
+            if outage.first_index is None:
+                random.Random(f"{self.scenario.seed}/{outage_index}").shuffle(numbers)
+            numbers = numbers[outage.first_index :][: outage.count]
+            if outage.role == member.role and member.number in numbers:
+                delay = numbers.index(member.number) * outage.stagger_seconds
+                start, end = outage.start_seconds + delay, outage.end_seconds + delay
+                outages.append(msgspec.structs.replace(outage, start_seconds=start, end_seconds=end))
+        return outages
+
+
+def read_scenario(path: Path) -> Scenario:
+    try:
+        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=Scenario)
+    except msgspec.MsgspecError as error:
+        raise ConfigError(f"{path}: {error}") from None
+
+
+def assign_roles(scenario: Scenario, hosts: Sequence[str], first_port: int) -> Layout:
+    """Give the groups their hosts, in order. A host that is listed again takes further roles."""
+    host_roles = [group.roles for group in scenario.groups for _ in range(group.host_count)]
+    if len(hosts) < len(host_roles):
+        raise ConfigError(f"the scenario needs {len(host_roles)} hosts, and the list has {len(hosts)}")
+    layout = Layout(scenario, {role: [] for role in get_args(Role)}, first_port)
+    member_counts: Counter[str] = Counter()
+
+    def add_member(role: str, host: str) -> None:
+        member_counts[host] += 1
+        address = Address(host, first_port + _PORTS_PER_MEMBER * member_counts[host])
+        layout.members[role].append(Member(role, len(layout.members[role]), address))
+
+    for host, roles in zip(hosts, host_roles, strict=False):
+        for role in Counter(roles).elements():
+            add_member(role, host)
+    for shard in [] if layout.members["capture"] else layout.list_shards():
+        add_member("capture", shard.address.host)
+    _check_members(layout)
+    return layout
+
+
+def _check_members(layout: Layout) -> None:
+    scenario = layout.scenario
+    minimums: dict[str, int] = {role: int(role not in _OPTIONAL_ROLES) for role in layout.members}
+    minimums |= {"capture": len(layout.list_shards()), "analysts": min(1, scenario.analyst_count)}
+    for outage in scenario.outages:
+        minimums[outage.role] = max(minimums[outage.role], (outage.first_index or 0) + outage.count)
+    maximums = {source: scenario.size.get_row_count(table.name) for source, table in SOURCE_TABLES.items()}
+    maximums["director"] = 1
+    for role, members in layout.members.items():
+        if len(members) < minimums[role]:
+            raise ConfigError(f"the role {role} has {len(members)} members, and needs {minimums[role]}")
+        if len(members) > maximums.get(role, math.inf):
+            raise ConfigError(f"the role {role} has {len(members)} members, and allows {maximums[role]}")

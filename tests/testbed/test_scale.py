@@ -1,0 +1,83 @@
+"""The test bed for many machines, with loopback addresses as the machines."""
+
+import random
+import re
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.testbed.scale.report import CheckedSample, Measurements, format_checks
+from crossfeed.testbed.scale.scenario import assign_roles, read_scenario
+
+SCENARIO = """
+duration_seconds = 24
+start_delay_seconds = 3
+analyst_count = 20
+size = { orders = 20000, shipments = 6000 }
+load = { orders = 300, shipments = 100, fanout_interval_seconds = 10, rate_card_interval_seconds = 20 }
+settings.cluster = { version_interval_seconds = 0.5, overlay_threshold_rows = 1000 }
+groups = [
+    { roles = { director = 1, etcd = 1, coordinator = 1, compactor = 1, gateway = 1, analysts = 1 } },
+    { host_count = 2, roles = { erp = 1, tms = 1, bucket = 1, worker = 1 } },
+    { roles = { crm = 1, warehouse = 1 } },
+]
+outages = [{ role = "worker", count = 2, start_seconds = 2, end_seconds = 3, stagger_seconds = 12 }]
+"""
+SCENARIO_PATHS = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))
+
+
+def test_sharded_run_is_exact_through_a_rolling_restart(tmp_path):
+    network = f"127.{random.SystemRandom().randrange(8, 255)}.{random.SystemRandom().randrange(255)}"
+    hosts = [f"{network}.{index}" for index in (1, 1, 2, 2)]
+    (tmp_path / "hosts.txt").write_text("\r\n".join(hosts))
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    command = [sys.executable, "-m", "crossfeed.testbed.scale", "scenario.toml", "hosts.txt"]
+    with ExitStack() as resources:
+        processes = []
+        for host in sorted(set(hosts)):
+            process = subprocess.Popen(
+                [*command, host, f"--host={host}"], cwd=tmp_path, stdout=subprocess.PIPE, text=True
+            )
+            processes.append(resources.enter_context(process))
+            resources.callback(process.terminate)
+        report, _ = processes[0].communicate(timeout=600)
+        assert [process.wait(60) for process in processes] == [0, 0], report
+    assert "3 of 3 samples are exact" in report
+    assert "Failed queries: 0" in report
+    assert re.search(r"\| bucket \| 2 \|.* PutObject", report)
+    assert all(any(path.rglob("builds/*/*")) for path in tmp_path.glob("*/bucket-*"))
+
+
+@pytest.mark.parametrize("path", SCENARIO_PATHS, ids=lambda path: path.stem)
+def test_every_member_of_a_scenario_has_its_own_address(path):
+    layout = assign_roles(read_scenario(path), [f"host{index}" for index in range(1000)], 7400)
+    addresses = [member.address for members in layout.members.values() for member in members]
+    assert len(set(addresses)) == len(addresses)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("host_count = 2", "host_count = 3", "needs 5 hosts, and the list has 4"),
+        ("etcd = 1, ", "", "the role etcd has 0 members"),
+        ('"worker", count = 2', '"worker", count = 3', "the role worker has 2 members, and needs 3"),
+        ("analyst_count", "analysts", "unknown field `analysts`"),
+    ],
+)
+def test_invalid_scenario_is_refused(tmp_path, old, new, message):
+    (tmp_path / "scenario.toml").write_text(SCENARIO.replace(old, new))
+    with pytest.raises(ConfigError, match=message):
+        assign_roles(read_scenario(tmp_path / "scenario.toml"), list("abcd"), 7400)
+
+
+@pytest.mark.parametrize(
+    ("expected", "sample_count", "has_passed"), [((5, 77), 1, True), ((5, 78), 1, False), ((5, 77), 2, False)]
+)
+def test_run_fails_unless_every_planned_sample_is_exact(expected, sample_count, has_passed):
+    measurements = Measurements(0, 0, 0, {}, {}, {}, {}, {}, [])
+    checks = [CheckedSample(1, (5, 77), expected)]
+    assert format_checks(measurements, checks, sample_count, [])[1] == has_passed
