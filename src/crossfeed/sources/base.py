@@ -46,7 +46,7 @@ from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.checksums import TableChecksums
 from crossfeed.sources.metering import EgressMeter
-from crossfeed.sources.rate_limit import RateLimiter
+from crossfeed.sources.rate_limit import RateLimiter, ResultT, retry_throttled
 
 ConfigT = TypeVar("ConfigT", bound=BaseSourceConfig)
 
@@ -219,8 +219,8 @@ class ShardContext(Generic[ConfigT]):
     Attributes:
         pipeline_id: 12 hex digits that are unique to the pipeline's storage. Use them in the names of
             objects created in the source.
-        rate_limiter: Acquire it before each request to the source.
-        meter: Add each request and the bytes of its reply to it.
+        rate_limiter: The query budget, which `send_request` and `charge_requests` keep.
+        meter: Has each request and the bytes of its reply. The caller of a method sets their cause.
     """
 
     source_name: str
@@ -239,6 +239,24 @@ class ShardContext(Generic[ConfigT]):
         """The shard's name in messages."""
         suffix = f" shard {self.shard}" if len(self.config.urls) > 1 else ""
         return f"source {self.source_name!r}{suffix}"
+
+    def send_request(self, request: Callable[[], ResultT]) -> ResultT:
+        """Call `request` within the query budget, and again while it raises `ThrottledError`."""
+
+        def send_once() -> ResultT:
+            self.charge_requests()
+            return request()
+
+        return retry_throttled(send_once)
+
+    def charge_requests(self, request_count: int = 1) -> None:
+        """Wait for the query budget, and count the requests."""
+        self.rate_limiter.acquire(request_count)
+        self.meter.add("log", query_count=request_count)
+
+    def record_bytes(self, byte_count: int) -> None:
+        """Count bytes from the source."""
+        self.meter.add("log", source_byte_count=byte_count)
 
 
 class Source(ABC, Generic[ConfigT]):

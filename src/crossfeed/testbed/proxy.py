@@ -1,4 +1,4 @@
-"""A TCP proxy that counts, delays and cuts the traffic between clients and one loopback server."""
+"""A TCP proxy that counts, limits, delays and cuts the traffic between clients and one loopback server."""
 
 import json
 import socket
@@ -7,8 +7,11 @@ import threading
 from typing import Any, Literal, NamedTuple, Self
 from urllib.parse import urlsplit
 
+import msgspec
+
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError
+from crossfeed.testbed.limits import Protocol, QueryLimits, RequestCounts
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
 from crossfeed.testbed.servers.process import GuardedProcess
 
@@ -24,10 +27,13 @@ class Proxy:
     """Forwards connections from `port` to `server_port`, in a child process with its own GIL.
 
     It listens on a free loopback port unless `listen_address` is given. Methods are thread-safe, and
-    return after they have taken effect.
+    return after they have taken effect. It can refuse requests only if it knows the server's `protocol`.
     """
 
-    def __init__(self, server_port: int, listen_address: Address | None = None) -> None:
+    def __init__(
+        self, server_port: int, listen_address: Address | None = None, protocol: Protocol = "other"
+    ) -> None:
+        self._protocol = protocol
         self.server_port = server_port
         self._reservation = PortReservation()
         self.host, self.port = listen_address or (LOOPBACK_HOST, self._reservation.port)
@@ -37,7 +43,7 @@ class Proxy:
         control_socket, child_socket = socket.socketpair()
         with control_socket, child_socket, socket.create_server((self.host, self.port)) as listener:
             descriptors = [child_socket.fileno(), listener.fileno()]
-            arguments = map(str, [*descriptors, self.server_port])
+            arguments = map(str, [*descriptors, self.server_port, self._protocol])
             self._process = GuardedProcess(
                 [sys.executable, "-P", "-m", "crossfeed.testbed.relay", *arguments], pass_fds=descriptors
             )
@@ -61,6 +67,18 @@ class Proxy:
 
     def get_byte_counts(self) -> ByteCounts:
         return ByteCounts(*self._call_relay("get_byte_counts"))
+
+    def get_request_counts(self) -> RequestCounts:
+        return RequestCounts(**self._call_relay("get_request_counts"))
+
+    def set_limits(self, limits: QueryLimits) -> None:
+        """Enforce `limits`, and reset the request counts."""
+        supported = QueryLimits(
+            max_connections=limits.max_connections, latency_seconds=limits.latency_seconds
+        )
+        if self._protocol == "other" and limits != supported:
+            raise ValueError(f"protocol 'other' supports only max_connections and latency_seconds: {limits}")
+        self._call_relay("set_limits", msgspec.to_builtins(limits))
 
     def set_delay(self, seconds: float, *, log_only: bool = False) -> None:
         """Deliver the server's bytes `seconds` after they arrived, including bytes already queued.

@@ -1,4 +1,4 @@
-"""The child process of `Proxy`: `python -m crossfeed.testbed.relay CONTROL_FD LISTENER_FD SERVER_PORT`.
+"""The child process of `Proxy`: its arguments are `CONTROL_FD LISTENER_FD SERVER_PORT PROTOCOL`.
 
 Everything that a socket receives, including its end of stream, passes through one FIFO queue, so no
 change of delay or cut mode reorders or drops bytes. Memory is bounded because a socket is not read
@@ -14,7 +14,11 @@ import struct
 import sys
 import time
 from collections import deque
+from typing import Any, cast
 
+import msgspec
+
+from crossfeed.testbed.limits import Limiter, Protocol, QueryLimits, RequestGate
 from crossfeed.testbed.log_traffic import LogTrafficDetector
 
 _MAX_QUEUED_BYTES = 64 << 20
@@ -29,8 +33,9 @@ class _StreamEnd(enum.Enum):
 class _Relay:
     """The state that all connections share. `Proxy` calls the public methods by name."""
 
-    def __init__(self, server_port: int) -> None:
+    def __init__(self, server_port: int, protocol: Protocol) -> None:
         self.server_port = server_port
+        self.limiter = Limiter(protocol)
         self.delay_seconds = 0.0
         self.log_only = False
         self.cut_mode: str | None = None
@@ -41,6 +46,13 @@ class _Relay:
 
     def get_byte_counts(self) -> tuple[int, int]:
         return self.bytes_to_server, self.bytes_from_server
+
+    def get_request_counts(self) -> dict[str, Any]:
+        return msgspec.to_builtins(self.limiter.counts)
+
+    def set_limits(self, limits: dict[str, Any]) -> None:
+        self.limiter.set_limits(QueryLimits(**limits))
+        self._update_endpoints()
 
     def set_delay(self, seconds: float, log_only: bool) -> None:
         self.delay_seconds, self.log_only = seconds, log_only
@@ -171,7 +183,10 @@ class _Endpoint(asyncio.Protocol):
 
 
 class _ServerEndpoint(_Endpoint):
+    gate: RequestGate
+
     def data_received(self, data: bytes) -> None:
+        self.gate.record_reply()
         self.detector.observe_response(data)
         super().data_received(data)
 
@@ -183,17 +198,35 @@ class _ServerEndpoint(_Endpoint):
 
 
 class _ClientEndpoint(_Endpoint):
+    peer: _ServerEndpoint
+
     def __init__(self, relay: _Relay) -> None:
         super().__init__(relay, LogTrafficDetector(relay.change_stream_cursor_ids))
         self.peer = _ServerEndpoint(relay, self.detector)
         self.peer.peer = self
         self._connect_task: asyncio.Task[None] | None = None
+        self._gate = relay.limiter.open_gate()
+        if self._gate:
+            self.peer.gate = self._gate
 
     def data_received(self, data: bytes) -> None:
-        self.detector.observe_request(data)
-        super().data_received(data)
+        for decision in self.peer.gate.check_requests(data, self.detector.is_log):
+            if decision.is_refusal:
+                self.detector.is_log = False
+                self.peer.data_received(decision.data)
+            else:
+                self.detector.observe_request(decision.data)
+                super().data_received(decision.data)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        if self._gate:
+            self._gate.close()
+        super().connection_lost(error)
 
     def apply_relay_state(self) -> None:
+        if not self._gate:
+            self.reset_connection()
+            return
         if self._connect_task is None and self.relay.cut_mode is None:
             self._connect_task = asyncio.create_task(self._connect_to_server())
         super().apply_relay_state()
@@ -206,14 +239,13 @@ class _ClientEndpoint(_Endpoint):
             self.reset_connection()
 
     def _get_delay(self) -> float:
-        return 0
+        return self.relay.limiter.limits.latency_seconds
 
     def _count_bytes(self, byte_count: int) -> None:
         self.relay.bytes_to_server += byte_count
 
 
-async def _run_relay(control_descriptor: int, listener_descriptor: int, server_port: int) -> None:
-    relay = _Relay(server_port)
+async def _run_relay(control_descriptor: int, listener_descriptor: int, relay: _Relay) -> None:
     listener = socket.socket(fileno=listener_descriptor)
     await asyncio.get_running_loop().create_server(
         lambda: _ClientEndpoint(relay), sock=listener, backlog=1024
@@ -225,4 +257,6 @@ async def _run_relay(control_descriptor: int, listener_descriptor: int, server_p
 
 
 if __name__ == "__main__":
-    asyncio.run(_run_relay(*map(int, sys.argv[1:])))
+    asyncio.run(
+        _run_relay(int(sys.argv[1]), int(sys.argv[2]), _Relay(int(sys.argv[3]), cast(Protocol, sys.argv[4])))
+    )

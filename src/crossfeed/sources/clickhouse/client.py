@@ -2,7 +2,7 @@
 
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, BinaryIO, cast
 from urllib.parse import parse_qsl, unquote, urlsplit
@@ -15,6 +15,7 @@ from urllib3.exceptions import HTTPError
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.sources.base import ShardContext
+from crossfeed.sources.rate_limit import ResultT, ThrottledError
 
 _QUERY_SETTINGS = {
     # Reads ReplacingMergeTree and the other merging engines as if all parts were merged.
@@ -60,6 +61,7 @@ _URL_HINT = (
 )
 _CREDENTIALS_HINT = "Correct the user name and password in urls."
 _SETTINGS_HINT = "Use a recent ClickHouse release, and a user whose readonly setting is 0 or 2."
+_TOO_MANY_SIMULTANEOUS_QUERIES = 202
 _HINTS_BY_ERROR_CODE = {
     81: "Correct the database name in urls.",
     115: _SETTINGS_HINT,
@@ -78,11 +80,11 @@ class Client:
 
     def __init__(self, context: ShardContext[ClickHouseConfig]) -> None:
         self.label = context.label
-        self._rate_limiter = context.rate_limiter
+        self._context = context
         options = _parse_url(context.url, self.label)
-        self._rate_limiter.acquire()
-        with self._translate_errors():
-            self._client = clickhouse_connect.get_client(**(_CLIENT_OPTIONS | options))
+        self._client = self._send_request(
+            lambda: clickhouse_connect.get_client(**(_CLIENT_OPTIONS | options))
+        )
         self._check_settings()
 
     def close(self) -> None:
@@ -96,12 +98,12 @@ class Client:
     @contextmanager
     def spool_result(self, query: str) -> Iterator[pa.ipc.RecordBatchFileReader]:
         """Download a result to a temporary file, so that a slow consumer does not hold up the server."""
-        self._rate_limiter.acquire()
         with tempfile.TemporaryFile(prefix="crossfeed-clickhouse-") as file:
             settings = {**_QUERY_SETTINGS, "wait_end_of_query": 1}
-            with self._translate_errors(), self._client.raw_stream(query, None, settings, "Arrow") as body:
+            body = self._send_request(lambda: self._client.raw_stream(query, None, settings, "Arrow"))
+            with self._translate_errors(), body:
                 while data := cast(BinaryIO, body).read(1 << 20):
-                    file.write(data)
+                    self._context.record_bytes(file.write(data))
             try:
                 # Only a complete result has the footer.
                 result = pa.ipc.open_file(file)
@@ -112,6 +114,9 @@ class Client:
                     f"{self.label}: a query result is incomplete. It ends: {tail!r}"
                 ) from None
             yield result
+
+    def _send_request(self, request: Callable[[], ResultT]) -> ResultT:
+        return self._context.send_request(self._translate_errors()(request))
 
     def _check_settings(self) -> None:
         """Refuse a server that cannot apply a setting, which the driver might otherwise omit."""
@@ -128,7 +133,10 @@ class Client:
             yield
         except (ClickHouseError, HTTPError, OSError) as error:
             message = f"{self.label}: {str(error)[:1000]}"
-            if hint := _HINTS_BY_ERROR_CODE.get(getattr(error, "code", None) or 0):
+            code = getattr(error, "code", None) or 0
+            if code == _TOO_MANY_SIMULTANEOUS_QUERIES:
+                raise ThrottledError(message) from None
+            if hint := _HINTS_BY_ERROR_CODE.get(code):
                 raise ConfigError(message, hint) from None
             if isinstance(error, ProgrammingError):
                 raise ConfigError(message, _URL_HINT) from None

@@ -2,7 +2,7 @@
 
 import hashlib
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
@@ -20,10 +20,12 @@ from pyarrow.fs import FileSelector, FileType
 from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import ShardContext
+from crossfeed.sources.rate_limit import ResultT, ThrottledError
 
 _DEFAULT_CLIENT_OPTIONS = {"connect_timeout": "5s", "read_timeout": "5s", "timeout": "5m", "max_retries": "1"}
 _FINGERPRINT_BYTE_COUNT = 512
 _ACCESS_DENIED_PATTERN = re.compile(r"403 Forbidden|401 Unauthorized|Permission denied|necessary privileges")
+_THROTTLING_PATTERN = re.compile(r"503 Service Unavailable|429 Too Many Requests|<Code>SlowDown")
 _INVALID_OPTION_PATTERN = re.compile(r"Generic Config error|URL scheme is not allowed")
 _UNDECODABLE_LOG_PATTERN = re.compile(r"Kernel error: (Unsupported|Json error)")
 _ANSI_ESCAPE_PATTERN = re.compile(r"\x1b\[[\d;]*m")
@@ -37,7 +39,7 @@ class TableDirectory:
         self.label = f"{context.label}: table {name!r}"
         self.parent_url = context.url.rstrip("/") or "/"
         self.url = f"{self.parent_url}/{name}"
-        self.rate_limiter = context.rate_limiter
+        self.context = context
         self._configured_options = context.config.storage_options
         configured_keys = {key.lower().removeprefix("aws_") for key in self._configured_options}
         self._options = self._configured_options | {
@@ -54,16 +56,28 @@ class TableDirectory:
             raise FileNotFoundError(f"directory {url} does not exist")
         return DeltaStorageHandler(url, self._options)
 
+    def send_request(self, request: Callable[[], ResultT]) -> ResultT:
+        """Call the library within the query budget, and again while the store throttles it."""
+
+        def detect_throttling() -> ResultT:
+            try:
+                return request()
+            except (OSError, DeltaError) as error:
+                if _THROTTLING_PATTERN.search(text := self._format_error(error)):
+                    raise ThrottledError(f"{self.label}: the store is throttling requests: {text}") from None
+                raise
+
+        return self.context.send_request(detect_throttling)
+
     def list_siblings(self) -> list[str]:
         """Return the names of all directories under the shard's URL."""
-        self.rate_limiter.acquire()
-        entries = self._create_handler(self.parent_url).get_file_info_selector(FileSelector(""))
+        handler = self._create_handler(self.parent_url)
+        entries = self.send_request(lambda: handler.get_file_info_selector(FileSelector("")))
         return sorted(entry.base_name for entry in entries if entry.type == FileType.Directory)
 
     def load_table(self, version: int | None = None) -> DeltaTable:
         """Load the table at `version`, or at its head."""
-        self.rate_limiter.acquire()
-        return DeltaTable(self.url, version, self._options)
+        return self.send_request(lambda: DeltaTable(self.url, version, self._options))
 
     def open_file(self, uri: str) -> pa.PythonFile:
         """Open a file that the log names by `uri`."""
@@ -73,8 +87,8 @@ class TableDirectory:
                 f"{self.label} refers to the file {path} by an absolute path, as a shallow clone does",
                 "Capture the original table, or a deep clone of it.",
             )
-        self.rate_limiter.acquire()
-        return pa.PythonFile(_RateLimitedFile(self._handler.open_input_file(path), self), "r")
+        file = self.send_request(lambda: self._handler.open_input_file(path))
+        return pa.PythonFile(_RateLimitedFile(file, self), "r")
 
     def open_commit(self, version: int) -> pa.PythonFile:
         return self.open_file(f"_delta_log/{version:020}.json")
@@ -156,11 +170,12 @@ class _RateLimitedFile:
 
     def __init__(self, file: pa.PythonFile, directory: TableDirectory) -> None:
         self._file = file
-        self._rate_limiter = directory.rate_limiter
+        self._directory = directory
 
     def read(self, byte_count: int | None = None) -> bytes:
-        self._rate_limiter.acquire()
-        return self._file.read(byte_count)
+        data = self._directory.send_request(lambda: self._file.read(byte_count))
+        self._directory.context.record_bytes(len(data))
+        return data
 
     def __getattr__(self, name: str) -> Any:
         if name == "read_buffer":

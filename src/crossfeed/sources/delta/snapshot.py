@@ -81,7 +81,7 @@ class Snapshot:
         check_column_types(label, table, {n: c.sql_type for n, c in self.columns.items()}, error_type)
 
     def estimate_row_count(self) -> int:
-        return self._delta_table.count()
+        return self.directory.send_request(self._delta_table.count)
 
     def list_files(
         self, integer_ranges: Mapping[str, tuple[int, int]] | None = None
@@ -91,7 +91,7 @@ class Snapshot:
         A file is omitted if its statistics put a column outside that column's inclusive range in
         `integer_ranges`. Only integer statistics are used, because writers truncate or round the others.
         """
-        actions = pa.table(self._delta_table.get_add_actions())
+        actions = pa.table(self.directory.send_request(self._delta_table.get_add_actions))
         is_excluded = np.zeros(actions.num_rows, np.bool_)
         for name, (low, high) in (integer_ranges or {}).items():
             for statistic, compare, bound in (("min", pc.greater, high), ("max", pc.less, low)):

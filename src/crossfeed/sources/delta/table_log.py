@@ -1,6 +1,7 @@
 """The log of one Delta table, and the checks that it continues from a stored cursor."""
 
 from collections.abc import Iterator
+from functools import partial
 
 import msgspec
 from deltalake import DeltaTable
@@ -76,8 +77,7 @@ class TableLog:
         if self._delta_table is None:
             self._delta_table = self.directory.load_table(version)
         else:
-            self.directory.rate_limiter.acquire()
-            self._delta_table.load_as_version(version)
+            self.directory.send_request(partial(self._delta_table.load_as_version, version))
         snapshot = Snapshot(self.directory, self._delta_table)
         if self.cursor and snapshot.table_id != self.cursor.table_id:
             raise self._build_replaced_error(f"its id is {snapshot.table_id}, not {self.cursor.table_id}")

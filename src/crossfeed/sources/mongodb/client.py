@@ -3,10 +3,11 @@
 A cluster time is an integer here: seconds in the high 32 bits, the increment in the low 32.
 """
 
+import re
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, Self
 
 import pymongo
@@ -21,12 +22,14 @@ from pymongo.errors import (
     ServerSelectionTimeoutError,
 )
 from pymongo.server_description import ServerDescription
+from pymongo.synchronous.pool import Connection, Pool
 
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.mongodb import raw_bson
 from crossfeed.sources.mongodb.raw_bson import RawValues
+from crossfeed.sources.rate_limit import ThrottledError
 
 TIMEOUT_MS = 10_000
 
@@ -34,6 +37,7 @@ _RAW_OPTIONS = CodecOptions(document_class=RawBSONDocument)
 _CLIENT_OPTIONS: dict[str, Any] = {
     "appname": "crossfeed",
     "compressors": "zstd",
+    "maxAdaptiveRetries": 0,  # The driver's own retries would bypass the query budget.
     "serverSelectionTimeoutMS": 5_000,
     # A getMore sends nothing while it scans oplog entries that the filter drops, so its own timeout must be
     # long. The driver's monitor detects a silent server instead, and interrupts the requests in progress.
@@ -51,6 +55,7 @@ _STALE_CHUNK_HISTORY = 250
 _CHANGE_STREAM_FATAL_ERROR = 280
 _CHANGE_STREAM_HISTORY_LOST = 286
 _BSON_OBJECT_TOO_LARGE = 10334
+_TOO_MANY_REQUESTS = 16500  # Azure Cosmos DB's code. MongoDB's own rate limiter labels its errors instead.
 
 
 class CommandError(TransientError):
@@ -86,17 +91,39 @@ def format_cluster_time(cluster_time: int) -> str:
     return f"{seconds}.{increment}"
 
 
+class _MeteredPool(Pool):
+    """Counts the bytes that connections receive. The driver's listeners see only decompressed replies."""
+
+    def __init__(self, context: ShardContext[MongoConfig], *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._record_bytes = context.record_bytes
+
+    def connect(self, handler: Any = None) -> Connection:
+        connection: Any = super().connect(handler)
+        receive_into = connection.conn.recv_into
+
+        def receive_and_count(buffer: memoryview) -> int:
+            self._record_bytes(byte_count := receive_into(buffer))
+            return byte_count
+
+        connection.conn.recv_into = receive_and_count
+        return connection
+
+
 class Client:
     """The database that a shard's URL names. Thread-safe."""
 
     def __init__(self, context: ShardContext[MongoConfig]) -> None:
         self.label = context.label
         self.config = context.config
-        self._rate_limiter = context.rate_limiter
+        self._context = context
         self._router_address: tuple[str, int | None] | None = None
         try:
             self._client: pymongo.MongoClient[Any] = pymongo.MongoClient(
-                context.url, server_selector=self._select_server, **_CLIENT_OPTIONS
+                context.url,
+                server_selector=self._select_server,
+                _pool_class=partial(_MeteredPool, context),
+                **_CLIENT_OPTIONS,
             )
         except OSError as error:
             raise ConfigError(f"{self.label}: cannot read a file that the URL names: {error}") from None
@@ -144,10 +171,13 @@ class Client:
         self, command: dict[str, Any], session: ClientSession | None = None, database_name: str | None = None
     ) -> RawBSONDocument:
         """Run `command` in `database_name`, which defaults to the URL's database."""
-        self._rate_limiter.acquire()
         database = self._client[database_name or self.database_name]
-        with self._translate_errors(database.name):
-            return database.command(command, codec_options=_RAW_OPTIONS, session=session)
+
+        def send_command() -> RawBSONDocument:
+            with self._translate_errors(database.name):
+                return database.command(command, codec_options=_RAW_OPTIONS, session=session)
+
+        return self._context.send_request(send_command)
 
     def start_session(self) -> ClientSession:
         with self._translate_errors(self.database_name):
@@ -216,6 +246,12 @@ class Client:
 
     def _translate_failure(self, error: OperationFailure, database_name: str) -> CrossfeedError:
         reason = (error.details or {}).get("errmsg", "")
+        is_overloaded = all(map(error.has_error_label, ["SystemOverloadedError", "RetryableError"]))
+        if is_overloaded or error.code == _TOO_MANY_REQUESTS:
+            delay = re.search(r"RetryAfterMs=(\d+)", reason)
+            return ThrottledError(
+                f"{self.label} is throttling requests: {reason}", int(delay[1]) / 1000 if delay else 0
+            )
         if error.code == _AUTHENTICATION_FAILED:
             return ConfigError(
                 f"{self.label}: authentication failed",

@@ -88,7 +88,7 @@ class Connection:
     def __init__(self, context: ShardContext) -> None:
         self.endpoint = endpoint = parse_url(context.url, context.label)
         self.label = f"{context.label} ({endpoint.host}:{endpoint.port})"
-        self._rate_limiter = context.rate_limiter
+        self._context = context
         self._reader = hiredis.Reader()
         with self._translate_errors():
             self._socket = socket.create_connection((endpoint.host, endpoint.port), _TIMEOUT_SECONDS)
@@ -116,7 +116,7 @@ class Connection:
 
     def execute_pipeline(self, requests: Sequence[Request]) -> list[Any]:
         """Return the replies to `requests`, error replies included, in one round trip."""
-        self._rate_limiter.acquire()
+        self._context.charge_requests()
         replies: list[Any] = []
         try:
             self.send(requests)
@@ -147,6 +147,7 @@ class Connection:
                 return b""
             if not data:
                 raise ConnectionError("the server closed the connection")
+            self._context.record_bytes(len(data))
             return data
 
     def parse(self, data: bytes) -> list[Any]:

@@ -6,19 +6,22 @@ import tempfile
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
+from urllib.parse import urlencode
 
 import psycopg
+import pymongo
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.testbed.freight.dataset import Dataset
 from crossfeed.testbed.freight.loader import load_dataset
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
+from crossfeed.testbed.limits import DOCUMENT_STORE_LIMITS, Protocol, QueryLimits, RequestCounts
 from crossfeed.testbed.load.generator import LoadGenerator, LoadRates
 from crossfeed.testbed.oracle import Oracle
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.record import CommitRecord
-from crossfeed.testbed.servers import MongoServer, PostgresServer, Server, ValkeyServer
+from crossfeed.testbed.servers import MinioServer, MongoServer, PostgresServer, Server, ValkeyServer
 
 FREIGHT_VIEW_NAME = "freight"
 FREIGHT_VIEW_SQL = """
@@ -29,15 +32,22 @@ LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id
 LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id
 """
 
+DEFAULT_LIMITS = {
+    "erp": QueryLimits(max_connections=100),
+    "tms": DOCUMENT_STORE_LIMITS,
+    "crm": QueryLimits(max_connections=100),
+}
+_PROTOCOLS: dict[str, Protocol] = {"tms": "mongodb", "warehouse": "s3"}
+_DEFAULT_SOURCE_SETTINGS = {"tms": {"max_queries_per_second": DOCUMENT_STORE_LIMITS.queries_per_second}}
+
 _CONFIG_TEMPLATE = """\
 [sources.erp]
 type = "postgres"
-urls = {erp}
+{erp}
 
 [sources.tms]
 type = "mongodb"
-urls = {tms}
-max_queries_per_second = 2000
+{tms}
 
 [sources.tms.tables.shipments.columns]
 order_id = "BIGINT"
@@ -48,7 +58,7 @@ scan_count = {{ path = "tracking.scan_count", type = "BIGINT" }}
 
 [sources.crm]
 type = "valkey"
-urls = {crm}
+{crm}
 
 [sources.crm.tables.tiers]
 key_pattern = "tier:{{customer_id}}"
@@ -56,7 +66,7 @@ columns = {{ customer_id = "BIGINT", tier = "VARCHAR", credit_limit = "BIGINT" }
 
 [sources.warehouse]
 type = "delta"
-urls = {warehouse}
+{warehouse}
 
 [sources.warehouse.tables.rates]
 primary_key = ["carrier_id"]
@@ -70,11 +80,16 @@ class FreightEnvironment:
         shard_counts: By source name: `erp`, `tms`, `crm` or `warehouse`. The default is 1.
         extra_views: SQL by view name. A view may read the views before it.
         parent_directory: Where to create `directory`.
+        limits: What each shard's proxy enforces, by source name, in place of `DEFAULT_LIMITS`. With an
+            entry for `warehouse`, all its shards are in one MinIO server instead of in directories.
+        source_settings: Further keys of the configuration's `[sources.NAME]`, by source name.
+        mongo_history_seconds: The servers' `minSnapshotHistoryWindowInSeconds`, if not the default.
+        has_order_id_index: Whether `shipments.order_id` has an index.
 
     Attributes:
         servers: The servers of each networked source, by source name and shard index.
         proxies: The proxy of each server. The configuration uses them, and the load generator does not.
-        views: SQL by view name. After a change, call `write_config`.
+        views: SQL by view name. After a change to it or to `source_settings`, call `write_config`.
     """
 
     def __init__(
@@ -86,6 +101,10 @@ class FreightEnvironment:
         seed: int = 1,
         parent_directory: Path | None = None,
         report_progress: Callable[[str], None] = lambda message: None,
+        limits: Mapping[str, QueryLimits] | None = None,
+        source_settings: Mapping[str, Mapping[str, Any]] | None = None,
+        mongo_history_seconds: int | None = None,
+        has_order_id_index: bool = False,
     ) -> None:
         self.size = size or FreightSize()
         self.shard_counts = {table.source: 1 for table in TABLES.values()} | dict(shard_counts or {})
@@ -97,6 +116,12 @@ class FreightEnvironment:
         self.views = {FREIGHT_VIEW_NAME: FREIGHT_VIEW_SQL, **(extra_views or {})}
         self.servers: dict[str, list[Server]] = {}
         self.proxies: dict[str, list[Proxy]] = {}
+        self.source_settings = {
+            name: dict((source_settings or {}).get(name, {})) for name in self.shard_counts
+        }
+        self._limits = DEFAULT_LIMITS | dict(limits or {})
+        self._mongo_history_seconds = mongo_history_seconds
+        self._has_order_id_index = has_order_id_index
         self._seed = seed
         self._parent_directory = parent_directory
         self._report_progress = report_progress
@@ -111,6 +136,7 @@ class FreightEnvironment:
             self.dataset = Dataset(str(self.directory), self._seed, self.size, self._create_databases())
             self.record = CommitRecord(self.dataset.record_directory)
             load_dataset(self.dataset, self._report_progress)
+            self._configure_mongo_servers()
             self.write_config()
             self._resources = resources.pop_all()
         return self
@@ -121,11 +147,22 @@ class FreightEnvironment:
     def write_config(self, extra_toml: str = "") -> None:
         """Write `config_path`, with `extra_toml` at its end."""
         urls = dict(self.dataset.urls)
+        settings = dict(self.source_settings)
         for source, proxies in self.proxies.items():
-            urls[source] = list(map(Proxy.rewrite_url, proxies, urls[source]))
+            if source == "warehouse":
+                urls[source] = [url.partition("?")[0] for url in urls[source]]
+                options = self._build_storage_options()
+                options["endpoint"] = proxies[0].rewrite_url(options["endpoint"])
+                settings[source] = {"storage_options": options} | settings[source]
+            else:
+                urls[source] = list(map(Proxy.rewrite_url, proxies, urls[source]))
         storage = f"[storage]\nurl = {_format_toml(str(self.storage_directory))}\n"
-        text = f"{storage}\n{format_sources_and_views(urls, self.views)}\n{extra_toml}"
+        text = f"{storage}\n{format_sources_and_views(urls, self.views, settings)}\n{extra_toml}"
         self.config_path.write_text(text, encoding="utf-8")
+
+    def get_request_counts(self, source: str) -> list[RequestCounts]:
+        """Return what the pipeline has asked of each of the source's servers, and what was refused."""
+        return [proxy.get_request_counts() for proxy in self.proxies[source]]
 
     def create_load(
         self, rates: LoadRates | None = None, duration_seconds: float | None = None
@@ -145,9 +182,15 @@ class FreightEnvironment:
             for server in self.servers[source]:
                 resources.callback(_discard_server, server)
                 server.launch()
+        if "warehouse" in self._limits:
+            self.servers["warehouse"] = [resources.enter_context(MinioServer(self.directory / "warehouse"))]
         for source, servers in self.servers.items():
-            self.proxies[source] = [resources.enter_context(Proxy(server.port)) for server in servers]
-            for server in servers:
+            protocol = _PROTOCOLS.get(source, "other")
+            self.proxies[source] = [
+                resources.enter_context(Proxy(server.port, protocol=protocol)) for server in servers
+            ]
+            for server, proxy in zip(servers, self.proxies[source], strict=True):
+                proxy.set_limits(self._limits[source])
                 server.wait_until_ready()
 
     def _build_server(self, source: str, shard: int) -> Server:
@@ -164,12 +207,45 @@ class FreightEnvironment:
         urls["erp"] = [f"{url.rpartition('/')[0]}/erp" for url in urls["erp"]]
         shards = range(self.shard_counts["warehouse"])
         urls["warehouse"] = [str(self.directory / f"warehouse-{shard}") for shard in shards]
+        if "warehouse" in self.servers:
+            bucket_url, query = self.servers["warehouse"][0].url, urlencode(self._build_storage_options())
+            urls["warehouse"] = [f"{bucket_url}/warehouse-{shard}?{query}" for shard in shards]
         return urls
 
+    def _build_storage_options(self) -> dict[str, str]:
+        [server] = self.servers["warehouse"]
+        assert isinstance(server, MinioServer)
+        options = {name: value for name, value in server.options.items() if isinstance(value, str)}
+        return options | {"allow_http": "true"}
 
-def format_sources_and_views(urls: Mapping[str, list[str]], views: Mapping[str, str]) -> str:
-    """Return these sections of a configuration file. `urls` are by source, and `views` is SQL by name."""
-    text = _CONFIG_TEMPLATE.format_map({name: _format_toml(value) for name, value in urls.items()})
+    def _configure_mongo_servers(self) -> None:
+        for url in self.dataset.urls["tms"]:
+            with pymongo.MongoClient[dict](url) as client:
+                if self._mongo_history_seconds is not None:
+                    client.admin.command(
+                        "setParameter", minSnapshotHistoryWindowInSeconds=self._mongo_history_seconds
+                    )
+                if self._has_order_id_index:
+                    client.get_default_database().shipments.create_index("order_id")
+
+
+def format_sources_and_views(
+    urls: Mapping[str, list[str]],
+    views: Mapping[str, str],
+    settings: Mapping[str, Mapping[str, Any]] | None = None,
+) -> str:
+    """Return these sections of a configuration file. `views` is SQL by name, and the others are by source."""
+    sections = {}
+    for name, shard_urls in urls.items():
+        values = {
+            "urls": shard_urls,
+            **_DEFAULT_SOURCE_SETTINGS.get(name, {}),
+            **(settings or {}).get(name, {}),
+        }
+        sections[name] = "\n".join(
+            f"{key} = {_format_toml(value)}" for key, value in values.items() if value is not None
+        )
+    text = _CONFIG_TEMPLATE.format_map(sections)
     for name, sql in views.items():
         text += f"\n[views.{_format_toml(name)}]\nsql = {_format_toml(sql)}\n"
     return text
@@ -197,5 +273,7 @@ def _discard_server(server: Server) -> None:
 
 
 def _format_toml(value: object) -> str:
-    """Format a string or a list of strings, whose JSON form is also valid TOML."""
+    """Format an inline table, or a scalar or list, whose JSON form is also valid TOML."""
+    if isinstance(value, Mapping):
+        return "{" + ", ".join(f"{key} = {_format_toml(child)}" for key, child in value.items()) + "}"
     return json.dumps(value, ensure_ascii=False)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import cached_property
+from urllib.parse import parse_qsl
 
 import pyarrow as pa
 from deltalake import DeltaTable
@@ -12,12 +13,24 @@ _SCHEMA = pa.schema([("carrier_id", pa.int64()), ("rate", pa.decimal128(12, 2)),
 
 
 class RatesWriter(StoreWriter):
+    """The query string of an `s3://` URL holds the storage options."""
+
+    def __init__(self, url: str) -> None:
+        url, _, query = url.partition("?") if url.startswith("s3://") else (url, "", "")
+        super().__init__(url)
+        self._storage_options = dict(parse_qsl(query))
+
     @cached_property
     def _table(self) -> DeltaTable:
-        return DeltaTable(f"{self.url}/rates")
+        return DeltaTable(f"{self.url}/rates", storage_options=self._storage_options)
 
     def create_table(self) -> None:
-        DeltaTable.create(f"{self.url}/rates", _SCHEMA, configuration={"delta.enableChangeDataFeed": "true"})
+        DeltaTable.create(
+            f"{self.url}/rates",
+            _SCHEMA,
+            configuration={"delta.enableChangeDataFeed": "true"},
+            storage_options=self._storage_options,
+        )
 
     def load_rows(self, rows: pa.Table) -> None:
         self.commit_transaction([Statement([], rows.to_pylist(), ())])
