@@ -6,6 +6,7 @@ import pyarrow as pa
 
 from crossfeed.columnar.patches import apply_patches
 from crossfeed.engine.dataflow import Dataflow, Step
+from crossfeed.engine.partial_mirror import Lookups
 from crossfeed.model.partitions import PARTITION_COLUMN, split_partitions
 
 
@@ -28,8 +29,10 @@ class LocalCluster:
         self.commit()
         return results
 
-    def run_step(self, changes, is_exact=True):
-        step = Step(self._next_row_id, any(part.has_partial_moves for part in changes.values()), is_exact)
+    def run_step(self, changes, is_exact=True, accesses=None, look_up=None):
+        """`look_up` answers the `Lookups` of the partial mirrors in `accesses`."""
+        has_partial_moves = any(part.has_partial_moves for part in changes.values())
+        step = Step(self._next_row_id, has_partial_moves, is_exact, accesses or {})
         items = list(changes.items())
         count = len(self.dataflows)
         runs = [dataflow.run_step(step, dict(items[i::count])) for i, dataflow in enumerate(self.dataflows)]
@@ -38,7 +41,8 @@ class LocalCluster:
             outboxes = []
             for run, inbox in zip(runs, inboxes, strict=True):
                 try:
-                    outboxes.append(run.send(inbox))
+                    request = run.send(inbox)
+                    outboxes.append(run.send(look_up(request)) if isinstance(request, Lookups) else request)
                 except StopIteration as stop:
                     results.append(stop.value)
             inboxes = [list(messages) for messages in zip(*outboxes, strict=True)]

@@ -33,7 +33,7 @@ _EXPRESSIONS = {
     "interval": ["{} + INTERVAL 1 DAY"],
 }
 _CONDITIONS = {
-    "integer": ["{} > 0", "{} <> 1", "{} IN (0, 2)", "{} + 1 < 3", "{} BETWEEN 0 AND 1"],
+    "integer": ["{} > 0", "{} <> 1", "{} IN (0, 2)", "{} + 1 < 3", "{} BETWEEN 0 AND 1", "{} % 2 = 0"],
     "fraction": ["{} < 1.2", "{} * 2 <> 3"],
     "text": ["{} <> 'a'", "{} NOT LIKE '0%'", "ascii({}) > 48"],
     "uuid": ["{} > '00000000-0000-0000-0000-000000000000'"],
@@ -65,7 +65,8 @@ class FromClause:
 class ViewGenerator:
     """`view_sql` collects the generated views, in dependency order."""
 
-    def __init__(self, table_names, random):
+    def __init__(self, table_names, random, condition_probability=0.2):
+        self._condition_probability = condition_probability
         self.view_sql = {}
         self._table_names = table_names
         self._random = random
@@ -88,7 +89,7 @@ class ViewGenerator:
     def _generate_query(self, table_count):
         ctes = []
         source = self._generate_joins(table_count, ctes, allow_comma=True)
-        conditions = [*source.where, *self._generate_conditions(source.columns, 0.2)]
+        conditions = [*source.where, *self._generate_conditions(source.columns)]
         items, kinds = self._generate_select_list(source.columns)
         raw = [column for column in source.columns if column.name == "raw"]
         if raw and self._has_chance(0.25):
@@ -135,9 +136,9 @@ class ViewGenerator:
             return self._random.choice(_EXPRESSIONS[kind]).format(column)
         return str(column)
 
-    def _generate_conditions(self, columns, probability):
+    def _generate_conditions(self, columns):
         conditions = []
-        while self._has_chance(probability):
+        while self._has_chance(self._condition_probability):
             column, other = self._random.choice(columns), self._random.choice(columns)
             options = [template.format(column) for template in _CONDITIONS[column.kind]]
             options += [f"{column} IS NOT NULL", f"({other} IS NULL OR {self._random.choice(options)})"]
@@ -182,7 +183,7 @@ class ViewGenerator:
                 Reference(c.alias, c.name, c.kind, c.is_merged or c.name == name) for c in right.columns
             ]
             return FromClause(f"{prefix} USING ({name})", left.columns + merged)
-        conditions += self._generate_conditions(columns, 0.2)
+        conditions += self._generate_conditions(columns)
         return FromClause(f"{prefix} ON {' AND '.join(conditions)}", columns)
 
     def _generate_equalities(self, left, right):

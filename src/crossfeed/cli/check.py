@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from crossfeed.cli.explain import describe_origin, read_catalog, resolve_definition
-from crossfeed.cluster.catalog import SourceCatalog, merge_tables
 from crossfeed.cluster.network import Network
+from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import (

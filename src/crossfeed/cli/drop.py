@@ -15,8 +15,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.catalog import SourceCatalog
 from crossfeed.cluster.lease import LEASE_DURATION
+from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.model.names import match_name

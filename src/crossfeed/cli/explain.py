@@ -1,15 +1,23 @@
-"""`crossfeed explain`: the plan that each view runs, or would run after the next start."""
+"""`crossfeed explain`: each view's plan and access paths, as they run or as the next start would choose."""
 
 import textwrap
 
-from crossfeed.cluster.catalog import SourceCatalog, compute_sql_digest, compute_table_digests
+from crossfeed.cli.explain_access import format_access_paths, format_egress
+from crossfeed.cli.status import fetch_status
+from crossfeed.cluster.catalog import (
+    choose_origins,
+    compute_sql_digest,
+    compute_table_digests,
+    estimate_build,
+    plan_build,
+)
+from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.names import match_name
 from crossfeed.planner.explain import format_plan
-from crossfeed.planner.planner import plan_view
 from crossfeed.storage.pipeline_storage import PipelineStorage, create_pipeline_id, open_existing_storage
-from crossfeed.storage.records import Catalog, ViewDefinition, read_view_snapshot
+from crossfeed.storage.records import Catalog, ViewDefinition, ViewSnapshot, read_view_snapshot
 
 
 def read_catalog(storage: PipelineStorage | None) -> Catalog:
@@ -24,8 +32,7 @@ def resolve_definition(config: Config, name: str, catalog: Catalog, sources: Sou
         is_unchanged = (stored.sql_digest, stored.table_digests) == digests and not stored.is_frozen
         if stored.name == name and is_unchanged:
             return stored
-    plan = plan_view(name, config.view_sql, sources.describe_table)
-    return ViewDefinition(name, catalog.next_build, sql_digest, compute_table_digests(config, plan), plan)
+    return plan_build(config, name, catalog.next_build, sources)
 
 
 def describe_origin(definition: ViewDefinition, catalog: Catalog) -> str:
@@ -48,10 +55,20 @@ def select_view_names(config: Config, view_name: str | None) -> list[str]:
 def format_view_plans(config: Config, view_name: str | None) -> str:
     names = select_view_names(config, view_name)
     storage = open_existing_storage(config)
-    catalog = read_catalog(storage)
+    stored = read_view_snapshot(storage.metadata) if storage else ViewSnapshot(Catalog(), {})
+    catalog, status = stored.catalog, fetch_status(storage) if storage else None
     sources = SourceCatalog(config, storage.pipeline_id if storage else create_pipeline_id())
-    definitions = [resolve_definition(config, name, catalog, sources) for name in names]
-    return "\n\n".join(
-        f"{item.name} ({describe_origin(item, catalog)})\n{textwrap.indent(format_plan(item.plan), '  ')}"
-        for item in definitions
-    )
+    definitions = {name: resolve_definition(config, name, catalog, sources) for name in names}
+    added = [
+        estimate_build(item, sources) for item in definitions.values() if item not in catalog.definitions
+    ]
+    definitions |= {item.name: item for item in choose_origins(config, added, catalog.definitions, stored)}
+    reports = {view.build: view.access for view in status.views} if status else {}
+    sections = []
+    for item in definitions.values():
+        lines = [format_plan(item.plan), *format_access_paths(config, item, reports.get(item.build, ()))]
+        body = textwrap.indent("\n".join(lines), "  ")
+        sections.append(f"{item.name} ({describe_origin(item, catalog)})\n{body}")
+    if status and status.sources:
+        sections.append("\n".join(format_egress(config, status.sources)))
+    return "\n\n".join(sections)

@@ -6,15 +6,15 @@ from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError
-from crossfeed.model.names import match_name
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.planner.access import add_reductions, choose_first_paths
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import find_references
 from crossfeed.sources.base import Source
-from crossfeed.sources.registry import create_source
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
@@ -54,78 +54,6 @@ def find_reconfigured_mirrors(config: Config, definition: ViewDefinition) -> lis
     """Return the mirrors that `config` declares differently than when `definition` was planned."""
     pairs = zip(definition.plan.mirrors, definition.table_digests, strict=True)
     return [mirror for mirror, digests in pairs if digests != compute_column_digests(config, mirror.table)]
-
-
-def merge_columns(tables: Iterable[TableSchema]) -> list[TableSchema]:
-    """Return one schema for each table name, with the columns of all `tables` of that name.
-
-    The result is sorted, because a connector may read a table again if the order of its columns changes.
-    """
-    merged: dict[str, TableSchema] = {}
-    for table in tables:
-        earlier = merged.get(table.name, table)
-        columns = {column.name: column for column in (*earlier.columns, *table.columns)}
-        merged[table.name] = replace(table, columns=tuple(columns[name] for name in sorted(columns)))
-    return [merged[name] for name in sorted(merged)]
-
-
-def merge_tables(definitions: Iterable[ViewDefinition]) -> dict[ShardId, list[TableSchema]]:
-    """Return the tables that each shard captures for `definitions`, with every column that one needs."""
-    tables: dict[ShardId, list[TableSchema]] = {}
-    for definition in definitions:
-        for shard_id in definition.get_tables_by_shard():
-            for mirror in definition.get_captured_mirrors(shard_id):
-                tables.setdefault(shard_id, []).append(mirror.table)
-    return {shard_id: merge_columns(shard_tables) for shard_id, shard_tables in tables.items()}
-
-
-class SourceCatalog:
-    """Read-only access to the schemas and settings of the configured sources."""
-
-    def __init__(self, config: Config, pipeline_id: str) -> None:
-        self._config = config
-        self._pipeline_id = pipeline_id
-        self._descriptions: dict[tuple[str, tuple[str, ...]], TableDescription] = {}
-
-    def create_source(self, shard_id: ShardId) -> Source:
-        return create_source(*shard_id, self._config.sources[shard_id.source], self._pipeline_id)
-
-    def describe_table(self, typed_source_name: str, name_parts: Sequence[str]) -> TableDescription:
-        """Describe the union of a table's shards, which must all have the same schema."""
-        source_name = match_name(typed_source_name, self._config.sources)
-        if source_name is None:
-            raise ConfigError(
-                f"there is no source named {typed_source_name!r}",
-                f"Add [sources.{typed_source_name}], or use one of: {', '.join(self._config.sources)}.",
-            )
-        key = (source_name, tuple(name_parts))
-        if key not in self._descriptions:
-            shard_count = len(self._config.sources[source_name].urls)
-            shards = [
-                self.create_source(ShardId(source_name, shard)).describe_table(name_parts)
-                for shard in range(shard_count)
-            ]
-            for shard, description in enumerate(shards):
-                _check_same_schema(shards[0].schema, description.schema, shard)
-            row_count = sum(description.estimated_row_count for description in shards)
-            self._descriptions[key] = replace(
-                shards[0], estimated_row_count=row_count, shard_count=shard_count
-            )
-        return self._descriptions[key]
-
-    def check_prerequisites(self, definitions: Iterable[ViewDefinition]) -> None:
-        for shard_id, tables in merge_tables(definitions).items():
-            self.create_source(shard_id).check_prerequisites(tables)
-
-
-def _check_same_schema(first: TableSchema, other: TableSchema, shard: int) -> None:
-    differing = sorted({column.name for column in set(first.columns) ^ set(other.columns)})
-    if differing or first.primary_key != other.primary_key:
-        difference = f"the column {differing[0]!r}" if differing else "the primary key"
-        raise ConfigError(
-            f"{difference} of table {first.label} differs between shards 0 and {shard}",
-            "Give the table the same columns, types and primary key on every shard.",
-        )
 
 
 def _freeze(definition: ViewDefinition, mirror: Mirror, cause: str) -> ViewDefinition:
@@ -177,14 +105,16 @@ def _describe_alteration(planned: TableSchema, actual: TableSchema) -> str | Non
 
 
 def _choose_donors(
-    mirror: Mirror, digests: dict[str, str], candidates: Iterable[ViewDefinition]
+    mirror: Mirror, digests: dict[str, str], candidates: Iterable[ViewDefinition], stored: ViewSnapshot
 ) -> tuple[Donor, ...]:
-    """Cover the columns of `mirror` greedily. Mirrors that are still captured come first."""
+    """Cover the columns of `mirror` greedily with full mirrors. Those that are still captured come first."""
     key = mirror.table.primary_key
     offers = []
     for candidate in candidates:
         other = candidate.find_mirror(mirror.table)
-        if other and (other.table.primary_key, other.shard_count) == (key, mirror.shard_count):
+        if not other or other.name in stored.records[candidate.build].partial_mirrors:
+            continue
+        if (other.table.primary_key, other.shard_count) == (key, mirror.shard_count):
             other_digests = candidate.table_digests[candidate.plan.mirrors.index(other)]
             common = set(mirror.table.columns) & set(other.table.columns)
             names = {column.name for column in common if digests[column.name] == other_digests[column.name]}
@@ -236,7 +166,7 @@ class _Reconciliation:
             )
             for item in self._definitions
         ]
-        definitions += map(self._assign_donors, self._added.values())
+        definitions += choose_origins(self._config, self._added.values(), self._definitions, self._stored)
         next_build = self._stored.catalog.next_build + len(self._added)
         catalog = replace(self._stored.catalog, definitions=tuple(definitions), next_build=next_build)
         return prune_catalog(ViewSnapshot(catalog, self._stored.records))
@@ -249,7 +179,20 @@ class _Reconciliation:
         return published + [item for item in builds[-1:] if not is_replaced and item not in published]
 
     def _is_current(self, definition: ViewDefinition) -> bool:
-        return definition.sql_digest == self._sql_digests[definition.name] and not definition.is_frozen
+        if definition.sql_digest != self._sql_digests[definition.name] or definition.is_frozen:
+            return False
+        record = self._stored.records.get(definition.build)
+        # A mirror cannot become full in place if its log is filtered, or if its store has no pages.
+        return not any(
+            mirror.table.predicate
+            or (
+                record
+                and mirror.name in record.partial_mirrors
+                and not definition.get_estimate(mirror).profile.history_seconds
+            )
+            for mirror in definition.plan.mirrors
+            if self._config.sources[mirror.table.source].access == "mirror"
+        )
 
     def _plan_missing_builds(self) -> None:
         for name in self._config.views:
@@ -257,7 +200,10 @@ class _Reconciliation:
             if name in self._added or name in self._planning_errors or any(map(self._is_current, builds)):
                 continue
             try:
-                self._added[name] = self._plan_build(name)
+                build = self._stored.catalog.next_build + len(self._added)
+                definition = plan_build(self._config, name, build, self._sources)
+                self._sources.check_prerequisites([definition])
+                self._added[name] = estimate_build(definition, self._sources)
             except CrossfeedError as error:
                 # The source has changed and the configuration has not, so the other views must go on.
                 if not builds or builds[-1].sql_digest != self._sql_digests[name]:
@@ -266,35 +212,62 @@ class _Reconciliation:
                     raise
                 self._planning_errors[name] = f"the view cannot be rebuilt: {error}"
 
-    def _plan_build(self, name: str) -> ViewDefinition:
-        references: dict[str, tuple[str, ...]] = {}
 
-        def describe_table(source_name: str, name_parts: Sequence[str]) -> TableDescription:
-            description = self._sources.describe_table(source_name, name_parts)
-            references[description.schema.label] = tuple(name_parts)
-            return description
+def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) -> ViewDefinition:
+    """Return a build of the view `name` that mirrors every table in full."""
+    references: dict[str, tuple[str, ...]] = {}
 
-        plan = plan_view(name, self._config.view_sql, describe_table)
-        definition = ViewDefinition(
-            name,
-            self._stored.catalog.next_build + len(self._added),
-            self._sql_digests[name],
-            compute_table_digests(self._config, plan),
-            plan,
-            {mirror.name: references[mirror.table.label] for mirror in plan.mirrors},
-        )
-        self._sources.check_prerequisites([definition])
-        return definition
+    def describe_table(source_name: str, name_parts: Sequence[str]) -> TableDescription:
+        description = sources.describe_table(source_name, name_parts)
+        references[description.schema.label] = tuple(name_parts)
+        return description
 
-    def _assign_donors(self, definition: ViewDefinition) -> ViewDefinition:
-        candidates = [item for item in self._definitions if self._stored.is_published(item.build)]
-        newest = {item.name: item for item in candidates}.values()
+    plan = plan_view(name, config.view_sql, describe_table)
+    digests = compute_sql_digest(config, name), compute_table_digests(config, plan)
+    return ViewDefinition(
+        name, build, *digests, plan, {m.name: references[m.table.label] for m in plan.mirrors}
+    )
+
+
+def estimate_build(definition: ViewDefinition, sources: SourceCatalog) -> ViewDefinition:
+    references = definition.table_references
+    plan, estimates = add_reductions(definition.plan, lambda m: sources.estimate_table(m, references[m.name]))
+    return replace(definition, plan=plan, estimates=estimates)
+
+
+def choose_origins(
+    config: Config,
+    added: Collection[ViewDefinition],
+    existing: Iterable[ViewDefinition],
+    stored: ViewSnapshot,
+) -> list[ViewDefinition]:
+    """Give each mirror of the estimated builds in `added` its first access path and its donors."""
+    candidates = {item.name: item for item in existing if stored.is_published(item.build)}.values()
+
+    def choose_for_build(definition: ViewDefinition, scanned_tables: set[str]) -> ViewDefinition:
         donors = {
             mirror.name: chosen
             for mirror, digests in zip(definition.plan.mirrors, definition.table_digests, strict=True)
-            if (chosen := _choose_donors(mirror, digests, newest))
+            if (chosen := _choose_donors(mirror, digests, candidates, stored))
         }
-        return replace(definition, donors=donors)
+        definition = replace(definition, donors=donors)
+        copied_tables = {
+            m.table.label for m in definition.plan.mirrors if not definition.get_scanned_table(m)
+        }
+        plan, estimates = choose_first_paths(
+            definition.plan, definition.estimates, config.sources, scanned_tables | copied_tables
+        )
+        donors = {name: chosen for name, chosen in donors.items() if estimates[name].path != "lookup"}
+        return replace(definition, plan=plan, estimates=estimates, donors=donors)
+
+    # Builds that start together share their scans.
+    scanned_tables = {
+        mirror.table.label
+        for definition in (choose_for_build(item, set()) for item in added)
+        for mirror in definition.plan.mirrors
+        if definition.get_estimate(mirror).path == "mirror" and definition.get_scanned_table(mirror)
+    }
+    return [choose_for_build(definition, scanned_tables) for definition in added]
 
 
 def reconcile_catalog(

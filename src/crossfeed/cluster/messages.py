@@ -4,7 +4,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from crossfeed.engine.dataflow import Channel, Step
+from crossfeed.engine.dataflow import Step
+from crossfeed.engine.routing import Channel
+from crossfeed.model.access import AccessReport, LookupTotals
 from crossfeed.model.addresses import Address
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
@@ -129,6 +131,7 @@ class ViewReport(_Message, frozen=True):
     record: ViewRecord
     message: str
     is_stopped: bool
+    access: tuple[AccessReport, ...] = ()
 
 
 class SynchronizeReplica(_Message, frozen=True):
@@ -143,12 +146,21 @@ class ReleaseReplica(_Message, frozen=True):
     replica_id: ReplicaId
 
 
+class LookupTarget(msgspec.Struct, frozen=True):
+    """Where a step reads a partial mirror's table: the position of each shard, and the pages that are due."""
+
+    table: TableSchema
+    positions: list[Position]
+    page_tokens: dict[int, bytes] = {}
+
+
 class RunStep(_Message, frozen=True):
     """Run one step of an attempt to get from the manifest `base` to `target`.
 
     Attributes:
         peers: The worker that runs each range.
         reads: The segment parts that this range reads and distributes, in log order.
+        lookup_targets: By mirror name, for the range that makes its lookups.
     """
 
     replica_id: ReplicaId
@@ -159,6 +171,17 @@ class RunStep(_Message, frozen=True):
     peers: list[Address]
     step: Step
     reads: list[tuple[Channel, Extent]]
+    lookup_targets: dict[str, LookupTarget] = {}
+
+
+class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):
+    """What a step has done to one range of a mirror. A shard whose scan has ended has no next token."""
+
+    inserted_count: int
+    inserted_size: int
+    deleted_count: int
+    lookups: LookupTotals | None
+    next_page_tokens: dict[int, bytes]
 
 
 class StepDone(_Message, frozen=True):
@@ -166,6 +189,7 @@ class StepDone(_Message, frozen=True):
 
     pieces: Layer
     next_row_id: int
+    mirrors: dict[str, MirrorActivity] = {}
 
 
 class QueryReplica(_Message, frozen=True):

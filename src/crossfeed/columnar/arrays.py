@@ -124,3 +124,11 @@ def assign_group_ids(columns: Sequence[pa.Array]) -> tuple[Indexes, int]:
         group_ids, group_count = encoded.indices.to_numpy().astype(np.int64), len(encoded.dictionary)
     assert group_ids is not None
     return group_ids, group_count
+
+
+def find_distinct_rows(columns: Sequence[pa.Array]) -> Indexes:
+    """Return the number of one occurrence of each distinct row of `columns`."""
+    group_ids, group_count = assign_group_ids(columns)
+    representatives = np.empty(group_count, np.int64)
+    representatives[group_ids] = np.arange(len(group_ids))
+    return representatives

@@ -6,32 +6,34 @@ All ranges run a step together, in rounds of all-to-all exchange:
    which completes them.
 2. Changes go to the owner of their primary key, which resolves them against its mirror.
 3. For each level of the plan but the last, stage outputs go to the owners of their partitions.
+
+A partial mirror is resolved after the level that it depends on, and has rounds of its own.
 """
 
 from collections import defaultdict
 from collections.abc import Generator, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from graphlib import TopologicalSorter
+from typing import Any
 
 import numpy as np
-import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.engine.collapse import collapse_changes
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.layout import build_layouts
+from crossfeed.engine.partial_mirror import Lookups, PartialAccess, PartialMirrorOperator
 from crossfeed.engine.relation import Relation
 from crossfeed.engine.resolve import MirrorResolver
+from crossfeed.engine.routing import Channel, Message, Router, group_by_channel
 from crossfeed.engine.stage import StageOperator
+from crossfeed.model.access import LookupTotals
 from crossfeed.model.changes import Changes, Operation, concatenate_changes, decode_changes, encode_changes
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import DataError
-from crossfeed.model.partitions import PARTITION_COLUMN, PARTITION_COUNT, PartitionRange
+from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
 from crossfeed.model.plan import Plan
 
-Channel = tuple[str, int]
-"""A mirror's name and a shard, or a stage's name and `_DELETED` or `_INSERTED`."""
-Message = list[tuple[Channel, pa.Table]]
-"""What one range sends to another in one round."""
 _DELETED, _INSERTED = 0, 1
 
 
@@ -43,11 +45,13 @@ class Step:
         first_row_id: Greater than every row id that the view has used, and than that of any earlier step.
         has_partial_moves: Whether any range's input has a `MOVE` with unchanged columns.
         is_exact: False until the log has been replayed over the backfill.
+        partial_accesses: By the name of each partial mirror.
     """
 
     first_row_id: int
     has_partial_moves: bool
     is_exact: bool
+    partial_accesses: dict[str, PartialAccess] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -56,6 +60,7 @@ class StepResult:
 
     deltas: dict[str, Delta]
     next_row_id: int
+    lookups: dict[str, LookupTotals]
 
 
 class Dataflow:
@@ -70,11 +75,8 @@ class Dataflow:
         self._min_patched_row_count = max(1, min_patched_row_count // len(ranges))
         self.layouts = build_layouts(plan)
         self._range = ranges[range_index]
-        self._range_index = range_index
-        self._range_count = len(ranges)
-        self._owners = np.empty(PARTITION_COUNT, np.uint16)
-        for index, owned in enumerate(ranges):
-            self._owners[owned.start : owned.end] = index
+        self._router = Router(ranges, range_index)
+        self._has_uncommitted_step = False
         self._next_row_id = 0
 
         *stages, view_stage = plan.stages
@@ -87,14 +89,20 @@ class Dataflow:
         }
         evaluator = ExpressionEvaluator()
         self._view_operator = StageOperator(view_stage, (), self.relations, self.layouts, evaluator)
-        depths = dict.fromkeys(self._resolvers, 0)
-        levels = defaultdict(list)
+        self._operators = {
+            stage.name: StageOperator(stage, stage.partition_by, self.relations, self.layouts, evaluator)
+            for stage in stages
+        }
         for stage in stages:
-            depths[stage.name] = 1 + max(depths[name] for name in stage.inputs)
-            operator = StageOperator(stage, stage.partition_by, self.relations, self.layouts, evaluator)
-            levels[depths[stage.name]].append(operator)
             self.relations[stage.name].create_index(self.relations[stage.name].key_names)
-        self._levels = [levels[depth] for depth in sorted(levels)]
+        self._partial_mirrors = {
+            mirror.name: PartialMirrorOperator(
+                mirror, self._resolvers[mirror.name], self.relations, self.layouts, self._router, evaluator
+            )
+            for mirror in plan.mirrors
+        }
+        self._stage_inputs = {stage.name: stage.inputs for stage in stages}
+        self._semijoin_inputs = {m.name: (m.semijoin.relation,) for m in plan.mirrors if m.semijoin}
 
     def get_held_range(self, relation_name: str) -> PartitionRange:
         """Return the partitions of a relation that this dataflow holds."""
@@ -102,43 +110,78 @@ class Dataflow:
 
     def run_step(
         self, step: Step, inputs: Mapping[Channel, Changes]
-    ) -> Generator[list[Message], list[Message], StepResult]:
-        """Run one step. Each `yield` gives a message for every range, and takes the message from each.
+    ) -> Generator[list[Message] | Lookups, Any, StepResult]:
+        """Run one step. A `yield` gives a message for every range and takes the message from each, or
+        gives `Lookups` and takes their reply.
 
         `inputs` are the changes that this range has read, by mirror name and shard. Within one step, all
         changes to one key of a shard must be in the inputs of one range.
         """
-        self._next_row_id = step.first_row_id
+        self._next_row_id, self._has_uncommitted_step = step.first_row_id, True
         changes = [(channel, self._collapse(channel[0], part)) for channel, part in inputs.items()]
         if step.has_partial_moves:
-            changes = yield from self._complete_moves(changes, step.is_exact)
+            changes = yield from self._complete_moves(changes, step)
         received = yield self._route_changes(changes, by_old_key=False)
+        deferred: dict[str, dict[int, Changes]] = defaultdict(dict)
         for (name, shard), part in self._merge_changes(received).items():
-            self._resolvers[name].apply_changes(shard, part, step.is_exact, self._allocate_row_ids)
+            if name in step.partial_accesses:
+                deferred[name][shard] = part
+            else:
+                self._resolvers[name].apply_changes(shard, part, step.is_exact, self._allocate_row_ids)
 
-        for operators in self._levels:
-            received = yield self._route_deltas(operators)
-            self._apply_deltas(received)
+        lookups = {}
+        for names in self._list_levels(step):
+            if operators := [self._operators[name] for name in names if name in self._operators]:
+                self._apply_deltas((yield self._route_deltas(operators)))
+            for name in filter(step.partial_accesses.__contains__, names):
+                lookups[name] = yield from self._partial_mirrors[name].resolve_changes(
+                    step.partial_accesses[name], deferred[name], self._allocate_row_ids
+                )
 
         deltas = {name: self._read_owned_delta(name) for name in self.relations}
         patches = self._view_operator.extract_patches(step.first_row_id, self._min_patched_row_count)
         deltas[self._view_operator.name] = self._view_operator.compute_delta(patches)
         for relation in self.relations.values():
             relation.end_step()
-        return StepResult({name: delta for name, delta in deltas.items() if delta}, self._next_row_id + 1)
+        return StepResult(
+            {name: delta for name, delta in deltas.items() if delta}, self._next_row_id + 1, lookups
+        )
 
     def commit(self) -> None:
         for relation in self.relations.values():
             relation.commit()
+        self._has_uncommitted_step = False
 
     def roll_back(self) -> None:
         for relation in self.relations.values():
             relation.roll_back()
+        if self._has_uncommitted_step:
+            self.clear_key_caches()
+        self._has_uncommitted_step = False
+
+    def clear_key_caches(self) -> None:
+        """Must be called when the relations change other than by a step."""
+        for operator in self._partial_mirrors.values():
+            operator.clear_cache()
+
+    def _list_levels(self, step: Step) -> list[list[str]]:
+        """Group the relations, in dependency order, by the rounds of exchange that must precede them."""
+        inputs: dict[str, tuple[str, ...]] = dict(self._stage_inputs)
+        for name, access in step.partial_accesses.items():
+            inputs[name] = self._semijoin_inputs[name] if access.is_keyed else ()
+        depths: dict[str, int] = {}
+        levels = defaultdict(list)
+        for name in TopologicalSorter(inputs).static_order():
+            depths[name] = max((depths[n] for n in inputs.get(name, ())), default=0) + (
+                name in self._operators
+            )
+            levels[depths[name]].append(name)
+        return [levels[depth] for depth in sorted(levels)]
 
     def _allocate_row_ids(self, count: int) -> Indexes:
         """Ranges interleave their ids, so they need no coordination within a step."""
-        start, self._next_row_id = self._next_row_id, self._next_row_id + count * self._range_count
-        return np.arange(start, self._next_row_id, self._range_count) + self._range_index
+        start, self._next_row_id = self._next_row_id, self._next_row_id + count * self._router.range_count
+        return np.arange(start, self._next_row_id, self._router.range_count) + self._router.range_index
 
     def _collapse(self, mirror_name: str, changes: Changes) -> Changes:
         table = self._resolvers[mirror_name].table
@@ -147,10 +190,13 @@ class Dataflow:
         return collapse_changes(changes, table.primary_key)
 
     def _complete_moves(
-        self, changes: Sequence[tuple[Channel, Changes]], is_exact: bool
+        self, changes: Sequence[tuple[Channel, Changes]], step: Step
     ) -> Generator[list[Message], list[Message], list[tuple[Channel, Changes]]]:
         moves, others = [], []
         for channel, part in changes:
+            if channel[0] in step.partial_accesses:
+                others.append((channel, part))
+                continue
             is_move = part.operations == Operation.MOVE
             if is_move.any():
                 moves.append((channel, part.take(np.flatnonzero(is_move))))
@@ -158,65 +204,55 @@ class Dataflow:
             others.append((channel, Changes(rest.rows, rest.operations, rest.unchanged, None, rest.truncate)))
         received = yield self._route_changes(moves, by_old_key=True)
         for (name, shard), part in self._merge_changes(received).items():
-            others.append(((name, shard), self._resolvers[name].complete_moves(shard, part, is_exact)))
+            others.append(((name, shard), self._resolvers[name].complete_moves(shard, part, step.is_exact)))
         return others
-
-    def _split_by_owner(self, partitions: np.ndarray) -> list[Indexes]:
-        """Return the row numbers that each range owns."""
-        owners = self._owners[partitions]
-        ends = np.cumsum(np.bincount(owners, minlength=self._range_count))
-        return np.split(np.argsort(owners, kind="stable"), ends[:-1])
 
     def _route_changes(
         self, changes: Iterable[tuple[Channel, Changes]], *, by_old_key: bool
     ) -> list[Message]:
-        messages: list[Message] = [[] for _ in range(self._range_count)]
+        messages = self._router.create_messages()
         for channel, part in changes:
-            assert by_old_key or part.old_keys is None, "has_partial_moves is false for a partial move"
             partitions = self._resolvers[channel[0]].compute_partitions(
                 part.old_keys if by_old_key else part.rows
             )
             encoded = encode_changes(part)
-            for message, rows in zip(messages, self._split_by_owner(partitions), strict=True):
+            for message, rows in zip(messages, self._router.split_by_owner(partitions), strict=True):
                 if len(rows) or (part.truncate and not by_old_key):
                     message.append((channel, encoded.take(rows)))
         return messages
 
     @staticmethod
     def _merge_changes(received: Iterable[Message]) -> dict[Channel, Changes]:
-        parts = defaultdict(list)
-        for message in received:
-            for channel, table in message:
-                parts[channel].append(decode_changes(table))
         # Collapsed changes have no order, but all of them follow their channel's truncation.
         return {
-            channel: concatenate_changes(sorted(channel_parts, key=lambda part: not part.truncate))
-            for channel, channel_parts in parts.items()
+            channel: concatenate_changes(
+                sorted(map(decode_changes, tables), key=lambda part: not part.truncate)
+            )
+            for channel, tables in group_by_channel(received).items()
         }
 
     def _route_deltas(self, operators: Iterable[StageOperator]) -> list[Message]:
-        messages: list[Message] = [[] for _ in range(self._range_count)]
+        messages = self._router.create_messages()
         for operator in operators:
             if not (delta := operator.compute_delta()):
                 continue
             for kind, table in ((_DELETED, delta.deleted), (_INSERTED, delta.inserted)):
                 if self.layouts[operator.name].is_replicated:
-                    shares = [table] * self._range_count
+                    shares = [table] * self._router.range_count
                 else:
                     partitions = table.column(PARTITION_COLUMN).to_numpy()
-                    shares = [table.take(rows) for rows in self._split_by_owner(partitions)]
+                    shares = [table.take(rows) for rows in self._router.split_by_owner(partitions)]
                 for message, share in zip(messages, shares, strict=True):
                     if share.num_rows:
                         message.append(((operator.name, kind), share))
         return messages
 
     def _apply_deltas(self, received: Iterable[Message]) -> None:
-        tables: dict[str, tuple[list[pa.Table], list[pa.Table]]] = defaultdict(lambda: ([], []))
-        for message in received:
-            for (name, kind), table in message:
-                tables[name][kind].append(table)
-        for name, (deleted, inserted) in tables.items():
-            self.relations[name].apply_delta(Delta.from_tables(deleted, inserted))
+        tables = group_by_channel(received)
+        for name in {name for name, _ in tables}:
+            self.relations[name].apply_delta(
+                Delta.from_tables(tables[name, _DELETED], tables[name, _INSERTED])
+            )
 
     def _read_owned_delta(self, name: str) -> Delta | None:
         relation = self.relations[name]

@@ -23,7 +23,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, assign_group_ids
+from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows
 from crossfeed.engine.expressions import ColumnReader, ExpressionEvaluator
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED, Relation
@@ -165,31 +165,17 @@ class DeltaJoin:
         return self._apply_condition(origins, [*tuples, right_slots[origins]])
 
     def _pad_unmatched(self, tuples: Tuples, states: Mask) -> Tuples:
-        """Pad the distinct `tuples` that match none of the next input's rows in `states`.
-
-        The search stops at a tuple's first match, so that a key with millions of rows costs one probe.
-        """
+        """Pad the distinct `tuples` that match none of the next input's rows in `states`."""
         right = len(tuples)
         if right in self._stage.key_inputs:
-            tuples = self._remove_duplicates(tuples)
-        relation, names = self._relations[right], self._right_names[right]
-        unmatched_parts, limit = [], 1
-        while True:
-            keys = self._read_left_keys(tuples)
-            origins, slots = relation.find_candidates(names, keys, states, limit)
-            is_exhausted = np.bincount(origins, minlength=len(tuples[0])) < limit
-            is_key_equal = relation.verify_candidates(names, keys, origins, slots)
-            origins, slots = origins[is_key_equal], slots[is_key_equal]
-            origins, _ = self._apply_condition(origins, [*_take_tuples(tuples, origins), slots])
-            is_unmatched = np.bincount(origins, minlength=len(tuples[0])) == 0
-            unmatched_parts.append(_take_tuples(tuples, is_unmatched & is_exhausted))
-            tuples, limit = _take_tuples(tuples, is_unmatched & ~is_exhausted), limit * 8
-            if len(tuples[0]) == 0:
-                return _pad_tuples(_concatenate_tuples(unmatched_parts))
-
-    def _remove_duplicates(self, tuples: Tuples) -> Tuples:
-        key_columns = [pa.array(tuples[index]) for index in self._stage.key_inputs if index < len(tuples)]
-        group_ids, group_count = assign_group_ids(key_columns)
-        representatives = np.empty(group_count, np.int64)
-        representatives[group_ids] = np.arange(len(group_ids))
-        return _take_tuples(tuples, representatives)
+            key_columns = [pa.array(tuples[index]) for index in self._stage.key_inputs if index < right]
+            tuples = _take_tuples(tuples, find_distinct_rows(key_columns))
+        is_matched = self._relations[right].has_match(
+            self._right_names[right],
+            self._read_left_keys(tuples),
+            states,
+            lambda rows, slots: self._test(
+                self._joins[right].condition, [*_take_tuples(tuples, rows), slots]
+            ),
+        )
+        return _pad_tuples(_take_tuples(tuples, ~is_matched))

@@ -4,11 +4,13 @@ from collections.abc import Callable, Sequence
 from functools import cached_property
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Mask, get_arrays
 from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Expression, InputColumn, Output
+from crossfeed.model.predicates import Predicate, format_predicate, list_predicate_columns
 from crossfeed.model.types import get_arrow_type
 
 ColumnReader = Callable[[InputColumn], pa.Array]
@@ -85,3 +87,17 @@ class ExpressionEvaluator:
             self._connection.execute(f"CREATE MACRO {name}({parameters}) AS ({expression.sql})")
             self._macro_names[expression] = name
         return self._macro_names[expression]
+
+
+class PredicateFilter:
+    def __init__(self, predicate: Predicate, evaluator: ExpressionEvaluator) -> None:
+        names = list_predicate_columns(predicate)
+        sql = format_predicate(predicate, lambda name: f"a{names.index(name)}")
+        self._condition = Expression(sql, tuple(InputColumn(0, name) for name in names))
+        self._evaluator = evaluator
+
+    def test_rows(self, read_column: Callable[[str], pa.Array], row_count: int) -> Mask:
+        """Return which rows pass the predicate."""
+        if row_count == 0 or not self._condition.arguments:
+            return np.ones(row_count, np.bool_)
+        return self._evaluator.evaluate_condition(self._condition, lambda c: read_column(c.name), row_count)

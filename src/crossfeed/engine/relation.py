@@ -1,11 +1,12 @@
 """A worker's rows of one mirror or stage output, in up to three states at once."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, get_arrays
+from crossfeed.columnar.arrays import Indexes, Mask, get_arrays
 from crossfeed.columnar.indexed_table import NO_SLOTS, IndexedTable
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.errors import DataError
@@ -20,6 +21,13 @@ BEFORE_STEP = (_STATES & _OLD) != 0
 AFTER_STEP = (_STATES & _NEW) != 0
 UNCHANGED = BEFORE_STEP & AFTER_STEP
 BEFORE_OR_AFTER_STEP = BEFORE_STEP | AFTER_STEP
+
+
+class Slice(NamedTuple):
+    """One of `total` equal parts of a relation's slots."""
+
+    number: int
+    total: int
 
 
 class Relation(IndexedTable):
@@ -58,6 +66,33 @@ class Relation(IndexedTable):
                 raise DataError(f"{delta.deleted.num_rows} deleted keys match {len(slots)} stored rows")
             self.delete_slots(slots)
         self.add_rows(delta.inserted)
+
+    def list_slots(self, part: Slice, states: Mask) -> Indexes:
+        start, end = (len(self.states) * number // part.total for number in (part.number, part.number + 1))
+        return start + np.flatnonzero(states[self.states[start:end]])
+
+    def has_match(
+        self,
+        key_names: tuple[str, ...],
+        keys: Sequence[pa.Array],
+        states: Mask,
+        test_pairs: Callable[[Indexes, Indexes], Mask],
+    ) -> Mask:
+        """Return which `keys` have a row for which `test_pairs(row numbers in keys, slots)` is true.
+
+        The search stops at a key's first match, so that a key with millions of rows costs one probe.
+        """
+        is_matched = np.zeros(len(keys[0]), np.bool_)
+        undecided, limit = np.arange(len(is_matched)), 1
+        while len(undecided):
+            rows, slots = self.find_candidates(key_names, keys, states, limit)
+            has_more = np.bincount(rows, minlength=len(undecided)) == limit
+            is_key_equal = self.verify_candidates(key_names, keys, rows, slots)
+            rows, slots = undecided[rows[is_key_equal]], slots[is_key_equal]
+            is_matched[rows[test_pairs(rows, slots)]] = True
+            remaining = np.flatnonzero(has_more & ~is_matched[undecided])
+            undecided, keys, limit = undecided[remaining], [key.take(remaining) for key in keys], limit * 8
+        return is_matched
 
     def hide_updates(self, old_slots: Indexes, new_slots: Indexes) -> None:
         """Let joins see the added `new_slots` as unchanged rows, in place of the deleted `old_slots`."""

@@ -37,7 +37,7 @@ class MirrorResolver:
     def complete_moves(self, shard: int, moves: Changes, is_exact: bool) -> Changes:
         """Return `moves` as upserts of complete rows, with unchanged columns read at the old keys."""
         assert moves.old_keys is not None
-        slots = self._find_slots(shard, moves.old_keys)
+        slots = self.find_slots(shard, moves.old_keys)
         rows, is_dropped = self._fill_unchanged(moves, slots, is_exact)
         return Changes(rows, np.where(is_dropped, Operation.DELETE, Operation.UPSERT).astype(np.uint8))
 
@@ -45,7 +45,8 @@ class MirrorResolver:
         self, shard: int, changes: Changes, is_exact: bool, allocate_row_ids: Callable[[int], Indexes]
     ) -> None:
         """Apply upserts and deletes of distinct keys. A change that leaves its row as it is has no effect."""
-        slots = self._find_slots(shard, changes.rows)
+        assert changes.old_keys is None, "has_partial_moves is false for a partial move"
+        slots = self.find_slots(shard, changes.rows)
         readable_slots = np.full(len(slots), -1) if changes.truncate else slots
         rows, is_dropped = self._fill_unchanged(changes, readable_slots, is_exact)
         is_upsert = (changes.operations == Operation.UPSERT) & ~is_dropped
@@ -68,7 +69,7 @@ class MirrorResolver:
             columns[SHARD_COLUMN] = np.full(rows.num_rows, shard, np.uint16)
         self._relation.add_rows(pa.table(columns))
 
-    def _find_slots(self, shard: int, keys: pa.Table) -> Indexes:
+    def find_slots(self, shard: int, keys: pa.Table) -> Indexes:
         """Return the slot of each key in `shard`, or -1."""
         key_arrays = get_arrays(keys, self.table.primary_key)
         if any(array.null_count for array in key_arrays):

@@ -14,6 +14,7 @@ from typing import Literal
 
 import msgspec
 
+from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import Column, TableSchema
 
 
@@ -51,12 +52,34 @@ class Join(msgspec.Struct, frozen=True):
     condition: Expression | None = None
 
 
+class Semijoin(msgspec.Struct, frozen=True):
+    """A mirror's row matters only if its `columns` equal the `relation_columns` of a row of `relation`.
+
+    Attributes:
+        predicate: That row must also pass this.
+        partition_indexes: The positions in `relation_columns` of the columns that partition `relation`.
+            Empty if a key can be in any range.
+    """
+
+    columns: tuple[str, ...]
+    relation: str
+    relation_columns: tuple[str, ...]
+    predicate: Predicate
+    partition_indexes: tuple[int, ...]
+
+
 class Mirror(msgspec.Struct, frozen=True):
-    """The union of all shards of `table`. Its columns are `table.columns`."""
+    """The union of all shards of `table`. Its columns are `table.columns`.
+
+    The view is the same without the rows that fail `predicate` or `semijoin`. `table.predicate` is empty,
+    or is `predicate` if the source's log is filtered by it too.
+    """
 
     name: str
     table: TableSchema
     shard_count: int
+    predicate: Predicate = ()
+    semijoin: Semijoin | None = None
 
 
 class Output(msgspec.Struct, frozen=True):
@@ -106,4 +129,10 @@ class Plan(msgspec.Struct, frozen=True):
     @property
     def columns(self) -> tuple[Column, ...]:
         """The view's columns, with the names and types that DuckDB gives its SQL."""
-        return tuple(output.column for output in self.stages[-1].outputs)
+        return self.get_columns(self.stages[-1].name)
+
+    def get_columns(self, relation: str) -> tuple[Column, ...]:
+        """Return the columns of the mirror or the stage named `relation`."""
+        columns = {mirror.name: mirror.table.columns for mirror in self.mirrors}
+        columns |= {stage.name: tuple(output.column for output in stage.outputs) for stage in self.stages}
+        return columns[relation]

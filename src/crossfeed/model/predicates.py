@@ -1,9 +1,11 @@
 """Conditions on one table that are simple enough for a source to evaluate."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Literal
 
 import msgspec
+
+from crossfeed.model.types import quote_literal
 
 Operator = Literal["IN", "NOT IN", "<", "<=", ">", ">=", "IS NULL", "IS NOT NULL"]
 
@@ -30,6 +32,17 @@ Predicate = tuple[tuple[Comparison, ...], ...]
 
 def list_predicate_columns(predicate: Predicate) -> list[str]:
     return list(dict.fromkeys(comparison.column for clause in predicate for comparison in clause))
+
+
+def format_predicate(predicate: Predicate, format_column: Callable[[str], str]) -> str:
+    """Return `predicate` as DuckDB SQL, in which a string constant takes the type of its column."""
+
+    def format_comparison(comparison: Comparison) -> str:
+        modulus = f" % {comparison.modulus}" if comparison.modulus else ""
+        values = f" ({', '.join(map(quote_literal, comparison.values))})" if comparison.values else ""
+        return f"{format_column(comparison.column)}{modulus} {comparison.operator}{values}"
+
+    return " AND ".join(f"({' OR '.join(map(format_comparison, clause))})" for clause in predicate) or "true"
 
 
 def unite_predicates(predicates: Iterable[Predicate]) -> Predicate:

@@ -53,6 +53,11 @@ def get_arrow_type(sql_type: str) -> pa.DataType:
     return _FLAT_TYPES[get_carried_type(sql_type)]
 
 
+def quote_literal(text: str) -> str:
+    """Return `text` as a DuckDB string constant."""
+    return "'" + text.replace("'", "''") + "'"
+
+
 def quote_identifier(name: str) -> str:
     """Quote `name` for DuckDB or PostgreSQL."""
     return '"' + name.replace('"', '""') + '"'

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from crossfeed.model.access import AccessReport
 from crossfeed.model.status import EgressTotal, Freshness
 
 STATUS_KEY = "status"
@@ -43,6 +44,7 @@ class BuildStatus(msgspec.Struct, frozen=True):
     error: str | None
     backfill: BackfillProgress | None
     positions: tuple[ShardPosition, ...]
+    access: tuple[AccessReport, ...] = ()
 
 
 class CaptureStatus(msgspec.Struct, frozen=True):

@@ -3,6 +3,8 @@
 from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import CaptureCounters, CaptureReport
 from crossfeed.config.pipeline import Config
@@ -85,7 +87,8 @@ class StatusSampler:
                 record, backfill = report.record, None
                 if record.version is None:
                     backfill = self.estimate_backfill(definition, record, membership.captures, now)
-                yield describe_build(record, report.message if report.is_stopped else None, now, backfill)
+                status = describe_build(record, report.message if report.is_stopped else None, now, backfill)
+                yield replace(status, access=report.access)
 
     def estimate_backfill(
         self,

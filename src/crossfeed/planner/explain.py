@@ -4,6 +4,7 @@ import re
 from collections.abc import Sequence
 
 from crossfeed.model.plan import Expression, Mirror, Plan, Stage
+from crossfeed.model.predicates import format_predicate
 from crossfeed.model.types import quote_identifier
 
 _ARGUMENT_PATTERN = re.compile(r"""'[^']*'|"[^"]*"|(?<![\w.])a([0-9]+)\b(?! :=)""")
@@ -21,10 +22,18 @@ def _format_mirror(mirror: Mirror) -> list[str]:
     table = mirror.table
     shards = f" ({mirror.shard_count} shards)" if mirror.shard_count > 1 else ""
     partitioning = _format_partitioning(table.primary_key)
-    return [
+    lines = [
         f"mirror {mirror.name}: {table.source}.{table.name}{shards}, {partitioning}",
         f"  columns {', '.join(_format_name(column.name) for column in table.columns)}",
     ]
+    if mirror.predicate:
+        lines.append(f"  needs rows where {format_predicate(mirror.predicate, _format_name)}")
+    if semijoin := mirror.semijoin:
+        own, other = (
+            ", ".join(map(_format_name, names)) for names in (semijoin.columns, semijoin.relation_columns)
+        )
+        lines.append(f"  needs rows where ({own}) is in {semijoin.relation} ({other})")
+    return lines
 
 
 def _format_stage(stage: Stage, is_view: bool) -> list[str]:

@@ -10,11 +10,13 @@
 | `leases/ROLE` | `LeaseRecord` | The role's active process |
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
 
+from crossfeed.model.access import AccessEstimate, AccessPath
 from crossfeed.model.addresses import Address
 from crossfeed.model.deltas import OverlayColumns
 from crossfeed.model.plan import Mirror, Plan
@@ -88,6 +90,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
             captured any more, and the build is *frozen*: it can be read but not updated.
         planning_error: Why a frozen build has no successor.
         is_removed: The configuration does not need the build. It stays only as a donor.
+        estimates: By mirror name.
     """
 
     name: str
@@ -101,6 +104,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     freeze_cause: str = ""
     planning_error: str = ""
     is_removed: bool = False
+    estimates: dict[str, AccessEstimate] = {}
 
     @property
     def is_frozen(self) -> bool:
@@ -125,10 +129,13 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     def find_mirror(self, table: TableSchema) -> Mirror | None:
         return next((mirror for mirror in self.plan.mirrors if mirror.table.label == table.label), None)
 
+    def get_estimate(self, mirror: Mirror) -> AccessEstimate:
+        return self.estimates.get(mirror.name, AccessEstimate())
+
     def get_scanned_table(self, mirror: Mirror) -> TableSchema | None:
         """Return the key and the columns that no donor supplies, or None if the source is not scanned."""
         if mirror.name not in self.donors:
-            return mirror.table
+            return None if self.get_estimate(mirror).path == "lookup" else mirror.table
         donated = {name for donor in self.donors[mirror.name] for name in donor.columns}
         table = mirror.table.select_columns({column.name for column in mirror.table.columns} - donated)
         return table if len(table.columns) > len(table.primary_key) else None
@@ -188,9 +195,25 @@ class PartialMirror(msgspec.Struct, frozen=True):
 
     Attributes:
         needs_lookups: False if the log has every row that begins to join in full.
+        peak_row_count: The most rows that the mirror has had when it began or abandoned a move.
+        spent_cost: Of the lookups on this path since the view was published, in dollars.
+        next_path: The path to which the mirror is moving.
+        page_tokens: During a move to a wider path, the next page of each shard that has one.
     """
 
+    path: AccessPath
     needs_lookups: bool
+    peak_row_count: int = 0
+    spent_cost: float = 0.0
+    next_path: AccessPath | None = None
+    page_tokens: dict[int, bytes] = {}
+
+
+class MirrorSize(NamedTuple):
+    """`byte_count` is the size of the rows as Arrow columns."""
+
+    row_count: int = 0
+    byte_count: int = 0
 
 
 class ViewRecord(msgspec.Struct, frozen=True):
@@ -208,7 +231,9 @@ class ViewRecord(msgspec.Struct, frozen=True):
         repair_causes: By `ShardId.key`, for the repairs that are pending. While there is one, `manifest`
             stays as it is.
         partial_mirrors: By mirror name. The other mirrors are full.
-        lookup_offsets: By `ShardId.key`, the position of the last lookups, until the build is published.
+        mirror_sizes: By mirror name.
+        path_reasons: By mirror name, why it has left its first access path.
+        lookup_positions: By `ShardId.key`, the position of the last lookups, until the build is published.
     """
 
     name: str
@@ -228,7 +253,20 @@ class ViewRecord(msgspec.Struct, frozen=True):
     repair_counts: dict[str, int] = {}
     repair_causes: dict[str, str] = {}
     partial_mirrors: dict[str, PartialMirror] = {}
-    lookup_offsets: dict[str, LogOffset] = {}
+    mirror_sizes: dict[str, MirrorSize] = {}
+    path_reasons: dict[str, str] = {}
+    lookup_positions: dict[str, Position] = {}
+
+    def get_access_path(self, mirror: Mirror) -> AccessPath:
+        return self.partial_mirrors[mirror.name].path if mirror.name in self.partial_mirrors else "mirror"
+
+    def needs_lookups(self, mirror: Mirror) -> bool:
+        return mirror.name in self.partial_mirrors and self.partial_mirrors[mirror.name].needs_lookups
+
+    def get_lookup_positions(self, shard_ids: Iterable[ShardId]) -> list[Position]:
+        """Return where lookups read. An unpublished build may be further behind than any history reaches."""
+        positions = {cursor.shard_id.key: cursor.position for cursor in self.cursors} | self.lookup_positions
+        return [positions.get(shard_id.key, Position(0, 0)) for shard_id in shard_ids]
 
     def get_cursor(self, shard_id: ShardId) -> Cursor:
         return next(cursor for cursor in self.cursors if cursor.shard_id == shard_id)
@@ -310,14 +348,11 @@ class ViewSnapshot:
     def find_oldest_lookup_offset(self, shard_id: ShardId) -> LogOffset | None:
         """Return a lower bound on the positions of all later lookups, or None if no build needs any."""
         offsets = [
-            max(
-                [record.lookup_offsets.get(shard_id.key, (0, 0))]
-                + [cursor.position.log_offset for cursor in record.cursors if cursor.shard_id == shard_id]
-            )
+            record.get_lookup_positions([shard_id])[0].log_offset
             for definition in self.catalog.definitions
             if not definition.is_frozen and (record := self.records.get(definition.build))
             for mirror in definition.get_captured_mirrors(shard_id)
-            if mirror.name in record.partial_mirrors and record.partial_mirrors[mirror.name].needs_lookups
+            if record.needs_lookups(mirror)
         ]
         return min(offsets, default=None)
 

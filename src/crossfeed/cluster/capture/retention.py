@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.catalog import merge_columns
+from crossfeed.cluster.source_catalog import merge_columns
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Stream, parse_stream_name
@@ -16,7 +16,7 @@ class BackfillRequest:
     """A backfill that `build` needs.
 
     Attributes:
-        is_scanned: False if donors supply every column, so that only a start in the log is needed.
+        is_scanned: False if donors or lookups supply the rows, so that only a start in the log is needed.
     """
 
     build: int
@@ -40,7 +40,10 @@ def list_backfill_requests(views: ViewSnapshot, shard_id: ShardId) -> list[Backf
         repair_number = record.repair_counts.get(shard_id.key, 0) if record else 0
         for mirror in () if definition.is_frozen else definition.get_captured_mirrors(shard_id):
             if record and shard_id.key in record.repair_causes:
-                requests.append(BackfillRequest(build, mirror.table, repair_number))
+                # Workers repair a mirror on the lookup path, by looking up its keys again.
+                path = record.get_access_path(mirror)
+                table = replace(mirror.table, predicate=() if path == "mirror" else mirror.predicate)
+                requests.append(BackfillRequest(build, table, repair_number, path != "lookup"))
             elif not (repair_number or views.is_published(build) or definition.has_single_origin(mirror)):
                 scanned = definition.get_scanned_table(mirror)
                 requests.append(BackfillRequest(build, scanned or mirror.table, 0, scanned is not None))

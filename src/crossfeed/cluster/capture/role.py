@@ -22,11 +22,12 @@ from crossfeed.cluster.capture.retention import (
 )
 from crossfeed.cluster.capture.session import CaptureSession
 from crossfeed.cluster.capture.suspensions import Suspensions
-from crossfeed.cluster.catalog import SourceCatalog, find_reconfigured_mirrors, merge_tables
+from crossfeed.cluster.catalog import find_reconfigured_mirrors
 from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import CaptureReport
 from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import (
     ConfigError,

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field
 
@@ -11,21 +11,30 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.connection import PeerUnreachableError
+from crossfeed.cluster.coordinator.access import AccessController, StepAccess, abandon_moves
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
-from crossfeed.cluster.coordinator.scheduling import STEP_SIZE_PER_RANGE, Schedule, Scheduler, SegmentReader
+from crossfeed.cluster.coordinator.scheduling import (
+    STEP_SIZE_PER_RANGE,
+    Schedule,
+    Scheduler,
+    SegmentReader,
+    StepInput,
+)
 from crossfeed.cluster.coordinator.seeding import DonorState, copy_next_mirror
 from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, get_straggler_timeout, run_step
 from crossfeed.cluster.coordinator.view_store import ViewStore
-from crossfeed.cluster.messages import Attempt, RunStep, ViewReport
+from crossfeed.cluster.messages import Attempt, RunStep, StepDone, ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog
+from crossfeed.config.pipeline import Config
 from crossfeed.engine.dataflow import Step
+from crossfeed.engine.partial_mirror import get_lookup_range
 from crossfeed.model.errors import DataError, TransientError
-from crossfeed.storage.layers import Layer
 from crossfeed.storage.object_store import ObjectStoreUnreachableError
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _TRANSIENT_RETRY_DELAY = 0.1
+_MISSING_HISTORY_RETRY_DELAY = 0.5
 _DATA_ERROR_RETRY_DELAY = 3.0
 _TRANSIENT_ERROR_REPORT_DELAY = 10.0
 _REPAIR_BACKOFF_DELAYS = (60.0, 3600.0)
@@ -43,7 +52,8 @@ class Builds:
 
     membership: Membership
     read_segment: SegmentReader
-    version_interval: float
+    get_config: Callable[[], Config]
+    pipeline_id: str
     maintainers: dict[int, "ViewMaintainer"] = field(default_factory=dict)
     catalog_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
@@ -69,6 +79,7 @@ class ViewMaintainer:
         self._membership = builds.membership
         self._shard_ids = list(definition.get_tables_by_shard())
         self._replicas = ReplicaSet(definition, builds.membership)
+        self._access = AccessController(definition, builds.membership, builds.get_config())
         self._errors = RepeatedErrorLog(f"view {definition.name!r}")
         self._latest = store.record  # The committed record, with newer `complete_at` times.
         self._progress = "starting"
@@ -85,6 +96,9 @@ class ViewMaintainer:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.store.compact_continuously())
                 tasks.create_task(self.store.collect_garbage_continuously(self._replicas.get_pins))
+                tasks.create_task(
+                    self._access.follow_config(self._builds.get_config, self._builds.pipeline_id)
+                )
                 tasks.create_task(self._commit_continuously())
         finally:
             self._replicas.close()
@@ -94,7 +108,9 @@ class ViewMaintainer:
         is_backfilling = self._latest.version is None
         message = error or (self._progress if is_backfilling else "")
         if not self._is_superseded():
-            self._membership.publish(ViewReport(self._latest, message, error is not None))
+            self._membership.publish(
+                ViewReport(self._latest, message, error is not None, self._access.reports)
+            )
 
     def _list_successors(self) -> list["ViewMaintainer"]:
         builds = self._builds.list_by_name(self.definition.name)
@@ -131,7 +147,8 @@ class ViewMaintainer:
             else:
                 if has_committed and self._latest.version is not None:
                     self._replicas.find_runners(self.store.record.manifest)
-                    await asyncio.sleep(started_at + self._builds.version_interval - time.monotonic())
+                    interval = self._builds.get_config().cluster.version_interval_seconds
+                    await asyncio.sleep(started_at + interval - time.monotonic())
                 elif not has_committed:
                     await self._membership.wait_for_change()
 
@@ -166,7 +183,8 @@ class ViewMaintainer:
         if not all(shard_id in self._membership.captures for shard_id in self._shard_ids):
             return False
         captures = {key: self._membership.captures[key].record for key in self._shard_ids}
-        scheduler = Scheduler(self.definition, captures, self._builds.read_segment)
+        history_starts = {key: self._membership.captures[key].history_start for key in self._shard_ids}
+        scheduler = Scheduler(self.definition, captures, self._builds.read_segment, history_starts)
         if gaps := scheduler.find_gaps(self._latest):
             await self._request_repairs(gaps)
         if not scheduler.is_repair_ready(self._latest):
@@ -186,11 +204,15 @@ class ViewMaintainer:
             return False
 
         step_size = STEP_SIZE_PER_RANGE * len(runners)
-        schedule = await asyncio.to_thread(
-            scheduler.create_schedule, self._latest, step_size, self._is_netting
-        )
+        record = self._access.update_paths(self._latest, captures)
+        schedule = await asyncio.to_thread(scheduler.create_schedule, record, step_size, self._is_netting)
+        started_at = time.monotonic()
         try:
             return await self._commit_schedule(schedule, scheduler, runners)
+        except TransientError:
+            if not self._access.has_history(schedule.record):
+                await asyncio.sleep(max(_MISSING_HISTORY_RETRY_DELAY, time.monotonic() - started_at))
+            raise
         except DataError as error:
             # The correction may be further on in the log than one step holds. A repair skips to the present.
             unfinished = scheduler.find_unfinished_logs(schedule.record)
@@ -212,7 +234,7 @@ class ViewMaintainer:
 
     async def _request_repairs(self, causes: dict[ShardId, str]) -> None:
         """Ask each shard's capture for the differences between this build's mirrors and the source."""
-        record = self._latest
+        record = abandon_moves(self._latest)
         counts = {key.key: record.repair_counts.get(key.key, 0) + 1 for key in causes}
         pending = record.repair_causes | {key.key: cause for key, cause in causes.items()}
         await self.store.commit_record(
@@ -228,9 +250,10 @@ class ViewMaintainer:
             is_first_version = self._latest.version is None and record.version is not None
             if is_first_version:
                 await locks.enter_async_context(self._builds.catalog_lock)
-            has_changed = bool(schedule.steps) or _clear_times(record) != _clear_times(self._latest)
-            if schedule.steps:
-                await self._run_steps(Schedule(schedule.steps, record), runners)
+            accesses = self._access.plan_steps(self._latest, schedule.record, len(schedule.steps))
+            has_changed = bool(accesses) or _clear_times(record) != _clear_times(self._latest)
+            if accesses:
+                await self._run_steps(Schedule(schedule.steps, record), accesses, runners)
             elif has_changed:
                 await self.store.commit_record(record)
         if is_first_version:
@@ -269,44 +292,58 @@ class ViewMaintainer:
             return record
         return replace(published, version=(last.version or 0) + 1)
 
-    async def _run_steps(self, schedule: Schedule, runners: Sequence[ReplicaState]) -> None:
+    async def _run_steps(
+        self, schedule: Schedule, accesses: Sequence[StepAccess], runners: Sequence[ReplicaState]
+    ) -> None:
         with self.store.start_attempt() as attempt:
             for runner in runners:
                 runner.has_failed_step = True
-            layers, next_row_id = [], schedule.record.next_row_id
-            for step_index in range(len(schedule.steps)):
-                layer, next_row_id = await self._run_step(schedule, step_index, next_row_id, attempt, runners)
-                layers += [layer] if layer else []
-            await self.store.commit_layers(replace(schedule.record, next_row_id=next_row_id), attempt, layers)
+            layers, record = [], schedule.record
+            for index, access in enumerate(accesses):
+                step_input = schedule.steps[index] if index < len(schedule.steps) else StepInput()
+                results = await self._run_step(
+                    step_input, access, index, record.next_row_id, attempt, runners
+                )
+                layers.append(tuple(piece for result in results for piece in result.pieces))
+                record = replace(record, next_row_id=max(result.next_row_id for result in results))
+                record = self._access.add_results(record, access, results)
+            await self.store.commit_layers(record, attempt, list(filter(None, layers)))
         head = self.store.record.manifest
         for runner in runners:
             runner.head, runner.pinned_sequence, runner.has_failed_step = head, head.sequence, False
 
     async def _run_step(
         self,
-        schedule: Schedule,
+        step_input: StepInput,
+        access: StepAccess,
         step_index: int,
         first_row_id: int,
         attempt: Attempt,
         runners: Sequence[ReplicaState],
-    ) -> tuple[Layer, int]:
-        """Run one step on all ranges. Return its layer and the next unused row id."""
-        step_input, base = schedule.steps[step_index], self.store.record
+    ) -> list[StepDone]:
+        """Run one step on all ranges."""
+        base = self.store.record
         is_exact = base.version is not None and not base.repair_causes
-        step = Step(first_row_id, step_input.has_partial_moves, is_exact)
+        step = Step(first_row_id, step_input.has_partial_moves, is_exact, access.accesses)
         peers, target = [runner.worker.address for runner in runners], self.store.get_target(attempt)
         requests = []
         for runner, parts in zip(runners, step_input.distribute(len(runners), attempt.number), strict=True):
             reads = [(channel, part.extent) for channel, part in parts]
+            lookups = {
+                name: item
+                for name, item in access.targets.items()
+                if get_lookup_range(name, len(runners)) == runner.replica_id.range_index
+            }
             requests.append(
-                RunStep(runner.replica_id, attempt, step_index, base.manifest, target, peers, step, reads)
+                RunStep(
+                    runner.replica_id, attempt, step_index, base.manifest, target, peers, step, reads, lookups
+                )
             )
         # If the step is slow on the standby too, the cause is the work. So a version moves only once.
         may_move = not self._has_moved_step and self._replicas.has_standbys()
         workers = [runner.worker for runner in runners]
         input_size = sum(part.decoded_size for group in step_input.groups for _, part in group)
-        results = await run_step(workers, requests, get_straggler_timeout(input_size) if may_move else None)
-        return tuple(piece for item in results for piece in item.pieces), max(r.next_row_id for r in results)
+        return await run_step(workers, requests, get_straggler_timeout(input_size) if may_move else None)
 
 
 def _describe_repair(record: ViewRecord) -> str | None:

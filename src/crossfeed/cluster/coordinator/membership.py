@@ -12,9 +12,11 @@ from crossfeed.cluster.messages import (
     CaptureReport,
     CompactorHello,
     GatewayReport,
+    LookUpRows,
     Message,
     ReleaseReplica,
     ReplicaId,
+    RowsFound,
     ViewReport,
     WorkerHello,
 )
@@ -53,6 +55,7 @@ class Membership:
     Attributes:
         placement: The primary and then the standbys of each of the `range_count` ranges.
         gateways: The objects that each gateway has pinned.
+        looked_up_tables: The labels of the tables in which a worker has asked for a lookup.
     """
 
     def __init__(self, range_count: int, standby_count: int) -> None:
@@ -63,6 +66,7 @@ class Membership:
         self.gateways: dict[Connection, GatewayReport] = {}
         self.compactors: list[Connection] = []
         self.view_reports: dict[int, ViewReport] = {}
+        self.looked_up_tables: set[str] = set()
         self._standby_count = standby_count
         self._placed_workers: list[Worker] = []
         self.capture_connections: dict[ShardId, Connection] = {}
@@ -132,6 +136,11 @@ class Membership:
         ):
             return f"no capture node is running for source {shard_id.source!r} shard {shard_id.shard}"
         return self.captures[shard_id].error if shard_id in self.captures else None
+
+    async def relay_lookup(self, request: LookUpRows) -> RowsFound:
+        """Capture accepts no connections, since it may run in the source's network."""
+        self.looked_up_tables.add(request.table.label)
+        return await self.capture_connections[request.shard_id].request(request, RowsFound)
 
     def get_gateway_pins(self, build: int) -> Iterator[int]:
         return (report.pins[build] for report in self.gateways.values() if build in report.pins)

@@ -14,7 +14,7 @@ from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, HANDOVER_DELAY, Lease
-from crossfeed.cluster.messages import Message
+from crossfeed.cluster.messages import LookUpRows, Message
 from crossfeed.cluster.node import Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.model.addresses import Address
@@ -69,7 +69,7 @@ class _ActiveCoordinator:
         read_cached_segment = functools.lru_cache(_SEGMENT_CACHE_SIZE)(
             functools.partial(read_segment, node.storage.objects)
         )
-        self._builds = Builds(membership, read_cached_segment, node.config.cluster.version_interval_seconds)
+        self._builds = Builds(membership, read_cached_segment, lambda: self._config, node.storage.pipeline_id)
         self._running: dict[int, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -190,12 +190,15 @@ async def run_coordinator(
     membership: Membership | None = None
     connections: set[Connection] = set()
 
-    async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:
+    async def handle_message(connection: Connection, message: Message, payload: bytes) -> Message | None:
         if membership is None:
             connection.close()
+        elif isinstance(message, LookUpRows):
+            return await membership.relay_lookup(message)
         else:
             connections.add(connection)
             membership.handle_message(connection, message)
+        return None
 
     address = await node.network.listen(node.listen_address, node.advertised_host, handle_message)
     attach_monitor(address, lambda: membership)

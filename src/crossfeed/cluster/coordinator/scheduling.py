@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from crossfeed.engine.dataflow import Channel
+from crossfeed.engine.routing import Channel
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset, Position
@@ -109,7 +109,9 @@ class Scheduler:
         definition: ViewDefinition,
         captures: Mapping[ShardId, CaptureRecord],
         read_segment: SegmentReader,
+        history_starts: Mapping[ShardId, LogOffset | None] | None = None,
     ) -> None:
+        self._history_starts = history_starts or {}
         self._definition = definition
         self._captures = captures
         self._read_segment = read_segment
@@ -153,6 +155,11 @@ class Scheduler:
 
         def has_replayed(cursor: Cursor) -> bool:
             shard_id = cursor.shard_id
+            if (
+                cursor.position.log_offset
+                < record.lookup_positions.get(shard_id.key, cursor.position).log_offset
+            ):
+                return False
             if shard_id.key in record.repair_counts:
                 return True
             exact_from = self._find_exact_offset(record, shard_id)
@@ -294,13 +301,25 @@ class Scheduler:
             if cursor.shard_id.key in record.repair_causes:
                 reads, advanced = self._read_repair(record, cursor, limits)
             else:
-                reads, advanced = self._read_log(cursor, self._find_starts(record, cursor.shard_id), limits)
+                starts = self._find_starts(record, cursor.shard_id)
+                reads, advanced = self._read_log(
+                    cursor, starts, limits, self._find_lookup_offset(record, cursor)
+                )
             cursors.append(advanced)
             for index, group in enumerate(_split_reads(reads, limits.size)):
                 if index == len(steps):
                     steps.append(StepInput())
                 steps[index].groups.append(group)
         return Schedule(steps, replace(record, cursors=tuple(cursors), repair_causes={}))
+
+    def _find_lookup_offset(self, record: ViewRecord, cursor: Cursor) -> LogOffset | None:
+        """Return the end of the log if the source's history, which lookups need, begins after `cursor`."""
+        shard_id = cursor.shard_id
+        history_start, checkpoint = self._history_starts.get(shard_id), self._captures[shard_id].checkpoint
+        if record.version is None or not history_start or history_start <= cursor.position.log_offset:
+            return None
+        needs_lookups = any(map(record.needs_lookups, self._definition.get_captured_mirrors(shard_id)))
+        return checkpoint.position.log_offset if checkpoint and needs_lookups else None
 
     def _prefetch_segments(self, record: ViewRecord) -> None:
         """Fill the cache of `read_segment` in parallel. One request at a time cannot follow many shards."""
@@ -325,7 +344,8 @@ class Scheduler:
             differences += [((mirror.name, shard_id.shard), part) for part in parts if part.row_count]
         starts = self._find_starts(record, shard_id)
         first = replace(self._create_first_cursor(shard_id, starts), complete_at=cursor.complete_at)
-        reads, advanced = self._read_log(first, starts, limits, self._find_exact_offset(record, shard_id))
+        minimum_offset = self._find_lookup_offset(record, cursor) or self._find_exact_offset(record, shard_id)
+        reads, advanced = self._read_log(first, starts, limits, minimum_offset)
         return differences + reads, advanced
 
     def _read_log(

@@ -41,9 +41,10 @@ class DonorState:
         return own_mirror.name
 
     def is_continued(self, mirror: Mirror) -> bool:
-        """Return whether capture keeps the log of the mirror's table from this donor's cursors."""
+        """Return whether the donor has all rows, and capture keeps the log from the donor's cursors."""
         is_in_repair = any(key.key in self.record.repair_causes for key in list_shards(mirror))
-        return not is_in_repair and self.get_mirror_name(mirror) not in self.definition.invalid_mirrors
+        incomplete = {*self.definition.invalid_mirrors, *self.record.partial_mirrors}
+        return not is_in_repair and self.get_mirror_name(mirror) not in incomplete
 
     def has_reached(self, mirror: Mirror, backfills: Sequence[Backfill]) -> bool:
         cursors = map(self.record.get_cursor, list_shards(mirror))

@@ -22,7 +22,7 @@ from crossfeed.storage.layers import Layer, Piece
 from crossfeed.storage.manifest import Manifest, ManifestRef, read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewDefinition, ViewRecord, get_view_key
+from crossfeed.storage.records import PartialMirror, ViewDefinition, ViewRecord, get_view_key
 
 _GARBAGE_COLLECTION_INTERVAL = 3.0
 _logger = logging.getLogger(__name__)
@@ -55,6 +55,11 @@ def claim_view_record(
                 definition.plan.columns,
                 layout.key_count,
                 layout.overlay_columns,
+                partial_mirrors={
+                    name: PartialMirror(estimate.path, estimate.needs_lookups(estimate.path))
+                    for name, estimate in definition.estimates.items()
+                    if estimate.path != "mirror"
+                },
             )
         if stored.epoch > epoch:
             raise FencedError(f"a later coordinator owns the view {definition.name!r}")

@@ -19,10 +19,11 @@ import pyarrow as pa
 
 from crossfeed.cluster.verification.database import define_columns, insert_rows
 from crossfeed.cluster.verification.log_copy import LogCopy
+from crossfeed.cluster.verification.needed_rows import NeededRows
 from crossfeed.cluster.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
 from crossfeed.columnar.arrays import compare_arrays, get_arrays
 from crossfeed.model.changes import Changes, Operation
-from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableSchema
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.sources.base import Source
 from crossfeed.sources.checksums import ReadRows
 from crossfeed.sources.comparison import RowComparison, RowDifferences
@@ -47,7 +48,9 @@ class MirrorCheck:
     column, and `c{i}` holds it.
     """
 
-    def __init__(self, database: duckdb.DuckDBPyConnection, source: Source, table: TableSchema) -> None:
+    def __init__(self, database: duckdb.DuckDBPyConnection, source: Source, needed_rows: NeededRows) -> None:
+        table = needed_rows.table
+        self._needed_rows = needed_rows
         self._database = database
         self._source = source
         self._table = table
@@ -89,7 +92,10 @@ class MirrorCheck:
             parts = (rows for part in comparison.read_differences() for rows in self._build_suspects(part))
             insert_rows(self._database, "latest", coalesce_tables(parts))
         earlier = "" if is_first_read else f"SEMI JOIN suspects USING ({self._keys})"
-        self._database.execute(f"CREATE OR REPLACE TABLE suspects AS SELECT * FROM latest {earlier}")
+        self._database.execute(
+            f"CREATE OR REPLACE TABLE suspects AS SELECT * FROM latest {earlier} "
+            f"WHERE kind NOT IN ('missing', 'extra') OR ({self._needed_rows.condition})"
+        )
 
     def _build_suspects(self, part: RowDifferences) -> Iterator[pa.Table]:
         source, stored = get_arrays(part.changed, self._names), get_arrays(part.changed_stored, self._names)
@@ -115,7 +121,10 @@ class MirrorCheck:
         self._database.execute(f"CREATE OR REPLACE TABLE writes ({', '.join(columns)})")
         insert_rows(self._database, "writes", coalesce_tables(self._list_writes(log)))
         written = ", ".join(f"bool_or(w{index}) AS w{index}" for index in self._indexes)
-        remaining = ", ".join(f"d{index} AND w{index} IS NOT TRUE AS d{index}" for index in self._indexes)
+        # A row that the log makes needed is looked up in a later version.
+        deciding = [f"w{self._names.index(name)}" for name in self._needed_rows.column_names]
+        has_entered = f"kind = 'missing' AND ({' OR '.join(deciding) or 'false'})"
+        remaining = ", ".join(f"d{i} AND (w{i} OR {has_entered}) IS NOT TRUE AS d{i}" for i in self._indexes)
         self._database.execute(
             f"""
             CREATE OR REPLACE TABLE suspects AS SELECT * FROM (

@@ -7,11 +7,13 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from crossfeed.cluster.catalog import SourceCatalog, compute_sql_digest, compute_table_digests
+from crossfeed.cluster.catalog import compute_sql_digest, compute_table_digests
+from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.cluster.verification.database import open_database
 from crossfeed.cluster.verification.join_check import compare_with_join
 from crossfeed.cluster.verification.log_copy import IncompleteLogError, LogCopy
 from crossfeed.cluster.verification.mirror_check import MirrorCheck
+from crossfeed.cluster.verification.needed_rows import define_needed_rows
 from crossfeed.cluster.verification.report import CheckResult
 from crossfeed.cluster.verification.version_copy import VersionCopy
 from crossfeed.config.pipeline import Config
@@ -84,7 +86,8 @@ def _check_mirrors(
             cursor = next(item for item in version.record.cursors if item.shard_id == shard_id)
             read_rows = functools.partial(version.read_mirror_rows, mirror, shard_id.shard)
             with open_database(directory) as database:
-                check = MirrorCheck(database, shards[shard_id], mirror.table)
+                needed_rows = define_needed_rows(database, definition.plan, mirror, version)
+                check = MirrorCheck(database, shards[shard_id], needed_rows)
                 differences = check.find_differences(read_rows, cursor, logs[shard_id], stall_timeout)
             subject = f"the mirror of {mirror.table.label} against {shards[shard_id].context.label}"
             return CheckResult(

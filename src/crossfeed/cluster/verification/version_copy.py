@@ -38,9 +38,11 @@ class VersionCopy:
         self._directory = directory
         plan = definition.plan
         self._layouts = build_layouts(plan)
-        shard_counts = {mirror.name: mirror.shard_count for mirror in plan.mirrors} | {
-            plan.stages[-1].name: 1
+        shard_counts = {mirror.semijoin.relation: 1 for mirror in plan.mirrors if mirror.semijoin}
+        shard_counts |= {plan.stages[-1].name: 1} | {
+            mirror.name: mirror.shard_count for mirror in plan.mirrors
         }
+        self._shard_counts = shard_counts
         objects = LocalObjectStore(directory / "objects")
         self.record, layers = _download_version(storage, definition, shard_counts, objects)
         assert self.record.version is not None
@@ -58,6 +60,11 @@ class VersionCopy:
         """Yield one shard's rows, with `mirror.table.arrow_schema`."""
         for rows in self._read_shard(mirror.name, shard):
             yield rows.rename_columns(mirror.table.arrow_schema.names)
+
+    def read_relation_rows(self, relation: str) -> Iterator[pa.Table]:
+        """Yield the rows of all shards of the view, a mirror or the relation of a semijoin."""
+        for shard in range(self._shard_counts[relation]):
+            yield from self._read_shard(relation, shard)
 
     def _write_shards(self, relation: str, shard_count: int, tables: Iterator[pa.Table]) -> None:
         layout = self._layouts[relation]

@@ -3,10 +3,13 @@
 from collections import defaultdict
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import contextmanager
+from typing import Any
 
-from crossfeed.cluster.messages import ReplicaId, RunStep, StepDone
-from crossfeed.engine.dataflow import Channel, Dataflow, Message
+from crossfeed.cluster.messages import MirrorActivity, ReplicaId, RunStep, StepDone
+from crossfeed.cluster.worker.lookups import Request, StepLookups
+from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.relation import Relation
+from crossfeed.engine.routing import Channel
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.deltas import Delta
@@ -50,7 +53,7 @@ class Replica:
         with self._clear_after_internal_error():
             self._reach_manifest(head)
 
-    def run_step(self, request: RunStep) -> Generator[list[Message], list[Message], StepDone]:
+    def run_step(self, request: RunStep) -> Generator[Request, Any, StepDone]:
         """Read the inputs, run the dataflow's rounds of exchange, and store the deltas."""
         with self._clear_after_internal_error():
             return (yield from self._run_rounds(request))
@@ -86,7 +89,7 @@ class Replica:
             self._load_layers(read_manifest(self._store, head).layers)
         self._head = head
 
-    def _run_rounds(self, request: RunStep) -> Generator[list[Message], list[Message], StepDone]:
+    def _run_rounds(self, request: RunStep) -> Generator[Request, Any, StepDone]:
         if request.step_index == 0:
             self._reach_manifest(request.base)
         elif self._uncommitted_head != request.target:
@@ -97,7 +100,8 @@ class Replica:
             self._dataflow.commit()
             self._head = ManifestRef(request.target.sequence, "")
         self._uncommitted_head = None
-        result = yield from self._dataflow.run_step(request.step, self._read_inputs(request))
+        lookups = StepLookups(request.lookup_targets)
+        result = yield from lookups.serve(self._dataflow.run_step(request.step, self._read_inputs(request)))
 
         name = request.attempt.get_object_name(self._id.build, f"{request.step_index}-{self._id.range_index}")
         writer = LayerWriter(self._store, name, self._ranges[self._id.range_index])
@@ -106,7 +110,18 @@ class Replica:
             writer.add_tables(relation, PieceKind.INSERTED, [delta.inserted])
             for patches in delta.patches:
                 writer.add_tables(relation, PieceKind.PATCHES, [patches])
-        done = StepDone(writer.finish(), result.next_row_id)
+        mirrors = {
+            name: MirrorActivity(
+                delta.inserted.num_rows,
+                delta.inserted.get_total_buffer_size(),
+                delta.deleted.num_rows,
+                result.lookups[name] + lookups.totals[name] if name in result.lookups else None,
+                lookups.next_page_tokens[name],
+            )
+            for name in self._columns.keys() & {*result.deltas, *result.lookups}
+            for delta in [result.deltas.get(name) or Delta.from_tables([], [])]
+        }
+        done = StepDone(writer.finish(), result.next_row_id, mirrors)
         self._uncommitted_head, self.has_run_last_version = request.target, True
         return done
 
@@ -141,6 +156,7 @@ class Replica:
 
     def _apply_layers(self, layers: Sequence[Layer]) -> None:
         self.has_run_last_version = False
+        self._dataflow.clear_key_caches()
         for relation, fold in self._fold_layers(layers):
             inserted = list(fold.read_inserted())
             relation.apply_delta(Delta.from_tables(list(fold.read_deleted()), inserted))

@@ -22,8 +22,8 @@ from crossfeed.cluster.messages import (
 )
 from crossfeed.cluster.node import CoordinatorLink, Node
 from crossfeed.cluster.worker.exchange import Exchange
+from crossfeed.cluster.worker.lookups import LookupBatch, Request
 from crossfeed.cluster.worker.replica import Replica
-from crossfeed.engine import dataflow
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import TransientError
 
@@ -60,9 +60,7 @@ class _HostedReplica:
         return result
 
 
-def _advance_step(
-    rounds: Generator[Any, Any, StepDone], received: object
-) -> list[dataflow.Message] | StepDone:
+def _advance_step(rounds: Generator[Any, Any, StepDone], received: object) -> Request | StepDone:
     try:
         return rounds.send(received)
     except StopIteration as stop:
@@ -93,7 +91,7 @@ class _Worker:
             case ExchangeData():
                 self._exchange.receive_data(message, payload)
             case RunStep():
-                return await self._run_step(message)
+                return await self._run_step(connection, message)
             case QueryReplica():
                 hosted = self._replicas.get(message.replica_id)
                 return ReplicaActivity(hosted.get_busy_seconds() if hosted else 0.0)
@@ -113,7 +111,7 @@ class _Worker:
         hosted.supersede_request()
         await hosted.call(hosted.replica.synchronize, request.head)
 
-    async def _run_step(self, request: RunStep) -> StepDone:
+    async def _run_step(self, coordinator: Connection, request: RunStep) -> StepDone:
         if not (hosted := self._replicas.get(request.replica_id)):
             raise TransientError("the worker does not hold the replica")
         hosted.supersede_request()
@@ -121,7 +119,11 @@ class _Worker:
         round_indexes = itertools.count()
         output = await hosted.call(_advance_step, rounds, None)
         while not isinstance(output, StepDone):
-            received = await self._exchange.run_round(request, next(round_indexes), output)
+            received: object
+            if isinstance(output, LookupBatch):
+                received = await output.send_requests(coordinator)
+            else:
+                received = await self._exchange.run_round(request, next(round_indexes), output)
             output = await hosted.call(_advance_step, rounds, received)
         return output
 

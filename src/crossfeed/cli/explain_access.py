@@ -1,0 +1,65 @@
+"""The part of `crossfeed explain` that shows access paths, and estimated beside actual egress."""
+
+from collections.abc import Iterator, Sequence
+
+from rich.filesize import decimal
+
+from crossfeed.config.pipeline import Config
+from crossfeed.model.access import AccessReport
+from crossfeed.monitoring.report import CaptureStatus
+from crossfeed.planner.cost_model import CostModel
+from crossfeed.storage.records import ViewDefinition
+
+_SECONDS_PER_DAY = 86_400
+
+
+def format_access_paths(
+    config: Config, definition: ViewDefinition, reports: Sequence[AccessReport]
+) -> Iterator[str]:
+    """`reports` is empty unless the build is running."""
+    for mirror in definition.plan.mirrors:
+        source, estimate = config.sources[mirror.table.source], definition.get_estimate(mirror)
+        model, price = CostModel(mirror, estimate, source), source.egress_cost_per_gb
+        report = next((item for item in reports if item.table == mirror.table.label), None)
+        choice = report or estimate
+        yield f"access {mirror.table.label}: {choice.path} ({choice.reason})"
+        load_size, full_size = (model.estimate_load(p).source_byte_count for p in (estimate.path, "mirror"))
+        alternative = (
+            "" if estimate.path == "mirror" else f", against {_format_size(full_size, price)} in full"
+        )
+        yield f"  estimated load {_format_size(load_size, price)}{alternative}"
+        if report:
+            yield from _format_report(report, price, source.max_mirror_bytes)
+
+
+def format_egress(config: Config, captures: Sequence[CaptureStatus]) -> Iterator[str]:
+    yield "actual egress since each capture started"
+    for capture in captures:
+        price = config.sources[capture.source].egress_cost_per_gb if capture.source in config.sources else 0
+        daily = _format_size(capture.written_bytes_per_second * _SECONDS_PER_DAY, price)
+        yield f"  {capture.source} shard {capture.shard}: capture now forwards {daily} a day"
+        for total in capture.egress:
+            yield (
+                f"    {total.cause}: {_format_size(total.source_byte_count, price)} from the source in "
+                f"{total.query_count:,} queries, {_format_size(total.forwarded_byte_count, price)} forwarded"
+            )
+
+
+def _format_report(report: AccessReport, price: float, budget: int | None) -> Iterator[str]:
+    excess = ", which exceeds max_mirror_bytes" if budget is not None and report.byte_count > budget else ""
+    yield f"  holds {report.row_count:,} rows in {decimal(report.byte_count)}{excess}"
+    counts = ", ".join(f"{count} {kind}" for kind, count in sorted(report.batch_counts.items()))
+    yield f"  batches in the last {report.window_seconds:.0f} s: {counts or 'none'}"
+    lookups, scale = report.lookups, _SECONDS_PER_DAY / report.window_seconds
+    if lookups.probe_count:
+        yield f"  hit rate {1 - lookups.miss_count / lookups.probe_count:.1%} of {lookups.probe_count:,} keys"
+    if lookups.query_count:
+        yield f"  {lookups.query_count:,} queries, {lookups.key_count:,} keys, {lookups.row_count:,} rows"
+        yield (
+            f"  a day of lookups: estimated {_format_size(report.estimated_byte_count * scale, price)}, "
+            f"actual {_format_size(lookups.source_byte_count * scale, price)}"
+        )
+
+
+def _format_size(byte_count: float, price: float) -> str:
+    return decimal(round(byte_count)) + (f" (${byte_count / 1e9 * price:,.4f})" if price else "")

@@ -1,0 +1,119 @@
+"""The tables that views need of each source, and what the sources say about them."""
+
+import statistics
+from collections.abc import Callable, Iterable, Sequence
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from crossfeed.config.pipeline import Config
+from crossfeed.model.access import AccessEstimate
+from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.names import match_name
+from crossfeed.model.plan import Mirror
+from crossfeed.model.predicates import unite_predicates
+from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
+from crossfeed.sources.base import Source
+from crossfeed.sources.registry import create_source
+from crossfeed.storage.records import (
+    ShardId,
+    ViewDefinition,
+)
+
+ResultT = TypeVar("ResultT")
+_THREAD_COUNT = 32
+
+
+def merge_columns(tables: Iterable[TableSchema]) -> list[TableSchema]:
+    """Return one schema for each table name, with the columns and the rows of all `tables` of that name.
+
+    The result is sorted, because a connector may read a table again if the order of its columns changes.
+    """
+    merged: dict[str, TableSchema] = {}
+    for table in tables:
+        earlier = merged.get(table.name, table)
+        columns = {column.name: column for column in (*earlier.columns, *table.columns)}
+        predicate = unite_predicates([earlier.predicate, table.predicate])
+        merged[table.name] = replace(
+            table, columns=tuple(columns[name] for name in sorted(columns)), predicate=predicate
+        )
+    return [merged[name] for name in sorted(merged)]
+
+
+def merge_tables(definitions: Iterable[ViewDefinition]) -> dict[ShardId, list[TableSchema]]:
+    """Return the tables that each shard captures for `definitions`, with every column that one needs."""
+    tables: dict[ShardId, list[TableSchema]] = {}
+    for definition in definitions:
+        for shard_id in definition.get_tables_by_shard():
+            for mirror in definition.get_captured_mirrors(shard_id):
+                tables.setdefault(shard_id, []).append(mirror.table)
+    return {shard_id: merge_columns(shard_tables) for shard_id, shard_tables in tables.items()}
+
+
+class SourceCatalog:
+    """Read-only access to the schemas and settings of the configured sources."""
+
+    def __init__(self, config: Config, pipeline_id: str) -> None:
+        self._config = config
+        self._pipeline_id = pipeline_id
+        self._descriptions: dict[tuple[str, tuple[str, ...]], TableDescription] = {}
+
+    def create_source(self, shard_id: ShardId) -> Source:
+        return create_source(*shard_id, self._config.sources[shard_id.source], self._pipeline_id)
+
+    def describe_table(self, typed_source_name: str, name_parts: Sequence[str]) -> TableDescription:
+        """Describe the union of a table's shards, which must all have the same schema."""
+        source_name = match_name(typed_source_name, self._config.sources)
+        if source_name is None:
+            raise ConfigError(
+                f"there is no source named {typed_source_name!r}",
+                f"Add [sources.{typed_source_name}], or use one of: {', '.join(self._config.sources)}.",
+            )
+        key = (source_name, tuple(name_parts))
+        if key not in self._descriptions:
+            shards = self._query_shards(source_name, lambda source: source.describe_table(name_parts))
+            for shard, description in enumerate(shards):
+                _check_same_schema(shards[0].schema, description.schema, shard)
+            row_count = sum(description.estimated_row_count for description in shards)
+            self._descriptions[key] = replace(
+                shards[0], estimated_row_count=row_count, shard_count=len(shards)
+            )
+        return self._descriptions[key]
+
+    def check_prerequisites(self, definitions: Iterable[ViewDefinition]) -> None:
+        tables = merge_tables(definitions)
+        list(
+            map_in_threads(
+                lambda key: self.create_source(key).check_prerequisites(tables[key]), tables, _THREAD_COUNT
+            )
+        )
+
+    def estimate_table(self, mirror: Mirror, name_parts: Sequence[str]) -> AccessEstimate:
+        """Return the row count of a mirror's table, and the profile that holds for all of its shards."""
+        table = replace(mirror.table, predicate=mirror.predicate)
+        row_count = max(self.describe_table(table.source, name_parts).estimated_row_count, 0)
+        shards = self._query_shards(table.source, lambda source: source.profile_table(table))
+        profile = TableProfile(
+            statistics.fmean(item.row_size for item in shards),
+            statistics.fmean(item.selectivity for item in shards),
+            any(item.has_partial_updates for item in shards),
+            min(item.history_seconds for item in shards),
+            frozenset.intersection(*(item.indexed_columns for item in shards)),
+        )
+        return AccessEstimate(row_count, profile)
+
+    def _query_shards(self, source_name: str, query: Callable[[Source], ResultT]) -> list[ResultT]:
+        shards = range(len(self._config.sources[source_name].urls))
+        sources = [self.create_source(ShardId(source_name, shard)) for shard in shards]
+        return list(map_in_threads(query, sources, _THREAD_COUNT))
+
+
+def _check_same_schema(first: TableSchema, other: TableSchema, shard: int) -> None:
+    differing = sorted({column.name for column in set(first.columns) ^ set(other.columns)})
+    if differing or first.primary_key != other.primary_key:
+        difference = f"the column {differing[0]!r}" if differing else "the primary key"
+        raise ConfigError(
+            f"{difference} of table {first.label} differs between shards 0 and {shard}",
+            "Give the table the same columns, types and primary key on every shard.",
+        )

@@ -1,0 +1,83 @@
+"""Which join keys a partial mirror must cover, as one range of its semijoin's relation sees it.
+
+A key is *covered* if the mirror has all rows with that key. A key that a row of the relation references is
+covered after every step, so it needs no record. A key that has lost its last reference stays covered until
+one of its rows is evicted. The cache lists such keys, and is only a hint: forgetting one costs a lookup.
+"""
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows, get_arrays
+from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
+from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
+from crossfeed.engine.layout import RelationLayout
+from crossfeed.engine.relation import AFTER_STEP, BEFORE_STEP, UNCHANGED, Relation, Slice
+from crossfeed.model.plan import Semijoin
+
+_MAX_CACHED_KEY_COUNT = 2_000_000
+
+
+class KeyCoverage:
+    """Tables of keys have the stored names and the types of the relation's columns."""
+
+    def __init__(
+        self,
+        semijoin: Semijoin,
+        relation: Relation,
+        layout: RelationLayout,
+        evaluator: ExpressionEvaluator,
+    ) -> None:
+        self._relation = relation
+        self._stored_names = layout.stored_names
+        self._filter = PredicateFilter(semijoin.predicate, evaluator)
+        self._names = layout.get_stored_names(semijoin.relation_columns)
+        self.key_schema = pa.schema(map(layout.schema.field, self._names))
+        self.clear_cache()
+
+    def clear_cache(self) -> None:
+        self._cache = IndexedTable(self.key_schema)
+
+    def cache_released_keys(self) -> None:
+        """Remember the keys whose last reference the current step has deleted."""
+        keys = self._read_references(self._relation.deleted)
+        keys = keys.take(find_distinct_rows(get_arrays(keys, self._names)))
+        keys = keys.filter(~self._has_reference(keys, AFTER_STEP))
+        if len(self._cache.states) > _MAX_CACHED_KEY_COUNT:
+            self.clear_cache()
+        self._cache.insert(keys.filter(~self._is_cached(keys)), 1)
+
+    def release_keys(self, keys: pa.Table) -> Mask:
+        """Return which of `keys` are referenced after the current step. The others are no longer covered."""
+        self._cache.remove(
+            np.unique(self._cache.probe(self._names, get_arrays(keys, self._names), ANY_STATE)[1])
+        )
+        return self._has_reference(keys, AFTER_STEP)
+
+    def find_missing_keys(self) -> tuple[pa.Table, int]:
+        """Return the uncovered keys that the step's added rows reference, and the number of references."""
+        keys = self._read_references(self._relation.added)
+        missing = keys.filter(~self._has_reference(keys, BEFORE_STEP))
+        return missing.filter(~self._is_cached(missing)), keys.num_rows
+
+    def list_keys(self, part: Slice) -> pa.Table:
+        """Return the keys of one slice of the relation, and those of added rows, which can be in any slot."""
+        slots = self._relation.list_slots(part, UNCHANGED)
+        return self._read_references(np.concatenate([slots, self._relation.added]))
+
+    def _read_references(self, slots: Indexes) -> pa.Table:
+        return self._relation.read_rows(self._names, slots[self._test_slots(slots)]).drop_null()
+
+    def _test_slots(self, slots: Indexes) -> Mask:
+        return self._filter.test_rows(
+            lambda name: self._relation.read_column(self._stored_names[name], slots), len(slots)
+        )
+
+    def _has_reference(self, keys: pa.Table, states: Mask) -> Mask:
+        return self._relation.has_match(
+            self._names, get_arrays(keys, self._names), states, lambda _, slots: self._test_slots(slots)
+        )
+
+    def _is_cached(self, keys: pa.Table) -> Mask:
+        rows, _ = self._cache.probe(self._names, get_arrays(keys, self._names), ANY_STATE)
+        return np.bincount(rows, minlength=keys.num_rows) > 0

@@ -1,0 +1,72 @@
+"""Gives each mirror of a plan its predicate, its semijoin and its first access path."""
+
+from collections.abc import Callable, Collection, Mapping
+from contextlib import closing
+
+from msgspec.structs import replace
+
+from crossfeed.config.sources import BaseSourceConfig
+from crossfeed.model.access import AccessEstimate
+from crossfeed.model.plan import Mirror, Plan, Semijoin
+from crossfeed.planner.cost_model import CostModel
+from crossfeed.planner.reductions import ReductionFinder
+from crossfeed.planner.sandbox import Sandbox
+
+Estimates = dict[str, AccessEstimate]
+
+
+def add_reductions(plan: Plan, estimate_table: Callable[[Mirror], AccessEstimate]) -> tuple[Plan, Estimates]:
+    """Return `plan` with the predicate and the most selective semijoin of each mirror, and their estimates.
+
+    `estimate_table` returns the row count of a mirror's table, and its profile with the mirror's predicate.
+    """
+    with closing(Sandbox()) as sandbox:
+        finder = ReductionFinder(plan, sandbox)
+        mirrors = {m.name: replace(m, predicate=finder.find_predicate(m)) for m in plan.mirrors}
+        candidates = [(m.name, semijoin) for m in plan.mirrors for semijoin in finder.find_semijoins(m)]
+    estimates = {name: estimate_table(mirror) for name, mirror in mirrors.items()}
+    inputs = {stage.name: stage.inputs for stage in plan.stages}
+
+    def depends_on(relation: str, mirror_name: str) -> bool:
+        return relation == mirror_name or any(depends_on(n, mirror_name) for n in inputs.get(relation, ()))
+
+    def estimate_semijoin(name: str, semijoin: Semijoin) -> AccessEstimate:
+        """Assume that a stage has the rows of its driving table, and that keys are references."""
+        driver = semijoin.relation
+        while driver not in mirrors:
+            driver = inputs[driver][0]
+        key_count = estimates[driver].count_rows("lookup")
+        is_unique = set(mirrors[name].table.primary_key) <= set(semijoin.columns)
+        total = estimates[name if is_unique else driver].row_count
+        return replace(
+            estimates[name], key_count=key_count, matched_share=min(key_count / total, 1) if total else 1
+        )
+
+    def rank_candidate(candidate: tuple[str, Semijoin]) -> tuple[bool, float]:
+        estimate = estimate_semijoin(*candidate)
+        saved_count = estimate.count_rows("prefilter") - estimate.count_rows("lookup")
+        return not estimate.profile.indexed_columns.isdisjoint(candidate[1].columns), saved_count
+
+    while candidates := [
+        (name, semijoin)
+        for name, semijoin in candidates
+        if not mirrors[name].semijoin and not depends_on(semijoin.relation, name)
+    ]:
+        name, semijoin = max(candidates, key=rank_candidate)
+        mirrors[name], inputs[name] = replace(mirrors[name], semijoin=semijoin), (semijoin.relation,)
+        estimates[name] = estimate_semijoin(name, semijoin)
+    return replace(plan, mirrors=tuple(mirrors.values())), estimates
+
+
+def choose_first_paths(
+    plan: Plan, estimates: Estimates, sources: Mapping[str, BaseSourceConfig], free_tables: Collection[str]
+) -> tuple[Plan, Estimates]:
+    """Complete the result of `add_reductions`. Other views supply all rows of the labels in `free_tables`."""
+    mirrors, chosen = [], {}
+    for mirror in plan.mirrors:
+        model = CostModel(mirror, estimates[mirror.name], sources[mirror.table.source])
+        choice = model.choose_first_path(mirror.table.label in free_tables)
+        chosen[mirror.name] = replace(model.estimate, path=choice.path, reason=choice.reason)
+        predicate = () if choice.path == "mirror" else mirror.predicate
+        mirrors.append(replace(mirror, table=replace(mirror.table, predicate=predicate)))
+    return replace(plan, mirrors=tuple(mirrors)), chosen

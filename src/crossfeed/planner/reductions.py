@@ -1,0 +1,79 @@
+"""Finds the rows of a mirror that cannot affect the view: those that fail a predicate or a semijoin."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+
+from crossfeed.model.plan import InputColumn, Mirror, Plan, Semijoin, Stage
+from crossfeed.model.predicates import Predicate, unite_predicates
+from crossfeed.planner.predicates import extract_predicate
+from crossfeed.planner.sandbox import Sandbox
+
+
+class ReductionFinder:
+    def __init__(self, plan: Plan, sandbox: Sandbox) -> None:
+        self._plan = plan
+        self._sandbox = sandbox
+        self._uses: dict[str, list[tuple[Stage, int]]] = defaultdict(list)
+        for stage in plan.stages:
+            for index, name in enumerate(stage.inputs):
+                self._uses[name].append((stage, index))
+        self._partitioning = {mirror.name: mirror.table.primary_key for mirror in plan.mirrors}
+        self._partitioning |= {stage.name: stage.partition_by for stage in plan.stages}
+
+    def find_predicate(self, mirror: Mirror) -> Predicate:
+        return unite_predicates(self._find_input_predicate(*use) for use in self._uses[mirror.name])
+
+    def find_semijoins(self, mirror: Mirror) -> list[Semijoin]:
+        """Return the semijoins, each of which holds by itself. The join that reads the mirror is first."""
+        names = [column.name for column in mirror.table.columns if column.type not in ("FLOAT", "DOUBLE")]
+        return list(self._follow_columns(mirror.name, {name: name for name in names}))
+
+    def _find_input_predicate(self, stage: Stage, index: int) -> Predicate:
+        """Return a predicate that holds for every row of one input that affects the stage's output."""
+        types = {InputColumn(index, c.name): c.type for c in self._plan.get_columns(stage.inputs[index])}
+        predicate = extract_predicate(stage.filter, types, self._sandbox) if stage.filter else ()
+        if _is_padded(stage, index):
+            # Without the row, its matches would be padded. The clause must reject those too.
+            predicate = tuple(clause for clause in predicate if all(c.operator != "IS NULL" for c in clause))
+        if index and (condition := stage.joins[index - 1].condition):
+            predicate += extract_predicate(condition, types, self._sandbox)
+        return tuple(dict.fromkeys(predicate))
+
+    def _follow_columns(self, relation: str, origins: Mapping[str, str]) -> Iterator[Semijoin]:
+        """`origins` has the mirror's column for each column of `relation` that is a copy of one."""
+        if len(self._uses[relation]) != 1:
+            return
+        [(stage, index)] = self._uses[relation]
+        for right, join in enumerate(stage.joins, start=1):
+            if right == index:
+                own_columns, other, other_columns = join.right_columns, join.left_input, join.left_columns
+            elif join.left_input == index and join.kind == "inner" and not _is_padded(stage, index):
+                own_columns, other, other_columns = join.left_columns, right, join.right_columns
+            else:
+                continue
+            columns = tuple(origins[name] for name in own_columns if name in origins)
+            if len(set(columns)) == len(own_columns) == len(set(other_columns)):
+                partitioning = self._partitioning[stage.inputs[other]]
+                yield Semijoin(
+                    columns,
+                    stage.inputs[other],
+                    other_columns,
+                    self._find_input_predicate(stage, other),
+                    tuple(map(other_columns.index, partitioning))
+                    if {*partitioning} <= {*other_columns}
+                    else (),
+                )
+        if not _is_padded(stage, index):
+            copies = {
+                output.column.name: origins[argument.name]
+                for output in stage.outputs
+                for argument in output.expression.arguments
+                if output.expression.sql == "a0"
+                and argument.input_index == index
+                and argument.name in origins
+            }
+            yield from self._follow_columns(stage.name, copies)
+
+
+def _is_padded(stage: Stage, index: int) -> bool:
+    return index > 0 and stage.joins[index - 1].kind == "left"

@@ -1,0 +1,44 @@
+"""A random view over random tables, with its from-scratch result."""
+
+from crossfeed.planner.explain import format_plan
+from crossfeed.planner.planner import plan_view
+from tests.engine.local_cluster import LocalCluster
+from tests.engine.random_sql import FALLIBLE_CAST, ViewGenerator
+from tests.engine.random_tables import RandomTable
+from tests.engine.reference import ReferenceDatabase
+
+
+class RandomView:
+    def __init__(self, random, condition_probability=0.2):
+        self._random = random
+        self.tables = {name: RandomTable(name, random) for name in ("t0", "t1", "t2")}
+        generator = ViewGenerator(list(self.tables), random, condition_probability)
+        self._name, _ = generator.generate_view(random.choice([1, 2, 2, 3, 3, 3, 4, 4, 5]))
+        print(generator.view_sql)
+        self.plan = plan_view(
+            self._name, generator.view_sql, lambda _, parts: self.tables[parts[0]].description
+        )
+        self._reference = ReferenceDatabase()
+        for table in self.tables.values():
+            self._reference.store_table(table.schema, table.read_rows())
+        for name, sql in generator.view_sql.items():
+            # DuckDB's optimizer may move a cast above its guard, which the plan must not do.
+            self._reference.create_view(name, sql.replace(FALLIBLE_CAST, "TRY_CAST"))
+
+    def create_cluster(self, plan):
+        print(format_plan(plan))
+        return LocalCluster(plan, worker_count=self._random.randint(1, 4), min_patched_row_count=1)
+
+    def change_tables(self, is_first_step=False):
+        """Return the changes by mirror name and shard."""
+        changes = {}
+        for mirror in self.plan.mirrors:
+            table = self.tables[mirror.table.name]
+            change_count = self._random.choice([0, 15, 15, 15, 15, 30] if is_first_step else [0, 1, 2, 6, 15])
+            for shard, shard_changes in table.apply_random_changes(change_count).items():
+                changes[mirror.name, shard] = shard_changes.select_columns(mirror.table.arrow_schema.names)
+            self._reference.store_table(table.schema, table.read_rows())
+        return changes
+
+    def assert_exact(self, cluster):
+        self._reference.assert_view_equals(self._name, cluster)
