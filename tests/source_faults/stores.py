@@ -130,5 +130,5 @@ class ValkeyStore:
             transaction.delete(f"counter:{n / 2:.15g}").execute()
 
     def read_rows(self):
-        keys = self.client.keys("counter:*")
-        return sorted((int(key.partition(b":")[2]), int(self.client.hget(key, "value"))) for key in keys)
+        values = {key: self.client.hget(key, "value") for key in self.client.keys("counter:*")}
+        return sorted((int(key.partition(b":")[2]), int(value)) for key, value in values.items() if value)
