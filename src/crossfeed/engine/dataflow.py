@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
-from crossfeed.engine.collapse import collapse_changes
+from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.layout import build_layouts
 from crossfeed.engine.partial_mirror import Lookups, PartialAccess, PartialMirrorOperator

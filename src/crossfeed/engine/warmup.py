@@ -3,8 +3,8 @@
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import get_arrays
+from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
-from crossfeed.engine.collapse import collapse_changes
 from crossfeed.model.changes import Changes
 
 
