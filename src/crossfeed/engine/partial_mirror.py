@@ -24,8 +24,8 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, find_distinct_rows, get_array, get_arrays
+from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.hashing import compute_partitions
-from crossfeed.engine.collapse import collapse_changes
 from crossfeed.engine.coverage import KeyCoverage
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.layout import RelationLayout
