@@ -19,8 +19,10 @@ LARGE_TEXT = "(SELECT string_agg(md5(random()::text || n), '') FROM generate_ser
 """An expression whose value is too large to be stored inline."""
 
 
-def create_postgres_source(url, source_name="erp"):
-    return create_source(source_name, 0, PostgresConfig(type="postgres", urls=[url]), "0123456789ab")
+def create_postgres_source(url, source_name="erp", **settings):
+    return create_source(
+        source_name, 0, PostgresConfig(type="postgres", urls=[url], **settings), "0123456789ab"
+    )
 
 
 def create_standby(primary, directory):

@@ -21,6 +21,7 @@ from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connecti
 from crossfeed.sources.postgres.copy_stream import CopyStream
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, split_fields
 from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.predicates import format_predicate
 
 _SAMPLE_PAGES_PER_CHUNK = 20
 _DENSITY_SAMPLE_PAGES = 200
@@ -44,13 +45,19 @@ class KeyRange(msgspec.Struct, frozen=True):
     upper: list[str] | None
 
 
+def fetch_size(connection: Connection, leaf_oids: list[int]) -> tuple[int, int]:
+    """Return the number of the relations' pages, and their bytes including values stored out of line."""
+    [(page_count, byte_count)] = connection.query(_SIZE_QUERY, [leaf_oids])
+    return page_count, byte_count
+
+
 def plan_chunks(
     connection: Connection, table: TableSchema, leaf_oids: list[int], chunk_row_count: int
 ) -> list[bytes]:
     """Return descriptors of about `chunk_row_count` rows each, or fewer if the rows are large."""
-    [(page_count, byte_count)] = connection.query(_SIZE_QUERY, [leaf_oids])
+    page_count, byte_count = fetch_size(connection, leaf_oids)
     fraction = min(1, _DENSITY_SAMPLE_PAGES / max(page_count, 1))
-    [(sample_size,)] = connection.query(f"SELECT count(*) FROM {_format_sample(table, fraction)}")
+    [(sample_size,)] = connection.query(f"SELECT count(*) FROM {format_sample(table, fraction)}")
     row_count = max(sample_size, 1) / fraction
     chunk_count = max(row_count / chunk_row_count, byte_count / _MAX_CHUNK_BYTES)
     fraction = min(1, max(fraction, _SAMPLE_PAGES_PER_CHUNK * chunk_count / max(page_count, 1)))
@@ -59,7 +66,7 @@ def plan_chunks(
     key = ", ".join(map(quote_identifier, table.primary_key))
     boundaries = connection.query(
         f"SELECT ARRAY[{', '.join(f'concat({alias})' for alias in aliases)}] "
-        f"FROM (SELECT {key}, row_number() OVER (ORDER BY {key}) FROM {_format_sample(table, fraction)}) "
+        f"FROM (SELECT {key}, row_number() OVER (ORDER BY {key}) FROM {format_sample(table, fraction)}) "
         f"AS sample({', '.join(aliases)}, rank) WHERE rank > 1 AND mod(rank - 1, {step}) = 0 ORDER BY rank",
         timeout=LONG_TIMEOUT_SECONDS,
     )
@@ -68,8 +75,9 @@ def plan_chunks(
 
 
 def read_rows(connection: Connection, decoder: RowDecoder, descriptor: bytes) -> pa.Table:
-    """Return the rows in the key range `descriptor`, as of one snapshot."""
+    """Return the needed rows in the key range `descriptor`, as of one snapshot."""
     condition = format_range(connection, decoder.table, msgspec.json.decode(descriptor, type=KeyRange))
+    condition += f" AND {format_predicate(connection, decoder.table, decoder.column_types)}"
     return pa.concat_tables(copy_rows(connection, decoder, condition, _SILENCE_TIMEOUT_SECONDS))
 
 
@@ -112,7 +120,7 @@ def copy_rows(
     connection.query("COMMIT")
 
 
-def _format_sample(table: TableSchema, fraction: float) -> str:
+def format_sample(table: TableSchema, fraction: float) -> str:
     return f"{quote_table_name(table.name)} TABLESAMPLE SYSTEM ({100 * fraction})"
 
 

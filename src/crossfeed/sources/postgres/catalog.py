@@ -62,7 +62,7 @@ WITH RECURSIVE roots AS (
     ) ORDER BY name), '{}') FROM roots),
     'types', (SELECT coalesce(json_object_agg(oid, json_build_object(
         'oid', oid::int8, 'name', typname, 'kind', typtype, 'base_oid', typbasetype::int8,
-        'base_modifier', typtypmod,
+        'base_modifier', typtypmod, 'qualified_name', format_type(oid, -1),
         'element_oid', CASE WHEN typreceive = 'array_recv'::regproc THEN typelem::int8 ELSE 0 END,
         'enum_xmaxes', ARRAY(SELECT e.xmax::text::int8 FROM pg_enum e WHERE enumtypid = t.oid ORDER BY e.oid),
         'enum_xmins', (SELECT coalesce(json_object_agg(e.oid, e.xmin::text::int8 ORDER BY e.oid), '{}')

@@ -36,34 +36,26 @@ from crossfeed.sources.hash_inputs import (
 from crossfeed.sources.postgres import backfill
 from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, ConnectionPool
-from crossfeed.sources.postgres.decoding import EPOCH_OFFSETS, RowDecoder
+from crossfeed.sources.postgres.decoding import RowDecoder
+from crossfeed.sources.postgres.key_arrays import encode_fixed_width
 from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.tables import check_table
-from crossfeed.sources.postgres.types import ColumnType
+from crossfeed.sources.postgres.types import (
+    BYTEA_OID,
+    FIXED_WIDTH_TYPES,
+    INTEGER_FORMATS,
+    TEXT_OID,
+    ColumnType,
+)
 from crossfeed.sources.warehouse import check_column_types
 
-_BYTEA_OID, _TEXT_OID = 17, 25
-# DuckDB type -> the PostgreSQL type to which it is cast, and that type's OID.
-_FIXED_WIDTH_TYPES = {
-    "BOOLEAN": ("bool", 16),
-    "SMALLINT": ("int2", 21),
-    "INTEGER": ("int4", 23),
-    "BIGINT": ("int8", 20),
-    "UINTEGER": ("oid", 26),
-    "FLOAT": ("float4", 700),
-    "DOUBLE": ("float8", 701),
-    "DATE": ("date", 1082),
-    "TIME": ("time", 1083),
-    "TIMESTAMP": ("timestamp", 1114),
-    "TIMESTAMP WITH TIME ZONE": ("timestamptz", 1184),
-}
 _INTERVAL_OID = 1186
 _INTERVAL_FIELDS = (
     "{'microseconds': (hour(value) * 60 + minute(value)) * 60000000 + microsecond(value), "
     "'days': day(value), 'months': year(value) * 12 + month(value)}"
 )
-_INTEGER_FORMATS = ("int2", "int4", "int8", "oid")
-_ORDERED_FORMATS = (*_INTEGER_FORMATS, "uuid")
+_ORDERED_FORMATS = (*INTEGER_FORMATS, "uuid")
 # A key's hash need only spread keys evenly, so integers take a multiplication instead of MD5.
 _MULTIPLIER, _MODULUS = 1_583_458_089, 2**31 - 1
 _TIMEOUT_SECONDS_PER_ROW = 50e-6
@@ -90,7 +82,7 @@ class PostgresChecksums(TableChecksums):
                 self._ranges = [msgspec.json.decode(data, type=backfill.KeyRange) for data in descriptors]
         self.range_count = len(self._ranges)
         self._has_integer_key = all(
-            self._types[name].wire_format in _INTEGER_FORMATS for name in table.primary_key
+            self._types[name].wire_format in INTEGER_FORMATS for name in table.primary_key
         )
 
     def assign_ranges(self, rows: pa.Table) -> Indexes:
@@ -119,6 +111,7 @@ class PostgresChecksums(TableChecksums):
         packed_sums = (sums % np.uint64(1 << SUM_BITS)).astype(">u8").tobytes()
         with self._pool.acquire() as connection:
             in_range = backfill.format_range(connection, self._range_table, self._ranges[range_index])
+            in_range += f" AND {format_predicate(connection, table, self._types)}"
             [[packed_buckets]] = connection.query_binary(
                 f"""
                 SELECT string_agg(int4send(bucket), '') FROM generate_series(0, {len(sums) - 1}) AS bucket
@@ -130,7 +123,7 @@ class PostgresChecksums(TableChecksums):
                     <> substr($1, 8 * bucket + 1, 8)
                 """,
                 [packed_sums],
-                [_BYTEA_OID],
+                [BYTEA_OID],
                 timeout,
             )
             differs = np.zeros(len(sums), np.bool_)
@@ -172,8 +165,8 @@ def _format_field(value: str, column_type: ColumnType) -> str:
             f"WHEN {value} IS NOT NULL THEN (SELECT coalesce(string_agg(record_send(ROW({element})), '' "
             f"ORDER BY rank), '') FROM unnest({value}) WITH ORDINALITY AS elements(element, rank)) END"
         )
-    if column_type.sql_type in _FIXED_WIDTH_TYPES:
-        return f"{value}::{_FIXED_WIDTH_TYPES[column_type.sql_type][0]}"
+    if column_type.sql_type in FIXED_WIDTH_TYPES:
+        return f"{value}::{FIXED_WIDTH_TYPES[column_type.sql_type][0]}"
     if column_type.wire_format in ("bytea", "interval"):
         return f"{value}::{column_type.wire_format}"
     return f"trim_scale({value})::text" if column_type.wire_format == "numeric" else f"{value}::text"
@@ -194,9 +187,9 @@ def _encode_field(values: pa.Array, column_type: ColumnType) -> tuple[int, pa.Ar
         is_text = pa.types.is_large_string(get_arrow_type(element_type.sql_type))
         lists = parse_texts(values, column_type.sql_type, "value::VARCHAR[]" if is_text else "value")
         records = join_bytes(_encode_record([lists.flatten()], [element_type]))
-        return _BYTEA_OID, _mark_unparsed(values, join_elements(lists, records))
-    if column_type.sql_type in _FIXED_WIDTH_TYPES:
-        return _FIXED_WIDTH_TYPES[column_type.sql_type][1], _encode_fixed_width(values, column_type)
+        return BYTEA_OID, _mark_unparsed(values, join_elements(lists, records))
+    if column_type.sql_type in FIXED_WIDTH_TYPES:
+        return FIXED_WIDTH_TYPES[column_type.sql_type][1], encode_fixed_width(values, column_type)
     if column_type.wire_format == "interval":
         fields = parse_texts(values, "INTERVAL", _INTERVAL_FIELDS).flatten()
         parts = [
@@ -210,18 +203,9 @@ def _encode_field(values: pa.Array, column_type: ColumnType) -> tuple[int, pa.Ar
         if get_arrow_type(column_type.sql_type).scale:
             values = pc.replace_substring_regex(values, r"^(-?)\.", r"\10.")
             values = pc.ascii_rtrim(pc.ascii_rtrim(values, "0"), ".")
-    return _BYTEA_OID if column_type.wire_format == "bytea" else _TEXT_OID, values
+    return BYTEA_OID if column_type.wire_format == "bytea" else TEXT_OID, values
 
 
 def _mark_unparsed(texts: pa.Array, encoded: pa.Array) -> pa.Array:
     """Keep a text that could not be parsed from matching NULL."""
     return pc.if_else(texts.is_valid(), encoded.fill_null(b"?"), encoded)
-
-
-def _encode_fixed_width(values: pa.Array, column_type: ColumnType) -> pa.Array:
-    bits = get_values(values)
-    if epoch_offset := EPOCH_OFFSETS.get(column_type.wire_format):
-        bits = bits.view(f"i{bits.itemsize}")
-        infinity = np.iinfo(bits.dtype).max
-        bits = np.where(bits == -infinity, bits - 1, np.where(bits == infinity, bits, bits - epoch_offset))
-    return pack_values(bits.astype(bits.dtype.newbyteorder(">")), get_validity(values))

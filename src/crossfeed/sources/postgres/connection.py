@@ -1,10 +1,12 @@
 """Connections with timeouts, and the translation of driver errors."""
 
 import re
+import socket
+import struct
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from typing import Any
 
 import psycopg
@@ -14,6 +16,7 @@ from psycopg.conninfo import conninfo_to_dict
 
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, LogGapError, TransientError
 from crossfeed.sources.base import ShardContext
+from crossfeed.sources.rate_limit import ThrottledError, retry_throttled
 
 RESPONSE_TIMEOUT_SECONDS = 10
 LONG_TIMEOUT_SECONDS = 600
@@ -27,8 +30,12 @@ SET bytea_output = hex; SET row_security = off; SET synchronous_commit = local; 
 SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
 SET statement_timeout = 0; SET lock_timeout = '5s'; SET idle_in_transaction_session_timeout = '10min';
 SELECT pg_catalog.set_config('search_path', pg_catalog.concat_ws(',', 'pg_catalog',
-    (SELECT extnamespace::regnamespace FROM pg_catalog.pg_extension WHERE extname = 'citext')), false)
+    (SELECT extnamespace::regnamespace FROM pg_catalog.pg_extension WHERE extname = 'citext')), false);
+SELECT set_config(name, '0', false) FROM pg_settings
+WHERE name IN ('transaction_timeout', 'idle_session_timeout')
 """
+_RECEIVED_BYTE_COUNT = struct.Struct("128xQ")  # tcpi_bytes_received in Linux's struct tcp_info.
+_CONNECTION_LIMIT_PATTERN = "too many (clients|connections)|connection slots are reserved"
 # libpq reports no SQLSTATE for a failed connection.
 _CONNECTION_HINTS = {
     "password": "Correct the user name and password in the source's URL.",
@@ -47,12 +54,19 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
     context: ShardContext
     cancelled: threading.Event
     timeout: float = RESPONSE_TIMEOUT_SECONDS
+    last_request_time = 0.0
+    _recorded_byte_count = 0
+
+    @property
+    def stores_utf8(self) -> bool:
+        """Whether text has the same bytes in the server as here."""
+        return self.info.parameter_status("server_encoding") in ("UTF8", "SQL_ASCII")
 
     def query(
         self, statement: Query, parameters: Params | None = None, timeout: float = RESPONSE_TIMEOUT_SECONDS
     ) -> list[tuple[Any, ...]]:
         """Run `statement` and return its rows."""
-        self.context.rate_limiter.acquire()
+        self._charge_request()
         self.timeout = timeout
         cursor = self.execute(statement, parameters)  # type: ignore[arg-type]
         return cursor.fetchall() if cursor.description else []
@@ -61,32 +75,65 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
         self,
         statement: str,
         parameters: Sequence[bytes | None],
-        type_oids: Sequence[int],
+        type_oids: Sequence[int] | None,
         timeout: float = LONG_TIMEOUT_SECONDS,
     ) -> list[list[bytes | None]]:
         """Run `statement` with parameters and results in the binary wire format."""
-        self.context.rate_limiter.acquire()
-        formats = [pq.Format.BINARY] * len(parameters)
-        self.pgconn.send_query_params(statement.encode(), parameters, type_oids, formats, pq.Format.BINARY)
-        result = self.read_result(timeout)
+        result = self.fetch_binary_result(statement, parameters, type_oids, timeout)
         return [
             [result.get_value(row, column) for column in range(result.nfields)]
             for row in range(result.ntuples)
         ]
 
+    def fetch_binary_result(
+        self,
+        statement: str,
+        parameters: Sequence[bytes | None],
+        type_oids: Sequence[int] | None,
+        timeout: float,
+    ) -> pq.abc.PGresult:
+        """Like `query_binary`, but create no Python object for a value."""
+        self._charge_request()
+        formats = [pq.Format.BINARY] * len(parameters)
+        self.pgconn.send_query_params(statement.encode(), parameters, type_oids, formats, pq.Format.BINARY)
+        return self.read_results(timeout)[0]
+
+    def fetch_results(
+        self, statements: str, timeout: float = RESPONSE_TIMEOUT_SECONDS
+    ) -> list[pq.abc.PGresult]:
+        """Run `statements` in one request, and return the result of each."""
+        self._charge_request()
+        self.pgconn.send_query(statements.encode())
+        return self.read_results(timeout)
+
     def start_copy(self, statement: str, timeout: float = RESPONSE_TIMEOUT_SECONDS) -> None:
         """Send a statement that makes the server stream CopyData messages."""
-        self.context.rate_limiter.acquire()
-        self.pgconn.send_query(statement.encode())
-        self.read_result(timeout)
+        self.fetch_results(statement, timeout)
 
-    def read_result(self, timeout: float = RESPONSE_TIMEOUT_SECONDS) -> pq.abc.PGresult:
-        """Return the pending request's result, or raise its error."""
+    def read_results(self, timeout: float = RESPONSE_TIMEOUT_SECONDS) -> list[pq.abc.PGresult]:
+        """Return the pending request's results, or raise its error."""
         self.timeout = timeout
-        result = self.wait(generators.execute(self.pgconn))[0]
-        if result.status == pq.ExecStatus.FATAL_ERROR:
-            raise psycopg.errors.error_from_result(result)
-        return result
+        results = self.wait(generators.execute(self.pgconn))
+        for result in results:
+            if result.status == pq.ExecStatus.FATAL_ERROR:
+                raise psycopg.errors.error_from_result(result)
+        return results
+
+    def is_terminated(self) -> bool:
+        """Return whether the server has closed this idle connection. Sends nothing."""
+        with suppress(psycopg.Error):
+            self.pgconn.consume_input()  # The server's last message.
+            self.pgconn.consume_input()
+        return self.closed
+
+    def record_received_bytes(self) -> None:
+        """Add the TCP payload that has arrived since the last call to the meter. It includes TLS records."""
+        with suppress(OSError, psycopg.Error):  # A Unix socket, or a closed one.
+            with socket.fromfd(self.fileno(), socket.AF_INET, socket.SOCK_STREAM) as duplicate:
+                info = duplicate.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RECEIVED_BYTE_COUNT.size)
+            [byte_count] = _RECEIVED_BYTE_COUNT.unpack(info)
+            self.context.record_bytes(byte_count - self._recorded_byte_count)
+            self._recorded_byte_count = byte_count
 
     def check_deadline(self, deadline: float) -> None:
         """Raise `TransientError` if the monotonic `deadline` has passed or the session is closed."""
@@ -96,7 +143,14 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
             raise TransientError(f"{self.context.label}: timeout while waiting for PostgreSQL to respond")
 
     def wait(self, gen: PQGen[Any], *arguments: Any, **options: Any) -> Any:
-        return super().wait(self._enforce_timeout(gen), *arguments, **options)
+        try:
+            return super().wait(self._enforce_timeout(gen), *arguments, **options)
+        finally:
+            self.record_received_bytes()
+
+    def _charge_request(self) -> None:
+        self.context.charge_requests()
+        self.last_request_time = time.monotonic()
 
     def _enforce_timeout(self, operation: PQGen[Any]) -> PQGen[Any]:
         deadline = time.monotonic() + self.timeout
@@ -124,6 +178,8 @@ def _open_connection(context: ShardContext, cancelled: threading.Event, **overri
     except psycopg.Error as error:
         cause = " ".join(str(error).removeprefix("connection failed: ").splitlines()[0].split())
         message = f"{context.label}: cannot connect to PostgreSQL: {cause}"
+        if re.search(_CONNECTION_LIMIT_PATTERN, cause):
+            raise ThrottledError(message) from None
         for pattern, hint in _CONNECTION_HINTS.items():
             if re.search(pattern, cause):
                 raise ConfigError(message, hint) from None
@@ -184,16 +240,28 @@ class ConnectionPool:
         self._idle: list[Connection] = []
         self._server_start_time: object = None
         self._lock = threading.Lock()
+        self._reserved: list[Connection] = []
+        self._reserved_lock = threading.Lock()
+
+    def acquire(self) -> AbstractContextManager[Connection]:
+        """Lend a connection, and translate driver errors. A connection that saw an error is closed."""
+        return self._lend_connection(self._idle)
 
     @contextmanager
-    def acquire(self) -> Iterator[Connection]:
-        """Yield a connection, and translate driver errors. A connection that saw an error is closed."""
-        with translate_errors(self.context):
+    def acquire_reserved(self) -> Iterator[Connection]:
+        """Like `acquire`, for short requests that must go on when scans use up the server's connections."""
+        with self._reserved_lock, self._lend_connection(self._reserved) as connection:
+            yield connection
+
+    @contextmanager
+    def _lend_connection(self, idle: list[Connection]) -> Iterator[Connection]:
+        def take_or_connect() -> Connection:
             with self._lock:
-                if self.cancelled.is_set():
-                    raise TransientError(f"{self.context.label}: the session is closed")
-                idle = self._idle.pop() if self._idle else None
-            connection = idle or self.connect()
+                connection = idle.pop() if idle else None
+            return connection or self._connect_once()
+
+        with translate_errors(self.context):
+            connection = retry_throttled(take_or_connect)
             is_reusable = False
             try:
                 yield connection
@@ -201,12 +269,17 @@ class ConnectionPool:
             finally:
                 with self._lock:
                     if is_reusable and not self.cancelled.is_set():
-                        self._idle.append(connection)
+                        idle.append(connection)
                     else:
                         connection.close()
 
     def connect(self, **overrides: Any) -> Connection:
         """Open a connection that the caller closes. `overrides` are libpq parameters."""
+        return retry_throttled(lambda: self._connect_once(**overrides))
+
+    def _connect_once(self, **overrides: Any) -> Connection:
+        if self.cancelled.is_set():
+            raise TransientError(f"{self.context.label}: the session is closed")
         connection = _open_connection(self.context, self.cancelled, **overrides)
         try:
             connection.query(_SESSION_SETTINGS)
@@ -236,5 +309,5 @@ class ConnectionPool:
         """Close the idle connections. Each other one is closed by the thread that is using it."""
         with self._lock:
             self.cancelled.set()
-            while self._idle:
-                self._idle.pop().close()
+            while idle := self._idle or self._reserved:
+                idle.pop().close()

@@ -21,13 +21,14 @@ _NO_MESSAGE, _COPY_ENDED, _CONNECTION_FAILED, _BUFFER_FULL = 0, -1, -2, -3
 _MAX_BYTES_PER_CALL = 4 << 20
 
 # Symbols looked up in psycopg's extension module resolve to the libpq that owns its connections.
-_LIBPQ = ctypes.CDLL(sys.modules[psycopg.pq.PGconn.__module__].__file__)
-_ADDRESS = ctypes.c_ssize_t
+LIBPQ = ctypes.CDLL(sys.modules[psycopg.pq.PGconn.__module__].__file__)
+ADDRESS = ctypes.c_ssize_t
+COPY_MEMORY = ctypes.CFUNCTYPE(ADDRESS, ADDRESS, ADDRESS, ADDRESS)(("memcpy", ctypes.CDLL(None)))
 _FUNCTIONS = (
-    ctypes.CFUNCTYPE(ctypes.c_int, _ADDRESS)(("PQconsumeInput", _LIBPQ)),
-    ctypes.CFUNCTYPE(ctypes.c_int, _ADDRESS, _ADDRESS, ctypes.c_int)(("PQgetCopyData", _LIBPQ)),
-    ctypes.CFUNCTYPE(None, _ADDRESS)(("PQfreemem", _LIBPQ)),
-    ctypes.CFUNCTYPE(_ADDRESS, _ADDRESS, _ADDRESS, _ADDRESS)(("memcpy", ctypes.CDLL(None))),
+    ctypes.CFUNCTYPE(ctypes.c_int, ADDRESS)(("PQconsumeInput", LIBPQ)),
+    ctypes.CFUNCTYPE(ctypes.c_int, ADDRESS, ADDRESS, ctypes.c_int)(("PQgetCopyData", LIBPQ)),
+    ctypes.CFUNCTYPE(None, ADDRESS)(("PQfreemem", LIBPQ)),
+    COPY_MEMORY,
 )
 
 
@@ -74,12 +75,13 @@ class CopyStream:
         if status == _CONNECTION_FAILED:
             raise psycopg.OperationalError(self._connection.pgconn.get_error_message())
         if status == _COPY_ENDED:
-            self._connection.read_result()
+            self._connection.read_results()
             self.has_ended = True
             return False
         has_more = status != _NO_MESSAGE or bool(self._poller.poll(0))
         if has_more or self.message_count > previous_count:
             self.last_receive_time = time.monotonic()
+            self._connection.record_received_bytes()
         return has_more
 
     def discard(self, message_count: int) -> None:

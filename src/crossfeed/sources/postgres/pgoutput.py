@@ -68,10 +68,9 @@ class Messages:
         )
         return (count, int(read_integers(self.data, lsn_starts, 8).max())) if len(lsn_starts) else None
 
-    def read_xids(self) -> tuple[Integers, Integers]:
-        """Return the indexes of the Begin messages, and their 32-bit transaction ids."""
-        begins = np.flatnonzero(self.kinds == BEGIN)
-        return begins, self._read_uint32(begins, 16)
+    def read_xids(self) -> Integers:
+        """Return the 32-bit transaction id of each Begin message."""
+        return self._read_uint32(np.flatnonzero(self.kinds == BEGIN), 16)
 
     def read_last_begin(self) -> bytes | None:
         """Return the last Begin message, whose commit LSN, time and xid identify its transaction."""

@@ -87,7 +87,7 @@ class ReplicationStream:
             return
         # The server ends a sender that gets no status message for wal_sender_timeout. So one that still
         # exists is spilling a large transaction, or its stream is late. Reconnecting would help neither.
-        with self._pool.acquire() as connection:
+        with self._pool.acquire_reserved() as connection:
             if not connection.query(_SENDER_QUERY, [self._sender_pid], timeout=2):
                 raise TransientError(
                     f"{self._pool.context.label}: the replication stream has been silent for "

@@ -1,22 +1,33 @@
-"""A session: the log of one slot, and the backfill that is tied to its positions."""
+"""A session: the log of one slot, and the reads that are tied to its positions."""
 
 import time
 from contextlib import ExitStack, closing
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.errors import LogGapError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, SourceSession, StateUpdate
+from crossfeed.sources.base import (
+    Chunk,
+    LogBatch,
+    Page,
+    SessionRequest,
+    ShardContext,
+    SourceSession,
+    StateUpdate,
+)
 from crossfeed.sources.postgres import backfill, slot
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
 from crossfeed.sources.postgres.decoding import RowDecoder
+from crossfeed.sources.postgres.held_snapshots import HistoryLimits, SnapshotKeeper
+from crossfeed.sources.postgres.lookups import Lookups
 from crossfeed.sources.postgres.moved_rows import Key, MovedRows
-from crossfeed.sources.postgres.pgoutput import Messages
+from crossfeed.sources.postgres.pgoutput import BEGIN, Messages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import is_published, update_publication
 from crossfeed.sources.postgres.replication import MAX_BATCH_BYTES, ReplicationStream, connect_replication
@@ -29,6 +40,7 @@ from crossfeed.sources.postgres.transactions import (
     wait_for_writers,
     wait_until_visible,
 )
+from crossfeed.sources.snapshot_history import LoggedChanges
 
 _FORMAT_VERSION = 1
 
@@ -56,7 +68,7 @@ class SessionState(msgspec.Struct, frozen=True):
 
 
 class PostgresSession(SourceSession):
-    def __init__(self, context: ShardContext, request: SessionRequest) -> None:
+    def __init__(self, context: ShardContext, request: SessionRequest, history_limits: HistoryLimits) -> None:
         self._context = context
         self._request = request
         self._pool = ConnectionPool(context)
@@ -72,12 +84,16 @@ class PostgresSession(SourceSession):
         self._stored_state = request.state[-1] if request.state else b""
         self._moved_rows: dict[str, MovedRows] = {}
         self._resources = ExitStack()
+        self._keeper = SnapshotKeeper(self._pool, history_limits)
         try:
-            with self._pool.acquire() as connection:
+            with self._pool.acquire_reserved() as connection:
                 self._start_capture(connection)
         except BaseException:
             self.close()
             raise
+        self._lookups = Lookups(
+            self._pool, self._keeper, self._monitor.schema, self._generation, request.chunk_row_count
+        )
 
     def read_log(self, duration: float) -> LogBatch:
         with translate_errors(self._context):
@@ -91,12 +107,13 @@ class PostgresSession(SourceSession):
             if boundary and self._checkpoint and lsn <= self._lsn:
                 buffer.discard(count)
                 return LogBatch({}, self._checkpoint)
-            with self._pool.acquire() as connection:
+            with self._pool.acquire_reserved() as connection:
                 snapshot = self._monitor.check_catalog(connection)
             if snapshot is None:
                 time.sleep(duration if buffer.byte_count >= MAX_BATCH_BYTES else 0)
                 return LogBatch({}, self._checkpoint)
-            changes = self._decode_changes(messages.get_prefix(count), snapshot)
+            logged = self._decode_changes(messages.get_prefix(count), snapshot)
+            changes = {name: item.changes for name, item in logged.items()}
             buffer.discard(count)
             self._is_in_transaction = boundary is None
             self._lsn = max(self._lsn, lsn)
@@ -104,7 +121,9 @@ class PostgresSession(SourceSession):
                 self._first_checkpoint_lsn, self._monitor.min_checkpoint_lsn
             ):
                 self._checkpoint = None
+                self._keeper.add_changes(logged, None)
                 return LogBatch(changes, None)
+            self._keeper.add_changes(logged, self._lsn)
             return self._build_checkpoint_batch(changes)
 
     def acknowledge(self, checkpoint: Checkpoint) -> None:
@@ -112,20 +131,33 @@ class PostgresSession(SourceSession):
             self._stream.acknowledge(checkpoint.position.offset)
 
     def fetch_head(self) -> LogOffset:
-        with self._pool.acquire() as connection:
+        with self._pool.acquire_reserved() as connection:
             return (self._generation, fetch_head_lsn(connection))
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         leaf_oids = [leaf.oid for leaf in self._monitor.schema.catalog.tables[table.name].leaves]
-        with self._pool.acquire() as connection:
+        with self._context.meter.attribute_to("backfill"), self._pool.acquire() as connection:
             wait_until_visible(connection, _decode_token(start).invisible_xids)
             return backfill.plan_chunks(connection, table, leaf_oids, self._request.chunk_row_count)
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         decoder = RowDecoder(self._context.label, table, self._table_logs[table.name].decoder.column_types)
-        with self._pool.acquire() as connection:
+        with self._context.meter.attribute_to("backfill"), self._pool.acquire() as connection:
             rows = backfill.read_rows(connection, decoder, descriptor)
             return Chunk(rows, (self._generation, fetch_head_lsn(connection)))
+
+    def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
+        oldest_lsn = oldest_offset and max(oldest_offset, (self._generation, 0))[1]
+        start_lsn = self._keeper.retain_history(oldest_lsn, self._lsn, self._invisible_xids)
+        return None if start_lsn is None else (self._generation, start_lsn)
+
+    def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
+        with self._context.meter.attribute_to("lookup"):
+            return self._lookups.look_up_rows(table, keys, position)
+
+    def read_page(self, table: TableSchema, token: bytes, position: Position) -> Page:
+        with self._context.meter.attribute_to("lookup"):
+            return self._lookups.read_page(table, token, position)
 
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> PostgresChecksums:
         with self._pool.acquire() as connection:
@@ -210,9 +242,9 @@ class PostgresSession(SourceSession):
         new_columns = {column.name for column in table.columns} - set(stored_columns.get(table.name, ()))
         return TableLog(RowDecoder(self._context.label, table, column_types), new_columns)
 
-    def _decode_changes(self, messages: Messages, snapshot: Snapshot) -> dict[str, Changes]:
-        begin_indexes, xids = messages.read_xids()
-        candidates = np.concatenate([np.array(self._invisible_xids, np.int64), snapshot.widen_xids(xids)])
+    def _decode_changes(self, messages: Messages, snapshot: Snapshot) -> dict[str, LoggedChanges]:
+        xids = snapshot.widen_xids(messages.read_xids())
+        candidates = np.concatenate([np.array(self._invisible_xids, np.int64), xids])
         self._invisible_xids = candidates[~snapshot.is_visible(candidates)].tolist()
         xids = np.concatenate([[self._current_xid], xids])
         self._current_xid = int(xids[-1])
@@ -220,7 +252,7 @@ class PostgresSession(SourceSession):
         indexed, schema = IndexedMessages.build(messages), self._monitor.schema
         self._check_relations(indexed)
         self._check_altered_tables(indexed)
-        changes = {}
+        changes, transaction_indexes = {}, np.cumsum(messages.kinds == BEGIN)
         for name, table_log in self._table_logs.items():
             leaf_oids = {leaf.oid for leaf in schema.catalog.tables[name].leaves}
             wire_changes = table_log.extract_changes(
@@ -228,11 +260,12 @@ class PostgresSession(SourceSession):
             )
             if wire_changes is None:
                 continue
+            change_xids = xids[transaction_indexes[wire_changes.message_indexes]]
             if moved_rows := self._moved_rows.get(name):
-                moved_rows.track_changes(
-                    wire_changes, xids[np.searchsorted(begin_indexes, wire_changes.message_indexes)]
-                )
-            changes[name] = wire_changes.decode(table_log.decoder)
+                moved_rows.track_changes(wire_changes, change_xids)
+            if wire_changes.truncate:
+                change_xids = np.append(change_xids, xids[transaction_indexes[wire_changes.truncation_index]])
+            changes[name] = LoggedChanges(wire_changes.decode(table_log.decoder), change_xids)
             table_log.check_enum_labels(wire_changes, schema.catalog)
         return changes
 
@@ -254,11 +287,11 @@ class PostgresSession(SourceSession):
             column_names = set(schema.columns[name]).difference(self._table_logs[name].new_columns)
             for _, relation in indexed.relations:
                 if relation.oid in leaf_oids:
-                    with self._pool.acquire() as connection:
+                    with self._pool.acquire_reserved() as connection:
                         self._monitor.check_column_order(connection, relation, column_names)
 
     def _is_published(self, oid: int) -> bool:
-        with self._pool.acquire() as connection:
+        with self._pool.acquire_reserved() as connection:
             return is_published(connection, oid)
 
     def _build_checkpoint_batch(self, changes: dict[str, Changes]) -> LogBatch:

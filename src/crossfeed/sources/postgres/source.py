@@ -5,14 +5,17 @@ from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import PostgresConfig
 from crossfeed.model.positions import Position
-from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Source, SourceSession
 from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool
+from crossfeed.sources.postgres.held_snapshots import HistoryLimits
 from crossfeed.sources.postgres.kernels import compile_kernels
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
+from crossfeed.sources.postgres.profile import profile_table
 from crossfeed.sources.postgres.publication import drop_publication
+from crossfeed.sources.postgres.results import compile_result_kernel
 from crossfeed.sources.postgres.session import PostgresSession
 from crossfeed.sources.postgres.slot import drop_slot
 from crossfeed.sources.postgres.tables import describe_table
@@ -23,10 +26,15 @@ class PostgresSource(Source[PostgresConfig]):
     """One PostgreSQL database, captured through a publication and a logical replication slot."""
 
     logs_every_write = True
+    history_limits = HistoryLimits()
 
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         with self._connect() as connection:
             return describe_table(connection, name_parts)
+
+    def profile_table(self, table: TableSchema) -> TableProfile:
+        with self._connect() as connection:
+            return profile_table(connection, table)
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         with self._connect() as connection:
@@ -34,7 +42,7 @@ class PostgresSource(Source[PostgresConfig]):
             check_prerequisites(connection, catalog, tables)
 
     def open_session(self, request: SessionRequest) -> SourceSession:
-        return PostgresSession(self.context, request)
+        return PostgresSession(self.context, request, self.history_limits)
 
     @contextmanager
     def open_table_reader(self, table: TableSchema) -> Iterator[PostgresChecksums]:
@@ -48,6 +56,7 @@ class PostgresSource(Source[PostgresConfig]):
 
     def compile_kernels(self) -> None:
         compile_kernels()
+        compile_result_kernel()
 
     def drop(self) -> None:
         with self._connect() as connection:

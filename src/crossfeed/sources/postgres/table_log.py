@@ -23,13 +23,18 @@ class WireChanges:
     Attributes:
         message_indexes: The index of each change's message.
         old_keys: Equal to the key in `columns`, except where the operation is `MOVE`.
+        truncation_index: The index of the message that truncates the table before these changes.
     """
 
     message_indexes: Integers
     operations: NDArray[np.uint8]
     columns: dict[str, Fields]
     old_keys: dict[str, Fields]
-    truncate: bool
+    truncation_index: int | None
+
+    @property
+    def truncate(self) -> bool:
+        return self.truncation_index is not None
 
     def decode(self, decoder: RowDecoder) -> Changes:
         masks = {name: fields.lengths == kernels.UNCHANGED for name, fields in self.columns.items()}
@@ -87,17 +92,17 @@ class TableLog:
         is_selected = np.isin(indexed.change_oids, list(leaf_oids))
         indexes, oids = indexed.change_indexes[is_selected], indexed.change_oids[is_selected]
         layouts, layout_indexes = self._assign_layouts(indexed, leaf_oids, indexes, oids, types)
-        first = None
+        first = truncation_index = None
         for index, truncated_oids in indexed.truncations:
             if truncated_oids & leaf_oids:
-                first = int(np.searchsorted(indexes, index))
+                first, truncation_index = int(np.searchsorted(indexes, index)), index
                 self._check_truncation(leaf_oids - truncated_oids - (empty_oids - set(oids[:first].tolist())))
         if empty_oids:
             empty_oids -= set(np.unique(oids).tolist())
         if first is None and not len(indexes):
             return None
         return self._split(
-            indexed.messages, indexes[first:], layouts, layout_indexes[first:], first is not None
+            indexed.messages, indexes[first:], layouts, layout_indexes[first:], truncation_index
         )
 
     def check_enum_labels(self, changes: WireChanges, catalog: Catalog) -> None:
@@ -170,7 +175,7 @@ class TableLog:
         indexes: Integers,
         layouts: Integers,
         layout_indexes: Integers,
-        truncate: bool,
+        truncation_index: int | None,
     ) -> WireChanges:
         table, column_count = self.decoder.table, len(self._column_names)
         key_count = len(table.primary_key)
@@ -189,4 +194,4 @@ class TableLog:
         fields = [Fields(messages.data, *pair) for pair in zip(starts, lengths, strict=True)]
         columns = {column.name: fields[self._column_names.index(column.name)] for column in table.columns}
         old_keys = dict(zip(table.primary_key, fields[column_count:], strict=True))
-        return WireChanges(indexes, operations, columns, old_keys, truncate)
+        return WireChanges(indexes, operations, columns, old_keys, truncation_index)

@@ -6,6 +6,22 @@ import msgspec
 
 from crossfeed.model.types import normalize_type
 
+BYTEA_OID, TEXT_OID = 17, 25
+# DuckDB type -> the PostgreSQL type to which it is cast, and that type's OID.
+FIXED_WIDTH_TYPES = {
+    "BOOLEAN": ("bool", 16),
+    "SMALLINT": ("int2", 21),
+    "INTEGER": ("int4", 23),
+    "BIGINT": ("int8", 20),
+    "UINTEGER": ("oid", 26),
+    "FLOAT": ("float4", 700),
+    "DOUBLE": ("float8", 701),
+    "DATE": ("date", 1082),
+    "TIME": ("time", 1083),
+    "TIMESTAMP": ("timestamp", 1114),
+    "TIMESTAMP WITH TIME ZONE": ("timestamptz", 1184),
+}
+INTEGER_FORMATS = ("int2", "int4", "int8", "oid")
 _MAX_PRECISION = 38
 _DEFAULT_SCALE = 18
 _NUMERIC_OID = 1700
@@ -16,6 +32,7 @@ class CatalogType(msgspec.Struct, frozen=True):
 
     oid: int
     name: str
+    qualified_name: str
     kind: str
     base_oid: int
     base_modifier: int
@@ -81,6 +98,11 @@ def resolve_type(oid: int, modifier: int, types: Mapping[int, CatalogType]) -> C
         # The text form of DuckDB's JSON[] does not distinguish NULL from JSON's null.
         element = ColumnType("VARCHAR", element.wire_format)
     return ColumnType(normalize_type(f"{element.sql_type}[]"), "array", element)
+
+
+def find_base_type(oid: int, types: Mapping[int, CatalogType]) -> CatalogType:
+    """Return the type `oid`, or the type on which that domain is based."""
+    return find_base_type(types[oid].base_oid, types) if types[oid].kind == "d" else types[oid]
 
 
 def find_enum_type(oid: int, types: Mapping[int, CatalogType]) -> CatalogType | None:

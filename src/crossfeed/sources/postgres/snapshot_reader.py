@@ -1,0 +1,165 @@
+"""Queries on one table in an exported snapshot.
+
+A snapshot does not protect against DDL. After TRUNCATE or a rewrite the table appears empty in it, and names
+of tables, columns and enum values always have their present meaning. So the reader locks the table, and then
+compares the catalog rows that the snapshot shows with what the server's caches have now.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import psycopg
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Mask
+from crossfeed.model.errors import TransientError
+from crossfeed.model.schema import TableSchema
+from crossfeed.model.types import quote_identifier
+from crossfeed.sources.compensation import select_comparable_keys
+from crossfeed.sources.postgres.backfill import KeyRange, format_range
+from crossfeed.sources.postgres.catalog import Catalog
+from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.decoding import RowDecoder
+from crossfeed.sources.postgres.key_arrays import KeyArrays, is_key_type
+from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.predicates import format_predicate
+from crossfeed.sources.postgres.results import read_column
+from crossfeed.sources.postgres.types import CatalogType, find_enum_type
+
+_TIMEOUT_SECONDS = 120
+_RELATIONS_QUERY = """
+WITH RECURSIVE tree(oid) AS (
+    SELECT {oid}::oid UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid)
+SELECT oid::int8, {condition} AND relfilenode = coalesce(pg_relation_filenode(oid), 0)
+    AND (oid = {oid} OR oid IN (SELECT relid FROM pg_partition_tree({oid}::oid)))
+FROM pg_class WHERE oid = ANY(ARRAY(SELECT oid FROM tree))
+"""
+_ENUM_CONDITION = """(
+SELECT labels IS NOT DISTINCT FROM (
+    SELECT array_agg(label) FROM unnest(enum_range(NULL::{name})::text[]) AS label WHERE label = ANY(labels))
+FROM (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = {oid})
+    AS earlier(labels))
+"""
+
+
+class SnapshotEndedError(TransientError):
+    """The transaction that exported the snapshot has ended."""
+
+
+class TableAlteredError(TransientError):
+    """The table cannot be read in this snapshot, or in any earlier one."""
+
+
+class SnapshotReader:
+    """Begins a transaction on `connection`, which the caller ends. `catalog` describes `table`."""
+
+    def __init__(
+        self, connection: Connection, snapshot_name: str, catalog: Catalog, table: TableSchema
+    ) -> None:
+        self._connection = connection
+        self._catalog = catalog
+        self._table = table
+        self._decoder = RowDecoder(connection.context.label, table, catalog.resolve_column_types(table.name))
+        self._quoted_table = quote_table_name(table.name)
+        columns = ", ".join(quote_identifier(column.name) for column in table.columns)
+        self._selection = f"SELECT {columns} FROM {self._quoted_table}"
+        oids = self._import_snapshot(snapshot_name)
+        # A partition that was attached after the snapshot may have had rows in it.
+        is_partitioned = catalog.tables[table.name].root.kind == "p"
+        self._scope = f"tableoid IN ({', '.join(map(str, oids))})" if is_partitioned else "true"
+        self._predicate = format_predicate(connection, table, self._decoder.column_types)
+
+    def fetch_rows(self, keys: pa.Table, is_filtered: bool = False) -> pa.Table:
+        """Return at least the rows that have one of `keys` and, if `is_filtered`, pass the predicate."""
+        arrays = KeyArrays(self._catalog, self._table.name, select_comparable_keys(self._table, keys))
+        if not arrays.keys.num_rows:
+            return self._table.arrow_schema.empty_table()
+        condition, parameters = arrays.format_match(self._connection)
+        return self._select_rows(
+            f"{condition} AND {self._predicate}" if is_filtered else condition, parameters
+        )
+
+    def fetch_range(self, key_range: KeyRange) -> pa.Table:
+        return self._select_rows(
+            f"{format_range(self._connection, self._table, key_range)} AND {self._predicate}"
+        )
+
+    def limit_range(self, key_range: KeyRange, row_count: int) -> KeyRange:
+        """Return the first `row_count` keys of `key_range`, which has no upper bound."""
+        names = list(map(quote_identifier, self._table.primary_key))
+        key, texts = ", ".join(names), ", ".join(f"concat({name})" for name in names)
+        bounds = self._connection.query(
+            f"SELECT ARRAY[{texts}] FROM (SELECT {key} FROM {self._quoted_table} "
+            f"WHERE {format_range(self._connection, self._table, key_range)} "
+            f"ORDER BY {key} OFFSET {row_count} LIMIT 1) AS bound",
+            timeout=_TIMEOUT_SECONDS,
+        )
+        return msgspec.structs.replace(key_range, upper=bounds[0][0] if bounds else None)
+
+    def _select_rows(self, condition: str, parameters: Sequence[bytes] = ()) -> pa.Table:
+        statement = f"{self._selection} WHERE {self._scope} AND {condition}"
+        result = self._connection.fetch_binary_result(statement, parameters, None, _TIMEOUT_SECONDS)
+        columns = enumerate(self._table.columns)
+        return self._decoder.decode({column.name: read_column(result, index) for index, column in columns})
+
+    def _import_snapshot(self, snapshot_name: str) -> list[int]:
+        """Return the OIDs of the table and of its partitions in the snapshot."""
+        label, table = self._connection.context.label, self._catalog.tables[self._table.name]
+        columns = [table.columns[column.name] for column in self._table.columns]
+        enum_types = filter(
+            None, (find_enum_type(column.type_oid, self._catalog.types) for column in columns)
+        )
+        condition = " AND ".join(["true", *map(_format_enum_condition, enum_types)])
+        altered_error = TableAlteredError(
+            f"{label}: table {self._table.name!r} was truncated, rewritten or altered after the position of "
+            "a lookup, which can be repeated once the log has passed that change"
+        )
+        try:
+            *_, described, relations = self._connection.fetch_results(
+                "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
+                f"SET TRANSACTION SNAPSHOT '{snapshot_name}'; "
+                f"SET LOCAL statement_timeout = '{_TIMEOUT_SECONDS}s'; "
+                f"SET LOCAL idle_in_transaction_session_timeout = '{_TIMEOUT_SECONDS}s'; "
+                f"{self._selection} LIMIT 0; "
+                f"{_RELATIONS_QUERY.format(oid=table.root.oid, condition=condition)}"
+            )
+        except psycopg.Error as error:
+            if error.diag.source_file == "snapmgr.c":
+                raise SnapshotEndedError(f"{label}: {error.diag.message_primary}") from None
+            if error.sqlstate in ("42P01", "42703", "42704", "3F000"):  # An undefined object.
+                raise altered_error from None
+            raise
+        origins = [(described.ftable(index), described.ftablecol(index)) for index in range(len(columns))]
+        rows = range(relations.ntuples)
+        is_intact = rows and all(relations.get_value(row, 1) == b"t" for row in rows)
+        if not is_intact or origins != [(table.root.oid, column.number) for column in columns]:
+            raise altered_error
+        return [int(relations.get_value(row, 0) or 0) for row in rows]
+
+
+def _format_enum_condition(enum_type: CatalogType) -> str:
+    return _ENUM_CONDITION.format(name=enum_type.qualified_name, oid=enum_type.oid)
+
+
+def find_keys_in_range(
+    connection: Connection, catalog: Catalog, table: TableSchema, rows: pa.Table, key_range: KeyRange
+) -> Mask:
+    """Return which of `rows` may be in `key_range`. Only the server knows the order of the keys."""
+    types = catalog.resolve_column_types(table.name)
+    can_send_keys = all(is_key_type(types[name]) for name in table.primary_key)
+    if not (rows.num_rows and can_send_keys and (key_range.lower or key_range.upper)):
+        return np.ones(rows.num_rows, np.bool_)
+    arrays = KeyArrays(catalog, table.name, rows.select(table.primary_key))
+    query, parameters = arrays.format_rows(quote_table_name(table.name))
+    [[ranks]] = connection.query_binary(
+        f"SELECT string_agg(int4send(__crossfeed_rank::int4), '') FROM ({query}) "
+        f"AS keys(__crossfeed_rank, {', '.join(map(quote_identifier, table.primary_key))}) "
+        f"WHERE {format_range(connection, table, key_range)}",
+        parameters,
+        None,
+        _TIMEOUT_SECONDS,
+    )
+    is_in_range = np.zeros(rows.num_rows, np.bool_)
+    is_in_range[np.frombuffer(ranks or b"", ">i4") - 1] = True
+    return is_in_range
