@@ -3,9 +3,13 @@
 Object stores have long tails, and a paused node holds requests for as long as it is paused. So a slow
 request is hedged: it is sent again, to the next endpoint if there are several, and the first answer wins.
 Writing an object twice is harmless, because both writes have the same contents.
+
+When every node loads at once, all requests are slow, and hedging them all would keep the store overloaded.
+So hedges have a budget, and a read waits for as long as the store answers any request of this process.
 """
 
 import random
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
@@ -25,6 +29,28 @@ _FIRST_HEDGE_DELAY = 0.5
 _EXPECTED_BYTES_PER_SECOND = 20e6
 _FIRST_RETRY_DELAY = 0.05
 _BARRIER_COUNT = 1024
+_HEDGES_PER_SECOND = 2.0
+_HEDGE_BURST = 8.0
+
+
+class _HedgeBudget:
+    """A token bucket for hedged requests. A hedge that wins is refunded, so only useless ones are limited."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._token_count = _HEDGE_BURST
+        self._updated_at = time.monotonic()
+
+    def try_acquire(self) -> bool:
+        with self._lock:
+            now = time.monotonic()
+            available = min(_HEDGE_BURST, self._token_count + (now - self._updated_at) * _HEDGES_PER_SECOND)
+            self._token_count, self._updated_at = available - (available >= 1), now
+            return available >= 1
+
+    def refund(self) -> None:
+        with self._lock:
+            self._token_count += 1
 
 
 def _create_client(url: str, options: Mapping[str, Any], endpoint: str | None) -> S3Store:
@@ -51,6 +77,8 @@ class S3ObjectStore(ObjectStore):
         self._preferred_index = random.randrange(len(self._clients))
         self._needs_barrier = any(endpoint and "amazonaws.com" not in endpoint for endpoint in endpoints)
         self._executor = ThreadPoolExecutor(256)
+        self._hedge_budget = _HedgeBudget()
+        self._last_success_at = 0.0
 
     def put(self, name: str, data: bytes) -> None:
         def write_barrier(client: S3Store) -> None:
@@ -83,32 +111,55 @@ class S3ObjectStore(ObjectStore):
             self._request("delete", names[0], 100 << 20, lambda client: obstore.delete(client, list(names)))
 
     def _request(self, action: str, name: str, size: int, send: Callable[[S3Store], ResultT]) -> ResultT:
-        """Return the first successful result of `send`. `size` is the transfer that the delays allow for.
-
-        A missing object is tried again too: a MinIO node that has just restarted denies for up to a
-        second that recent objects exist.
-        """
+        """Return the first successful result of `send`. `size` is the transfer that the delays allow for."""
         pending: dict[Future[ResultT], int] = {}
-        first_index, error, is_missing = self._preferred_index, None, False
-        for attempt in range(_ATTEMPT_COUNT):
-            index = (first_index + attempt) % len(self._clients)
-            pending[self._executor.submit(send, self._clients[index])] = index
-            hedge_delay = (_FIRST_HEDGE_DELAY + size / _EXPECTED_BYTES_PER_SECOND) * 2**attempt
-            finished, _ = wait(pending, hedge_delay, FIRST_COMPLETED)
-            for future in finished:
-                index = pending.pop(future)
+        errors: list[Exception] = []
+        hedge_delay = _FIRST_HEDGE_DELAY + size / _EXPECTED_BYTES_PER_SECOND
+        first_index, attempt_count = self._preferred_index, 0
+        started_at = next_attempt_at = time.monotonic()
+        while len(errors) < _ATTEMPT_COUNT:
+            now = time.monotonic()
+            # A write can be blocked by a lock on its name, so its caller should try another name soon.
+            may_be_queued = action != "write" and not errors
+            waiting_since = max(started_at, self._last_success_at) if may_be_queued else started_at
+            if now - waiting_since > hedge_delay * 2**_ATTEMPT_COUNT:
+                self._preferred_index = (first_index + 1) % len(self._clients)
+                break
+            if attempt_count == _ATTEMPT_COUNT and _is_missing(errors) and now >= next_attempt_at:
+                break  # The remaining attempts went to an endpoint that does not answer.
+            is_due = now >= next_attempt_at and attempt_count < _ATTEMPT_COUNT
+            if is_due and (not pending or self._hedge_budget.try_acquire()):
+                client = self._clients[(first_index + attempt_count) % len(self._clients)]
+                pending[self._executor.submit(send, client)] = attempt_count
+                next_attempt_at = now + hedge_delay * 2**attempt_count
+                attempt_count += 1
+            timeout = max(next_attempt_at - now, _FIRST_RETRY_DELAY)
+            if not pending:
+                time.sleep(timeout)
+            for future in wait(pending, timeout, FIRST_COMPLETED).done:
+                attempt = pending.pop(future)
                 try:
                     result = future.result()
-                except (BaseError, OSError) as failure:
-                    error = failure
-                    is_missing |= isinstance(failure, NotFoundError | FileNotFoundError)
-                else:
-                    self._preferred_index = index
-                    return result
-            if finished and attempt + 1 < _ATTEMPT_COUNT:
-                time.sleep(_FIRST_RETRY_DELAY * 2**attempt)
-        if is_missing and not pending:
-            raise ObjectNotFoundError(f"cannot {action} the object {name}: it does not exist") from error
-        if error is None:
-            raise ObjectStoreUnreachableError(f"cannot {action} the object {name}: the store does not answer")
-        raise TransientError(f"cannot {action} the object {name}: {str(error).splitlines()[0]}") from error
+                except (BaseError, OSError) as error:
+                    next_attempt_at = time.monotonic() + _FIRST_RETRY_DELAY * 2 ** len(errors)
+                    errors.append(error)
+                    continue
+                if pending and attempt > min(pending.values()):
+                    self._hedge_budget.refund()
+                self._preferred_index = (first_index + attempt) % len(self._clients)
+                self._last_success_at = time.monotonic()
+                return result
+        raise _build_error(f"cannot {action} the object {name}", errors)
+
+
+def _is_missing(errors: Sequence[Exception]) -> bool:
+    """Most attempts must agree: a MinIO node that has just rejoined denies that objects exist."""
+    return 2 * sum(isinstance(error, NotFoundError | FileNotFoundError) for error in errors) > _ATTEMPT_COUNT
+
+
+def _build_error(prefix: str, errors: Sequence[Exception]) -> TransientError:
+    if _is_missing(errors):
+        return ObjectNotFoundError(f"{prefix}: it does not exist")
+    if not errors:
+        return ObjectStoreUnreachableError(f"{prefix}: the store does not answer")
+    return TransientError(f"{prefix}: {str(errors[-1]).splitlines()[0]}")
