@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
+import urllib3
 
 from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.encoding import ObjectBuilder, encode_header, read_header, read_table
@@ -91,6 +92,29 @@ def test_failed_endpoint_is_bypassed(minio, mode):
             proxy.restore()
 
 
+def test_slow_store_gets_few_hedged_requests(minio):
+    data, read_count = os.urandom(100_000), 64
+    with Proxy(minio.port) as proxy, ThreadPoolExecutor(read_count) as executor:
+        options = {**minio.options, "endpoint": proxy.rewrite_url(minio.endpoint)}
+        store = S3ObjectStore(f"{minio.url}/slow", options)
+        store.put("object", data)
+        sent_before = proxy.get_byte_counts().to_server
+        store.get("object", 0, len(data))
+        request_size = proxy.get_byte_counts().to_server - sent_before
+        proxy.set_delay(4)
+        assert set(executor.map(lambda _: store.get("object", 0, len(data)), range(read_count))) == {data}
+        assert (proxy.get_byte_counts().to_server - sent_before) / request_size < 1.6 * read_count
+
+
+def test_one_endpoint_alone_cannot_declare_an_object_missing(minio):
+    with Proxy(minio.port) as proxy:
+        proxy.cut()
+        endpoints = [minio.endpoint, *[proxy.rewrite_url(minio.endpoint)] * 3]
+        with pytest.raises(TransientError) as failure:
+            S3ObjectStore(minio.url, {**minio.options, "endpoint": endpoints}).get("absent")
+        assert not isinstance(failure.value, ObjectNotFoundError)
+
+
 def test_each_revision_has_one_winner(metadata):
     revision = ABSENT
     with ThreadPoolExecutor(8) as executor:
@@ -141,6 +165,17 @@ def test_write_whose_reply_is_lost_is_settled_by_reading(tmp_path):
     record.write(2)
     record.write(3)
     assert read_record(metadata, "key", int) == 3
+
+
+def test_etcd_history_is_compacted(etcd):
+    metadata, revisions = EtcdMetadataStore(etcd.urls, "history", retained_revision_count=10), [ABSENT]
+    metadata.compare_and_swap("unchanged", ABSENT, b"kept")
+    for _ in range(25):
+        revisions.append(metadata.compare_and_swap("key", revisions[-1], b"value"))
+    url = f"{etcd.urls[0].replace('etcd', 'http')}/v3/kv/range"
+    assert b"compacted" in urllib3.request("POST", url, json={"key": "AA==", "revision": revisions[1]}).data
+    assert urllib3.request("POST", url, json={"key": "AA==", "revision": revisions[-10]}).status == 200
+    assert metadata.get("unchanged").value == b"kept"
 
 
 def test_writes_continue_while_each_etcd_member_is_paused(etcd):

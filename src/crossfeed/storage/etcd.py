@@ -1,7 +1,13 @@
-"""Records in etcd, through its JSON gateway."""
+"""Records in etcd, through its JSON gateway.
+
+By default etcd keeps every old value, and refuses all writes once they fill its 2 GB quota. A pipeline
+writes about 30 values a second. So whichever writer gets a revision that is a multiple of
+`retained_revision_count` compacts the history up to that many revisions earlier.
+"""
 
 from base64 import b64decode, b64encode
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 import urllib3
@@ -19,7 +25,8 @@ def _encode(data: bytes) -> str:
 class EtcdMetadataStore(MetadataStore):
     """Keys below `prefix`. A request that fails on one member is sent to the next."""
 
-    def __init__(self, urls: Sequence[str], prefix: str) -> None:
+    def __init__(self, urls: Sequence[str], prefix: str, retained_revision_count: int = 5000) -> None:
+        self._retained_revision_count = retained_revision_count
         self._endpoints = [url.replace("etcd", "http", 1).rstrip("/") for url in urls]
         self._endpoint_index = 0
         self._prefix = f"/{prefix}/"
@@ -65,7 +72,13 @@ class EtcdMetadataStore(MetadataStore):
         }
         # One attempt only: a second would report a first that took effect as a conflict.
         response = self._post("txn", body, 1)
-        return int(response["header"]["revision"]) if response.get("succeeded") else None
+        if not response.get("succeeded"):
+            return None
+        revision = int(response["header"]["revision"])
+        if revision % self._retained_revision_count == 0:
+            with suppress(TransientError):  # Also raised if etcd has already compacted further.
+                self._post("compaction", {"revision": revision - self._retained_revision_count}, 1)
+        return revision
 
     def delete(self, key: str) -> None:
         self._post("deleterange", {"key": self._encode_key(key)}, len(self._endpoints))
