@@ -43,6 +43,7 @@ class Lease:
             raise FencedError(f"another process has taken over {self._key}")
 
     def abandon(self) -> None:
+        """Release the lease in the background, so that a standby need not wait for its expiry."""
         self._has_ended.set()
 
     def _wait_for_lease(self, metadata: MetadataStore, address: Address | None) -> OwnedRecord[LeaseRecord]:
@@ -52,9 +53,9 @@ class Lease:
                 entry = metadata.get(self._key)
                 if entry and entry.revision != seen_revision:
                     seen_revision, seen_at = entry.revision, time.monotonic()
-                if entry is None or time.monotonic() - seen_at >= LEASE_DURATION:
-                    epoch = msgspec.msgpack.decode(entry.value, type=LeaseRecord).epoch + 1 if entry else 1
-                    value = LeaseRecord(epoch, secrets.token_hex(8), address)
+                held = msgspec.msgpack.decode(entry.value, type=LeaseRecord) if entry else None
+                if held is None or held.is_released or time.monotonic() - seen_at >= LEASE_DURATION:
+                    value = LeaseRecord(held.epoch + 1 if held else 1, secrets.token_hex(8), address)
                     record = OwnedRecord(metadata, self._key, value, entry.revision if entry else ABSENT)
                     record.write(value)
                     return record
@@ -71,5 +72,6 @@ class Lease:
             while not self._has_ended.wait(_RENEWAL_INTERVAL):
                 value = self._record.value
                 self._record.write(replace(value, renewal_count=value.renewal_count + 1))
+            self._record.write(replace(self._record.value, is_released=True))
         except FencedError:
             self._has_ended.set()

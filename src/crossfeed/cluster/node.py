@@ -19,6 +19,7 @@ from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import LeaseRecord
 
 ResultT = TypeVar("ResultT")
+_RENEWAL_POLL_COUNT = 8
 _logger = logging.getLogger(__name__)
 
 
@@ -72,13 +73,18 @@ async def retry_transient_errors(operation: Callable[[], Awaitable[ResultT]]) ->
 
 
 class CoordinatorLink:
-    """Stays connected to whichever process holds the coordinator's lease."""
+    """Stays connected to whichever process holds the coordinator's lease.
+
+    Attributes:
+        is_partitioned: The coordinator renewed its lease while this node's last attempt to connect failed.
+    """
 
     def __init__(self, node: Node, handler: Handler, create_hello: Callable[[], Message | None]) -> None:
         self._node = node
         self._handler = handler
         self._create_hello = create_hello
         self._connection: Connection | None = None
+        self.is_partitioned = False
 
     def notify(self, message: Message) -> None:
         """Send `message` if there is a connection."""
@@ -89,11 +95,11 @@ class CoordinatorLink:
         connected_epoch = 0
         while True:
             try:
-                metadata = self._node.storage.metadata
-                lease = await asyncio.to_thread(read_record, metadata, COORDINATOR_LEASE_KEY, LeaseRecord)
+                lease = await self._read_lease()
                 if lease and lease.address and (self._connection is None or lease.epoch != connected_epoch):
                     connected_epoch = lease.epoch
                     await self._connect(lease.address)
+                    self.is_partitioned = self._connection is None and await self._is_renewed(lease)
             except TransientError as error:
                 _logger.debug("no connection to the coordinator: %s", error)
             if self._connection is None:
@@ -101,6 +107,21 @@ class CoordinatorLink:
             elif await wait_for_event(self._connection.closed, 1.0):
                 self._connection = None
                 await asyncio.sleep(0.1)
+
+    async def _read_lease(self) -> LeaseRecord | None:
+        metadata = self._node.storage.metadata
+        return await asyncio.to_thread(read_record, metadata, COORDINATOR_LEASE_KEY, LeaseRecord)
+
+    async def _is_renewed(self, lease: LeaseRecord) -> bool:
+        """Return whether the holder of `lease` still has it, and renews it."""
+        for _ in range(_RENEWAL_POLL_COUNT):
+            latest = await self._read_lease()
+            if latest is None or latest.epoch != lease.epoch or latest.is_released:
+                return False
+            if latest.renewal_count > lease.renewal_count + 1:  # One may have been in flight at a crash.
+                return True
+            await asyncio.sleep(0.2)
+        return False
 
     async def _connect(self, address: Address) -> None:
         if self._connection:

@@ -61,6 +61,7 @@ class LeaseRecord(msgspec.Struct, frozen=True):
     holder_id: str
     address: Address | None
     renewal_count: int = 0
+    is_released: bool = False
 
 
 class PipelineRecord(msgspec.Struct, frozen=True):

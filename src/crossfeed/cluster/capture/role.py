@@ -298,18 +298,28 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
         last_report = report
         loop.call_soon_threadsafe(link.notify, report)
 
+    async def hand_over_if_partitioned(lease: Lease) -> None:
+        # If the standby is partitioned from the coordinator too, each captures for this long in turn.
+        await asyncio.sleep(_HANDOVER_TIMEOUT)
+        while not (node.config.metadata and link.is_partitioned):
+            await asyncio.sleep(0.2)
+        _logger.warning("handing over, because this process cannot reach the coordinator")
+        lease.abandon()
+
     def capture_while_elected() -> None:
         nonlocal last_report
         # A standby imports and compiles the connector now, which would otherwise delay its takeover.
         SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id).compile_kernels()
         while True:
             lease = Lease(node.storage.metadata, f"leases/{shard_id.key}")
+            handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:
                 return _ActiveCapture(node, watcher, shard_id, lease, send_report, totals, lookups).run()
             except (FencedError, TransientError) as error:
                 _logger.warning("waiting as a standby: %s", error)
             finally:
                 last_report = None
+                handover.cancel()
                 lease.abandon()
             time.sleep(HANDOVER_DELAY)
 
