@@ -11,7 +11,7 @@ from crossfeed.testbed.faults.history import Contents, Fault, PositionRow, Read
 from crossfeed.testbed.faults.matrix import FaultSpec
 from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT, FINAL_CLIENT
 
-WARNING = 'source "erp" is 40 seconds behind'
+WARNING = 'source "erp" is 50 seconds behind'
 
 
 def build_read(times, position, *, version=None, generation=1, lag=0, status="fresh", **fields):
@@ -61,6 +61,7 @@ def test_history_must_end_at_the_last_commit():
     [
         (Fault("kill", 10, 12, 10), 11, 1),
         (Fault("kill", 10, 12, 60), 11, 0),
+        (Fault("kill", 3, 5, 10, recovery_seconds=5), 11, 1),
         (Fault("cut", 10, 12, 10, unreachable_source="erp"), 0, 0),
         (Fault("cut", 10, 12, 10, unreachable_source="tms"), 11, 1),
     ],
@@ -82,7 +83,19 @@ def test_commit_that_is_never_seen_lags_until_the_last_read():
 )
 def test_reported_lag_must_cover_the_oldest_missing_commit(lag, status, count):
     read = build_read((100, 101), 1, lag=lag, status=status)
-    assert count_violations(check_reported_lags([read], build_commits([0, 9]), 0)) == count
+    assert count_violations(check_reported_lags([read], build_commits([0, 9]), [])) == count
+
+
+@pytest.mark.parametrize(("age", "expected_count"), [(9, 0), (12, 1)])
+def test_fresh_means_less_than_ten_seconds(age, expected_count):
+    read = build_read((9 + age, 9 + age), 1, lag=age)
+    assert count_violations(check_reported_lags([read], build_commits([0, 9]), [])) == expected_count
+
+
+@pytest.mark.parametrize(("ended_at", "expected_count"), [(110, 0), (50, 1)])
+def test_clock_skew_excuses_a_wrong_lag_only_while_it_lasts(ended_at, expected_count):
+    reads, faults = [build_read((100, 101), 1)], [Fault("skew", 40, ended_at, clock_skew_seconds=-300)]
+    assert count_violations(check_reported_lags(reads, build_commits([0, 9]), faults)) == expected_count
 
 
 @pytest.mark.parametrize(
@@ -92,6 +105,7 @@ def test_reported_lag_must_cover_the_oldest_missing_commit(lag, status, count):
         (2, "stale", [WARNING], 1),
         (1, "lagging", [WARNING], 1),
         (1, "stale", [], 1),
+        (1, "stale", [WARNING.replace("50", "5")], 1),
     ],
 )
 def test_view_of_an_unreachable_source_must_stop_and_say_so(position, status, warnings, expected_count):

@@ -44,10 +44,12 @@ def test_partitions_change_no_answer(tmp_path):
     if reason := find_missing_prerequisite():
         pytest.skip(reason)
     faults = ["drop-received:one-of-each", "partition-except-etcd:coordinator:10"]
+    faults += ["partition-from-coordinator:capture-erp:12"]
     result = check_faults(tmp_path, faults)
     assert_correct(result, len(faults))
-    logs = [path.read_text() for path in (tmp_path / "logs").glob("coordinator-*.log")]
-    assert any("no other node can reach this coordinator" in log for log in logs)
+    logs = "".join(path.read_text() for path in (tmp_path / "logs").glob("*.log"))
+    assert "no other node can reach this coordinator" in logs
+    assert "handing over, because this process cannot reach the coordinator" in logs
 
 
 def test_checker_finds_early_acknowledgement(tmp_path):

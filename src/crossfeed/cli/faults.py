@@ -53,7 +53,7 @@ def run_fault_test(
 
     is_backfill = phase is Phase.BACKFILL
     specs = [FaultSpec.parse(text, duration) for text in faults or ()]
-    specs = specs or build_matrix(duration, seed, is_backfill)
+    specs = specs or build_matrix(duration, seed)
     has_violations = False
     with create_command_directory() as directory:
         for index, run_specs in enumerate([[spec] for spec in specs] if is_backfill else [specs]):

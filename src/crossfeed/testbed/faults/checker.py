@@ -7,7 +7,7 @@
 | `monotonic_reads` | A read sees no earlier version or position than one that completed before it began. |
 | `durability` | Every gateway ends at or past the last commit, and that version is sampled. |
 | `freshness` | The failover client sees every commit within the limit of the faults at that time. |
-| `true_lag` | `lag_seconds` is at least the age of the oldest commit that the position lacks. |
+| `true_lag` | No commit that a position lacks is older than `lag_seconds`, or than 10 s if it is `fresh`. |
 | `staleness` | While a source is unreachable, its views are stale, warn, answer and do not advance. |
 
 A failed read violates nothing by itself: it may cost time, which `freshness` limits.
@@ -59,13 +59,8 @@ class CheckResult(msgspec.Struct, frozen=True):
         return "\n".join(lines)
 
 
-def check_history(
-    history: History, record: CommitRecord, views: Mapping[str, str], clock_skew_seconds: float = 0
-) -> CheckResult:
-    """Check `history` against the complete `record`. `views` is SQL by view name.
-
-    `clock_skew_seconds` is the largest difference between two nodes' clocks. It affects only `true_lag`.
-    """
+def check_history(history: History, record: CommitRecord, views: Mapping[str, str]) -> CheckResult:
+    """Check `history` against the complete `record`. `views` is SQL by view name."""
     reads = sorted((read for read in history.reads if read.error is None), key=lambda read: read.completed_at)
     with record.connect() as connection:
         commits = {table.source: read_commits(connection, table, 0) for table in TABLES.values()}
@@ -80,7 +75,7 @@ def check_history(
         *check_monotonic_reads(reads),
         *check_final_reads(history.reads, last_positions),
         *lag_violations,
-        *check_reported_lags(reads, commits, clock_skew_seconds),
+        *check_reported_lags(reads, commits, history.faults),
         *check_statuses(reads, history.faults),
     ]
     return CheckResult(violations, lags, len(history.reads), len(history.reads) - len(reads), len(samples))

@@ -1,6 +1,7 @@
 """The promises about time: the lag of each commit, and what `lag_seconds` and `status` say about it."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -8,7 +9,7 @@ import msgspec
 import numpy as np
 
 from crossfeed.testbed.benchmark.lag import Commits, Observation, find_seen_times
-from crossfeed.testbed.faults.history import MAX_LAG_SECONDS, Fault, Read, Violation
+from crossfeed.testbed.faults.history import Fault, Read, Violation
 from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT
 from crossfeed.testbed.oracle import SourceShard
 
@@ -16,6 +17,7 @@ STALE_DETECTION_SECONDS = 30.0
 """How long after a source becomes unreachable its views must be stale: half of the promised lag."""
 
 _LAG_TOLERANCE_SECONDS = 1.0
+_MAX_FRESH_LAG_SECONDS = 10.0
 
 
 class FaultLag(msgspec.Struct, frozen=True):
@@ -45,7 +47,7 @@ def measure_lags(
             starts = np.maximum(commits[source].times, published_at)
             ends = np.minimum(find_seen_times(commits[source], observations), reads[-1].completed_at)
             lags, limits = ends - starts, np.zeros(len(starts))
-            masks = [(starts <= fault.ended_at) & (ends >= fault.started_at) for fault in faults]
+            masks = [(starts <= fault.recovered_at) & (ends >= fault.started_at) for fault in faults]
             masks.append(~np.any([np.zeros(len(starts), bool), *masks], axis=0))
             exemptions = [p.unreachable_source in sources or p.delayed_source == source for p in periods]
             period_limits = [
@@ -69,7 +71,7 @@ def measure_lags(
 
 
 def check_reported_lags(
-    reads: Sequence[Read], commits: Mapping[str, Commits], clock_skew_seconds: float
+    reads: Sequence[Read], commits: Mapping[str, Commits], faults: Sequence[Fault]
 ) -> Iterator[Violation]:
     indexes = {
         (source, shard): _index_commit_times(source_commits, shard)
@@ -77,13 +79,18 @@ def check_reported_lags(
         for shard in np.unique(source_commits.shards).tolist()
     }
     for read in reads:
+        tolerance = _LAG_TOLERANCE_SECONDS + sum(
+            abs(fault.clock_skew_seconds)
+            for fault in faults
+            if fault.started_at <= read.completed_at and read.invoked_at <= fault.recovered_at
+        )
         for row in read.rows:
             if row.source_shard not in indexes:
                 continue
             positions, oldest_times = indexes[row.source_shard]
             true_lag = read.invoked_at - oldest_times[positions.searchsorted(row.position, "right")]
-            is_understated = true_lag > row.lag_seconds + _LAG_TOLERANCE_SECONDS + clock_skew_seconds
-            if is_understated or (row.status == "fresh" and true_lag > MAX_LAG_SECONDS):
+            claimed_lag = min(row.lag_seconds, _MAX_FRESH_LAG_SECONDS if row.status == "fresh" else math.inf)
+            if true_lag > claimed_lag + tolerance:
                 yield Violation.from_read("true_lag", read, f"{row} lacks a commit {true_lag:.1f} s old")
 
 
@@ -113,8 +120,11 @@ def _find_status_errors(read: Read, fault: Fault, stopped_versions: dict[str, in
         if rows[0].version != (version := stopped_versions.setdefault(view_name, rows[0].version)):
             yield f"{view_name} advanced from version {version} to {rows[0].version}"
         contents, source = read.contents, cut_rows[0].source
-        if contents and contents.view_name == view_name and source not in " ".join(contents.warnings):
-            yield f"the warnings {contents.warnings} do not name {source}"
+        if contents and contents.view_name == view_name:
+            match = re.search(rf'"{source}".*? (\d+) seconds', "\n".join(contents.warnings))
+            min_age = read.invoked_at - fault.started_at - _MAX_FRESH_LAG_SECONDS
+            if not match or int(match[1]) < min_age:
+                yield f"the warnings {contents.warnings} do not name {source} and its age"
 
 
 def _collect_observations(reads: Sequence[Read]) -> dict[str, dict[SourceShard, list[Observation]]]:

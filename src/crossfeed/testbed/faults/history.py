@@ -56,7 +56,7 @@ class Read(msgspec.Struct, frozen=True):
 
 
 class Fault(msgspec.Struct, frozen=True):
-    """A fault, from its injection until its repair.
+    """A fault, from its injection until its repair at `ended_at`.
 
     Attributes:
         max_lag_seconds: The limit for each commit that was waiting to be served at some time during the
@@ -64,6 +64,8 @@ class Fault(msgspec.Struct, frozen=True):
         unreachable_source: Views that read this source must be stale, and have no lag limit.
         delayed_source: This source must be reported as lagging, and has no lag limit.
         stops_all_views: Every view must be stale, as while nothing can be stored.
+        recovery_seconds: How long after `ended_at` the limit still applies, to cover a node's return.
+        clock_skew_seconds: The offset of a node's clock, by which `lag_seconds` and `status` may be wrong.
     """
 
     name: str
@@ -73,6 +75,12 @@ class Fault(msgspec.Struct, frozen=True):
     unreachable_source: str | None = None
     delayed_source: str | None = None
     stops_all_views: bool = False
+    recovery_seconds: float = 0
+    clock_skew_seconds: float = 0
+
+    @property
+    def recovered_at(self) -> float:
+        return self.ended_at + self.recovery_seconds
 
 
 class History(msgspec.Struct):

@@ -2,13 +2,16 @@
 
 import contextlib
 import math
+import os
 import random
 import resource
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 import psutil
 
@@ -38,6 +41,8 @@ _CPU_SAMPLE_SECONDS = 0.1
 _BUSY_CPU_SHARE = 0.3
 _COMPACTION_TIMEOUT_SECONDS = 120
 _ETCD_START_SECONDS = 5
+_THROTTLED_RUN_SECONDS, _THROTTLED_PAUSE_SECONDS = 0.01, 0.19
+_CORRUPTION_STRIDE_BYTES = 65521
 
 
 class FaultInjector:
@@ -96,10 +101,13 @@ class FaultInjector:
                 self._disturb_source(spec, repairs)
             elif spec.kind in PARTITION_KINDS:
                 self._partition_hosts(spec.kind, hosts, repairs)
-            elif spec.kind in ("pause", "full-disk"):
+            elif spec.kind == "corrupt-cache":
+                for host in hosts:
+                    _corrupt_cache_files(host)
+            elif disturb_host := _DISTURBANCES.get(spec.kind):
                 for host in hosts:
                     repairs.callback(host.launch)  # etcd exits when it cannot write.
-                    repairs.enter_context(_pause_host(host) if spec.kind == "pause" else _fail_writes(host))
+                    repairs.enter_context(disturb_host(host))
             else:
                 for host in hosts:
                     host.kill()
@@ -124,6 +132,10 @@ class FaultInjector:
         etcd_ports = [member.port for member in self._cluster.etcd.members]
         for host in hosts:
             assert host.group_id is not None
+            if kind == "partition-from-coordinator":
+                ports = [node.port for node in self._cluster.nodes["coordinator"]]
+                packet_filter.drop_connections(host.group_id, ports)
+                continue
             packet_filter.drop_packets(
                 host.group_id,
                 _DIRECTIONS.get(kind, ["sent", "received"]),
@@ -164,3 +176,34 @@ def _fail_writes(host: Server) -> Iterator[None]:
     finally:
         with contextlib.suppress(ProcessLookupError):
             resource.prlimit(host.pid, resource.RLIMIT_FSIZE, limits)
+
+
+@contextlib.contextmanager
+def _throttle_host(host: Server) -> Iterator[None]:
+    """Let `host` run for a twentieth of the time, in slices short enough to keep its heartbeats going."""
+    stop_event = threading.Event()
+
+    def pause_periodically() -> None:
+        while not stop_event.wait(_THROTTLED_RUN_SECONDS):
+            with _pause_host(host):
+                time.sleep(_THROTTLED_PAUSE_SECONDS)
+
+    thread = threading.Thread(target=pause_periodically)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+def _corrupt_cache_files(host: Server) -> None:
+    """Overwrite bytes throughout each cache file of a running node."""
+    with _pause_host(host):
+        for path in filter(Path.is_file, host.data_directory.glob("**/cache/**/*")):
+            with path.open("r+b") as file:
+                for offset in range(0, path.stat().st_size - 8, _CORRUPTION_STRIDE_BYTES):
+                    os.pwrite(file.fileno(), b"\x5a" * 8, offset)
+
+
+_DISTURBANCES = {"pause": _pause_host, "slow": _throttle_host, "full-disk": _fail_writes}

@@ -13,14 +13,27 @@ NODE_TARGETS = (
     *(f"capture-{source}" for source in (*SOURCES, "warehouse")),
 )
 HOST_TARGETS = (*NODE_TARGETS, "etcd", "minio", "third-of-workers", "one-of-each", "all-minio")
-PARTITION_KINDS = ("partition", "drop-sent", "drop-received", "partition-except-etcd")
-HOST_KINDS = ("kill", "pause", *PARTITION_KINDS, "empty-disk", "old-disk", "full-disk")
+PARTITION_KINDS = (
+    *("partition", "drop-sent", "drop-received"),
+    *("partition-except-etcd", "partition-from-coordinator"),
+)
+HOST_KINDS = (
+    "kill",
+    "pause",
+    "slow",
+    *PARTITION_KINDS,
+    "empty-disk",
+    "old-disk",
+    "full-disk",
+    "corrupt-cache",
+)
 SOURCE_KINDS = ("cut", "blackhole", "delay-log")
 
 _MATRIX_KINDS = ("kill", "pause", "partition", "drop-sent", "drop-received", "empty-disk", "old-disk")
 _MATRIX_TARGETS = ("coordinator", "worker", "compactor", "gateway", "capture-erp", "etcd", "minio")
 _ONE_NODE_MAX_LAG_SECONDS = 10.0
 _DELAYED_LOG_MAX_LAG_SECONDS = 5.0
+_DELAYED_DELIVERY_SHARE = 0.15
 
 
 class FaultSpec(NamedTuple):
@@ -48,7 +61,12 @@ class FaultSpec(NamedTuple):
     def needs_private_network(self) -> bool:
         return self.kind in PARTITION_KINDS or self.target in ("minio", "one-of-each")
 
-    def build_fault(self, started_at: float, ended_at: float) -> Fault:
+    @property
+    def hold_seconds(self) -> float:
+        """A log's delay is `duration_seconds`, and is held for longer so that late changes arrive."""
+        return self.duration_seconds * (1 + _DELAYED_DELIVERY_SHARE * (self.kind == "delay-log"))
+
+    def build_fault(self, started_at: float, ended_at: float, recovery_seconds: float) -> Fault:
         """Return the entry for the history, with what is promised during this fault."""
         name = f"{self.kind}:{self.target}"
         if self.kind == "delay-log":
@@ -57,21 +75,16 @@ class FaultSpec(NamedTuple):
             return Fault(name, started_at, ended_at, unreachable_source=self.target)
         if self.target == "all-minio":
             return Fault(name, started_at, ended_at, None, stops_all_views=True)
-        # Such a capture is not lost: it renews its lease, and its source's timeouts must expire first.
-        keeps_lease = self.kind == "partition-except-etcd" and self.target.startswith("capture")
-        is_one_node = self.target in NODE_TARGETS and not keeps_lease
-        return Fault(
-            name, started_at, ended_at, _ONE_NODE_MAX_LAG_SECONDS if is_one_node else MAX_LAG_SECONDS
-        )
+        is_one_node_lost = self.target in NODE_TARGETS and self.kind != "slow"
+        limit = _ONE_NODE_MAX_LAG_SECONDS if is_one_node_lost else MAX_LAG_SECONDS
+        return Fault(name, started_at, ended_at, limit, recovery_seconds=recovery_seconds)
 
 
-def build_matrix(duration_seconds: float, seed: int, is_backfill: bool) -> list[FaultSpec]:
-    """Return every kind crossed with every target, shuffled.
-
-    A backfill ends during its first fault, so there each kind hits one host of every target at once.
-    """
-    targets = ("one-of-each",) if is_backfill else _MATRIX_TARGETS
-    specs = [FaultSpec(kind, target, duration_seconds) for kind in _MATRIX_KINDS for target in targets]
+def build_matrix(duration_seconds: float, seed: int) -> list[FaultSpec]:
+    """Return every kind crossed with every target, shuffled."""
+    specs = [
+        FaultSpec(kind, target, duration_seconds) for kind in _MATRIX_KINDS for target in _MATRIX_TARGETS
+    ]
     specs += [FaultSpec(kind, "third-of-workers", duration_seconds) for kind in ("kill", "pause")]
     random.Random(seed).shuffle(specs)
     return specs

@@ -72,6 +72,11 @@ class PacketFilter:
         rules += [f"{match} drop" for direction in directions for match in matches[direction]]
         _run_nft(*(f"add rule inet faults partition {rule}" for rule in rules))
 
+    def drop_connections(self, group_id: int, ports: Collection[int]) -> None:
+        """Drop the packets, in both directions, of a host's connections to `ports`."""
+        rule = f"add rule inet faults partition ct mark & 0xffff == {group_id - _FIRST_GROUP_ID} tcp"
+        _run_nft(*(f"{rule} {side} {port} drop" for port in ports for side in ("sport", "dport")))
+
     def heal_partitions(self) -> None:
         _run_nft("flush chain inet faults partition")
 

@@ -1,5 +1,6 @@
 """One fault test: load the sources, start a cluster, inject faults under load, and check the history."""
 
+import bisect
 import contextlib
 import re
 import shutil
@@ -23,6 +24,7 @@ from crossfeed.testbed.faults.recorder import HistoryRecorder
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates, TableLoad
+from crossfeed.testbed.servers import Server
 from crossfeed.testbed.servers.binaries import get_executable
 
 Phase = Literal["backfill", "steady", "compaction"]
@@ -32,12 +34,15 @@ _VIEW_WITHOUT_MONGODB = {
     "FROM erp.orders o LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id"
 }
 _RETAINED_WAL_SQL = (
-    "SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0)::BIGINT FROM pg_replication_slots "
+    "SELECT (pg_current_wal_lsn() - '0/0')::BIGINT, "
+    "coalesce(max(pg_current_wal_lsn() - restart_lsn), 0)::BIGINT FROM pg_replication_slots "
     "WHERE slot_name LIKE 'crossfeed%' AND NOT temporary"
 )
 _BACKFILL_PROGRESS_PATTERN = re.compile(r"[1-9][0-9,]* rows read")
 _MONITOR_INTERVAL_SECONDS = 0.5
 _MAX_RESTART_COUNT = 10
+# PostgreSQL moves a slot's restart position only to a record that it writes every 15 s.
+_MAX_RETAINED_WAL_SECONDS = 120
 
 
 class FaultTestSettings(msgspec.Struct, frozen=True):
@@ -57,11 +62,16 @@ class FaultTestSettings(msgspec.Struct, frozen=True):
 
 
 class FaultTestReport(msgspec.Struct, frozen=True):
-    """`check` can also violate the promise `recovery`: a node exited, or a view stayed behind."""
+    """`check` can violate two more promises than a history shows.
+
+    `recovery`: a node exited, or a view stayed behind. `log_release`: PostgreSQL retained old WAL although
+    it and the object store were reachable.
+    """
 
     check: CheckResult
     load: dict[str, TableLoad]
     max_retained_wal_bytes: int
+    max_retained_wal_seconds: float
     peak_memory_bytes: dict[str, int]
 
     def format_text(self) -> str:
@@ -69,7 +79,8 @@ class FaultTestReport(msgspec.Struct, frozen=True):
         memory = ", ".join(f"{group} {size / 1e6:,.0f}" for group, size in self.peak_memory_bytes.items())
         return (
             f"{self.check.format_text()}\n"
-            f"Load: {rate:,.0f} changes/s. Most WAL retained: {self.max_retained_wal_bytes / 1e6:,.0f} MB\n"
+            f"Load: {rate:,.0f} changes/s. Most WAL retained: {self.max_retained_wal_bytes / 1e6:,.0f} MB, "
+            f"{self.max_retained_wal_seconds:.0f} s\n"
             f"Peak memory of one node, in MB: {memory}"
         )
 
@@ -120,7 +131,10 @@ class _FaultTestRun:
         self._recorder = HistoryRecorder(gateway_urls, [*environment.views], settings.sample_interval_seconds)
         self._injector = FaultInjector(cluster, environment, self._recorder.history, settings.seed)
         self._violations: list[Violation] = []
+        self._hosts_with_bad_disk: Sequence[Server] = ()
         self._max_retained_wal_bytes = 0
+        self._max_retained_wal_seconds = 0.0
+        self._wal_heads: list[tuple[int, float]] = []
         self._peak_memory_bytes = dict.fromkeys(cluster.nodes, 0)
 
     def run_and_check(self) -> FaultTestReport:
@@ -140,8 +154,18 @@ class _FaultTestRun:
             )
         self._report_progress("Checking the history")
         check = check_history(self._recorder.history, environment.record, environment.views)
+        stops_capture = any(spec.target in ("erp", "all-minio") for spec in settings.faults)
+        if self._max_retained_wal_seconds > _MAX_RETAINED_WAL_SECONDS and not stops_capture:
+            message = f"PostgreSQL retained {self._max_retained_wal_seconds:.0f} s of WAL."
+            self._violations.append(Violation("log_release", message))
         check = msgspec.structs.replace(check, violations=[*self._violations, *check.violations])
-        return FaultTestReport(check, loads, self._max_retained_wal_bytes, self._peak_memory_bytes)
+        return FaultTestReport(
+            check,
+            loads,
+            self._max_retained_wal_bytes,
+            self._max_retained_wal_seconds,
+            self._peak_memory_bytes,
+        )
 
     def _inject_faults(self) -> bool:
         """Stop, and return false, at the first fault from which the cluster does not recover."""
@@ -155,25 +179,32 @@ class _FaultTestRun:
             return False
         if any(spec.kind == "old-disk" for spec in settings.faults):
             self._injector.save_old_disks()
+        if settings.phase == "backfill":
+            self._wait_for_backfill()  # Fails if it has ended meanwhile.
+        else:
+            self._monitor_cluster(settings.settle_seconds)
         for spec in settings.faults:
-            if settings.phase != "backfill":
-                self._monitor_cluster(settings.settle_seconds)
             hosts = self._injector.select_hosts(spec.target)
             if settings.phase == "compaction":
                 compactor = self._injector.wait_for_compaction()
                 hosts = [compactor] if spec.target == "compactor" else hosts
             names = ", ".join(host.directory.name for host in hosts) or spec.target
             self._report_progress(f"{time.strftime('%H:%M:%S')} Injecting {spec.kind} on {names}")
+            self._hosts_with_bad_disk = hosts if spec.kind in ("full-disk", "corrupt-cache") else ()
             started_at = time.time()
             with self._injector.inject_fault(spec, hosts):
-                self._monitor_cluster(spec.duration_seconds)
-                fault = spec.build_fault(started_at, time.time())
-            self._recorder.history.faults.append(fault)
+                self._monitor_cluster(spec.hold_seconds)
+                ended_at = time.time()
             for host in hosts:
                 host.wait_until_ready()
-            if not self._wait_for_recovery(fault.name):
+            has_recovered = self._wait_for_recovery(f"{spec.kind}:{spec.target}")
+            self._monitor_cluster(settings.settle_seconds)
+            self._recorder.history.faults.append(
+                spec.build_fault(started_at, ended_at, time.time() - ended_at)
+            )
+            self._hosts_with_bad_disk = ()
+            if not has_recovered:
                 return False
-        self._monitor_cluster(settings.settle_seconds)
         return True
 
     def _wait_for_backfill(self) -> None:
@@ -209,14 +240,22 @@ class _FaultTestRun:
     def _inspect_cluster(self) -> None:
         """Update the peak figures. Report and restart each node that has exited by itself."""
         with psycopg.connect(self._environment.dataset.urls["erp"][0]) as connection:
-            [(retained_bytes,)] = connection.execute(_RETAINED_WAL_SQL)
+            [(head_lsn, retained_bytes)] = connection.execute(_RETAINED_WAL_SQL)
         self._max_retained_wal_bytes = max(self._max_retained_wal_bytes, retained_bytes)
+        self._wal_heads.append((head_lsn, time.monotonic()))
+        _, written_at = self._wal_heads[
+            bisect.bisect_left(self._wal_heads, (head_lsn - max(retained_bytes, 0), 0.0))
+        ]
+        self._max_retained_wal_seconds = max(self._max_retained_wal_seconds, time.monotonic() - written_at)
         for group, nodes in self._cluster.nodes.items():
             for node in nodes:
                 if (exit_code := node.get_exit_code()) is not None:
                     last_line = node.log_path.read_text(errors="replace").strip().rpartition("\n")[2]
                     message = f"{node.directory.name} exited with code {exit_code}: {last_line}"
-                    self._violations.append(Violation("recovery", message))
+                    if node in self._hosts_with_bad_disk:  # A restart discards the cache.
+                        self._report_progress(message)
+                    else:
+                        self._violations.append(Violation("recovery", message))
                     node.launch()
                 with contextlib.suppress(CrossfeedError):  # A killed node has no process id.
                     resident_bytes = psutil.Process(node.pid).memory_info().rss

@@ -93,11 +93,10 @@ def record_history(
 def check_recording(
     directory: Path,
     faults: Annotated[Path, typer.Argument(help="A JSON list with name, started_at and ended_at of each.")],
-    clock_skew: Annotated[float, typer.Option(help="The largest difference of two clocks, in seconds.")] = 0,
 ) -> None:
     """Check the recording against each promise. The exit code is 1 if one is violated."""
     fault_list = msgspec.json.decode(faults.read_bytes(), type=list[Fault])
-    result, egress_text = clients.check_recording(directory, fault_list, clock_skew)
+    result, egress_text = clients.check_recording(directory, fault_list)
     print(result.format_text(), egress_text, sep="\n\n")
     raise typer.Exit(int(bool(result.violations)))
 

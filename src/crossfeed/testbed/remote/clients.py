@@ -98,14 +98,12 @@ def record_history(
     print(*(f"{name}: {table_load}" for name, table_load in loads.items()), sep="\n")
 
 
-def check_recording(
-    directory: Path, faults: list[Fault], clock_skew_seconds: float
-) -> tuple[CheckResult, str]:
+def check_recording(directory: Path, faults: list[Fault]) -> tuple[CheckResult, str]:
     """Return the result of the history checker, and the table of `format_egress`."""
     dataset = msgspec.json.decode((directory / _SETUP_FILE_NAME).read_bytes(), type=_Setup).dataset
     recording = msgspec.json.decode((directory / _RECORDING_FILE_NAME).read_bytes(), type=_Recording)
     record = CommitRecord(dataset.record_directory)
-    result = check_history(History(recording.history.reads, faults), record, VIEWS, clock_skew_seconds)
+    result = check_history(History(recording.history.reads, faults), record, VIEWS)
     return result, format_egress(recording.egress, faults, record)
 
 
