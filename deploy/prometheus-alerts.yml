@@ -31,6 +31,13 @@ groups:
           summary: "Shard {{ $labels.shard }} of {{ $labels.source }} is not being read."
           description: PostgreSQL retains WAL meanwhile, and other sources may discard their logs.
 
+      - alert: CrossfeedExportStopped
+        expr: crossfeed_export_error == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The Delta Lake export of view {{ $labels.view }} fails. `crossfeed status` shows the cause."
+
       - alert: CrossfeedRoleMissing
         expr: crossfeed_nodes == 0
         for: 2m

@@ -11,6 +11,7 @@ from crossfeed.cli.explain import describe_origin, read_catalog, resolve_definit
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
+from crossfeed.export.location import TableLocation
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import (
     CONFIG_ERROR_EXIT_CODE,
@@ -23,11 +24,13 @@ from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.planner.references import find_references
 from crossfeed.serving.startup import Authenticator
+from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import PipelineStorage, create_pipeline_id, open_existing_storage
 from crossfeed.storage.records import Catalog, ShardId, ViewDefinition
 from crossfeed.storage.s3 import S3ObjectStore
 
 _THREAD_COUNT = 16
+_BUCKET_HINT = "Check that the bucket exists, and the endpoint, region and credentials in {}.options."
 _UNASSIGNED_ID_HINT = (
     "The statement that fixes this contains the pipeline's id, which the first `crossfeed run` assigns. "
     "That run changes nothing in the source, and prints the statement."
@@ -71,6 +74,7 @@ def check_pipeline(config: Config) -> list[CheckResult]:
     pipeline_id = storage.pipeline_id if storage else create_pipeline_id()
     results = [_check_storage(config, pipeline_id), metadata_result, _check_settings(config, pipeline_id)]
     results += _SourceChecker(config, pipeline_id, catalog).check_all()
+    results += (_check_export(config, name, storage) for name in config.exports if not metadata_result.errors)
     for error in (error for result in results for error in result.errors):
         if storage is None and pipeline_id in (error.hint or ""):
             error.hint = _UNASSIGNED_ID_HINT
@@ -97,22 +101,34 @@ def _add_default_hint(result: CheckResult, hint: str) -> None:
 def _check_storage(config: Config, pipeline_id: str) -> CheckResult:
     result = CheckResult("storage", config.storage.url)
     with result.collect_error():
-        _check_directory(config.local_directory)
+        _check_directory(config.local_directory, "storage.url or storage.local_directory")
     with result.collect_error():
         if config.storage.is_local:
-            _check_directory(Path(config.storage.url))
+            _check_directory(Path(config.storage.url), "storage.url")
         else:
             S3ObjectStore(config.storage.url, config.storage.options).list_names(f"{pipeline_id}/check")
             result.detail += " (can be listed; writes are not tested)"
-    _add_default_hint(
-        result, "Check that the bucket exists, and the endpoint, region and credentials in storage.options."
-    )
+    _add_default_hint(result, _BUCKET_HINT.format("storage"))
     return result
 
 
-def _check_directory(path: Path) -> None:
+def _check_export(config: Config, view_name: str, storage: PipelineStorage | None) -> CheckResult:
+    export = config.exports[view_name]
+    result = CheckResult(f"export of {view_name}", export.url)
+    with result.collect_error():
+        if export.is_local:
+            _check_directory(Path(export.url), f"views.{view_name}.export.url")
+        record = read_export_records(storage.metadata, config).get(view_name) if storage else None
+        location = TableLocation(export)
+        if not (record and location.is_owned_by(record.table_id)):
+            location.check_unused()
+    _add_default_hint(result, _BUCKET_HINT.format(f"views.{view_name}.export"))
+    return result
+
+
+def _check_directory(path: Path, key: str) -> None:
     existing = next(item for item in (path, *path.parents) if os.path.lexists(item))
-    hint = "Set storage.url and storage.local_directory to directories that this user can write."
+    hint = f"Set {key} to a directory that this user can write."
     if not existing.is_dir():
         raise ConfigError(f"{existing} is not a directory", hint)
     if not os.access(existing, os.R_OK | os.W_OK | os.X_OK):

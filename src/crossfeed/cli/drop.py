@@ -21,6 +21,7 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.monitoring.report import STATUS_KEY
+from crossfeed.storage.export_record import EXPORT_RECORD_PREFIX
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage
@@ -37,7 +38,7 @@ from crossfeed.storage.records import (
 
 _LEASE_PREFIX = "leases/"
 # Another pipeline's metadata.prefix may be below this one's, so only these keys are deleted.
-_KEY_PREFIXES = ("views/", CAPTURE_RECORD_PREFIX, _LEASE_PREFIX)
+_KEY_PREFIXES = ("views/", CAPTURE_RECORD_PREFIX, EXPORT_RECORD_PREFIX, _LEASE_PREFIX)
 _LOCAL_FILE_PATTERN = re.compile(r"metadata\.sqlite3(-wal|-shm)?|(run|gateway(-\d+)?)\.lock")
 _CACHE_DIRECTORY_PATTERN = re.compile(r"gateway(-\d+)?")
 
@@ -70,6 +71,8 @@ def drop_stored_state(
     if view_name is None:
         _delete_pipeline(config, storage)
         print(f"Dropped pipeline {storage.pipeline_id}.")
+        for export in config.exports.values():
+            print(f"The table in {export.url} is kept. Delete it before a new pipeline exports there.")
         return
     print(f"Dropped view {view_name!r}.")
     if view_name in config.views:

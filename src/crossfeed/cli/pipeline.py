@@ -31,6 +31,7 @@ class Role(StrEnum):
     COORDINATOR = "coordinator"
     COMPACTOR = "compactor"
     GATEWAY = "gateway"
+    EXPORTER = "exporter"
 
 
 def run_pipeline(
@@ -136,6 +137,10 @@ def _start_role(
             from crossfeed.cluster.compactor import run_compactor
 
             return run_compactor(node)
+        case Role.EXPORTER:
+            from crossfeed.export.role import run_exporter
+
+            return run_exporter(node, watcher)
         case Role.GATEWAY:
             from crossfeed.serving.role import run_gateway
 

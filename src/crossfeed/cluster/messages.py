@@ -123,6 +123,7 @@ class GatewayReport(_Message, frozen=True):
     """By build, the oldest manifest sequence number whose objects the gateway may still read."""
 
     pins: dict[int, int]
+    is_exporter: bool = False
 
 
 class ViewReport(_Message, frozen=True):

@@ -38,6 +38,7 @@ def list_node_arguments(
         *(["worker", path] for _ in range(worker_count)),
         ["gateway", path, "--listen", str(listen)],
         ["compactor", path],
+        *([["exporter", path]] if config.exports else []),
     ]
 
 
@@ -73,7 +74,7 @@ def supervise(
     """Run the nodes until SIGINT, SIGTERM or a node's configuration error. Return the exit code.
 
     On SIGHUP the nodes get `load_next_config(config)`, unless that raises. The capture of a shard that it
-    lacks exits by itself, once it has released the log.
+    lacks exits by itself, once it has released the log, and so does an exporter that is no longer needed.
 
     Nodes are stopped with SIGKILL. They have no shutdown work, so a clean stop tests crash recovery.
     """

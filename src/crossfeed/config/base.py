@@ -1,6 +1,18 @@
 """The base class of every configuration section."""
 
-from pydantic import BaseModel, ConfigDict
+import re
+from typing import Annotated
+
+from pydantic import AfterValidator, BaseModel, ConfigDict, Field
+
+
+def _check_storage_url(url: str) -> str:
+    if "://" in url and not re.match("s3://[^/]", url):
+        raise ValueError("must be a directory or s3://bucket/prefix")
+    return url
+
+
+StorageUrl = Annotated[str, Field(min_length=1), AfterValidator(_check_storage_url)]
 
 
 class Section(BaseModel):

@@ -75,7 +75,7 @@ def _suggest_syntax_fix(text: str, error: tomllib.TOMLDecodeError) -> str | None
 
 def expand_variables(value: Any, key_path: str) -> Any:
     """Replace `${NAME}` in every string except view SQL. A URL's password is percent-encoded."""
-    if key_path == "views":
+    if key_path.startswith("views.") and key_path.endswith(".sql") and isinstance(value, str):
         return value
     if isinstance(value, dict):
         return {key: expand_variables(item, f"{key_path}.{key}") for key, item in value.items()}
@@ -112,12 +112,28 @@ def _resolve_paths(config: Config, config_path: Path) -> Config:
         paths = {name: resolve(value) for name, value in section if isinstance(value, Path)}
         return section.model_copy(update=updates | paths)
 
-    storage = config.storage
-    if not storage.is_local and re.search("[@?]", storage.url):
+    def check_no_credentials(url: str, section_name: str) -> None:
         # The URL is stored in the metadata, and shown in messages.
-        raise ConfigError(
-            f"{config_path}: storage.url contains credentials or options",
-            "Write s3://BUCKET/PREFIX, and put access_key_id and secret_access_key in [storage.options].",
+        if "://" in url and re.search("[@?]", url):
+            raise ConfigError(
+                f"{config_path}: {section_name}.url contains credentials or options",
+                "Write s3://BUCKET/PREFIX, and put access_key_id and secret_access_key in "
+                f"[{section_name}.options].",
+            )
+
+    storage, views = config.storage, dict(config.views)
+    check_no_credentials(storage.url, "storage")
+    section_names = {resolve_url(storage.url.rstrip("/")): "storage"}
+    for name, export in config.exports.items():
+        section_name, url = f"views.{name}.export", resolve_url(export.url).rstrip("/") or "/"
+        check_no_credentials(url, section_name)
+        if (other := section_names.setdefault(url, section_name)) != section_name:
+            raise ConfigError(
+                f"{config_path}: {section_name}.url equals {other}.url", "Give each table its own location."
+            )
+        options = storage.options if export.options is None else export.options
+        views[name] = views[name].model_copy(
+            update={"export": resolve_fields(export, url=url, options=options)}
         )
     local_directory = resolve(storage.url if storage.is_local else f"{config_path.stem}.state")
     sources = {
@@ -131,6 +147,7 @@ def _resolve_paths(config: Config, config_path: Path) -> Config:
             "cluster": resolve_fields(config.cluster),
             "gateway": resolve_fields(config.gateway),
             "sources": config.sources | sources,
+            "views": views,
         }
     )
 

@@ -6,18 +6,13 @@ from typing import Annotated, Any, Self
 
 from pydantic import AfterValidator, Field, SecretStr, StringConstraints, model_validator
 
-from crossfeed.config.base import Section
+from crossfeed.config.base import Section, StorageUrl
+from crossfeed.config.export import ExportConfig
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.sources import SourceConfig
 
 SourceName = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][A-Za-z0-9_-]{0,62}$")]
-
-
-def _check_storage_url(url: str) -> str:
-    if "://" in url and not url.startswith("s3://"):
-        raise ValueError("must be a directory or s3://bucket/prefix")
-    return url
 
 
 def _check_bucket_url(url: str) -> str:
@@ -42,7 +37,7 @@ class StorageConfig(Section):
         local_directory: Holds caches, and the metadata file if there is no `[metadata]` section.
     """
 
-    url: Annotated[str, AfterValidator(_check_storage_url)] = Field(min_length=1)
+    url: StorageUrl
     options: dict[str, Any] = Field(default={}, repr=False)
     extra_buckets: list[BucketConfig] = []
     local_directory: Path | None = None
@@ -93,6 +88,9 @@ class ClusterConfig(Section):
 
 class ViewConfig(Section):
     sql: str
+    # An export lets Spark, Trino or Polars read the view without a gateway. It is off because it stores the
+    # view a second time. Turn it on for scans that are too large for gateways (journal/delta-export.md).
+    export: ExportConfig | None = None
 
 
 class Config(Section):
@@ -124,6 +122,10 @@ class Config(Section):
     @property
     def view_sql(self) -> dict[str, str]:
         return {name: view.sql for name, view in self.views.items()}
+
+    @property
+    def exports(self) -> dict[str, ExportConfig]:
+        return {name: view.export for name, view in self.views.items() if view.export}
 
     @property
     def local_directory(self) -> Path:

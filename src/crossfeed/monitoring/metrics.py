@@ -45,8 +45,10 @@ class _StatusCollector(Collector):
         if status.is_running:
             yield from self._collect_views()
             yield from self._collect_sources()
+            yield from self._collect_exports()
             counts = Counter(node.role for node in status.nodes)
-            yield _build_metric("nodes", "Connected nodes.", ["role"], [([r], counts[r]) for r in _ROLES])
+            roles = (*_ROLES, "exporter") if status.exports else _ROLES
+            yield _build_metric("nodes", "Connected nodes.", ["role"], [([r], counts[r]) for r in roles])
 
     def _collect_views(self) -> Iterator[Metric]:
         views = self._status.views
@@ -96,6 +98,20 @@ class _StatusCollector(Collector):
         ):
             samples = [([view], getattr(backfill, attribute)) for view, backfill in backfills.items()]
             yield _build_metric(name, help_text, ["view"], samples)
+
+    def _collect_exports(self) -> Iterator[Metric]:
+        yield _build_metric(
+            "export_lag_seconds",
+            "How far a view's Delta Lake table is behind the view.",
+            ["view"],
+            [([item.view_name], item.lag_seconds) for item in self._status.exports],
+        )
+        yield _build_metric(
+            "export_error",
+            "1 if an error has stopped the export.",
+            ["view"],
+            [([item.view_name], item.error is not None) for item in self._status.exports],
+        )
 
     def _collect_sources(self) -> Iterator[Metric]:
         sources, labels = self._status.sources, ["source", "shard"]

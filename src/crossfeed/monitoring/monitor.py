@@ -16,7 +16,8 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.monitoring.report import STATUS_KEY, NodeStatus, PipelineStatus, encode_status
-from crossfeed.monitoring.sampler import StatusSampler, list_nodes
+from crossfeed.monitoring.sampler import StatusSampler, describe_exports, list_nodes
+from crossfeed.storage.export_record import ExportRecord, read_export_records
 from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -49,16 +50,21 @@ class HistoryPoint:
 
 
 class Monitor:
-    def __init__(self, config: Config, storage: PipelineStorage) -> None:
-        self.config = config
+    def __init__(self, get_config: Callable[[], Config], storage: PipelineStorage) -> None:
+        self._get_config = get_config
         self.status = PipelineStatus(storage.pipeline_id, time.time(), False, ())
         self.history: tuple[HistoryPoint, ...] = ()
         self.definitions: tuple[ViewDefinition, ...] = ()
         self._storage = storage
-        self._sampler = StatusSampler(config)
+        self._export_records: dict[str, ExportRecord] = {}
+        self._sampler = StatusSampler(get_config())
         self._get_membership: Callable[[], Membership | None] = lambda: None
         self._coordinator_address = ""
         self._sampled_at = time.monotonic()
+
+    @property
+    def config(self) -> Config:
+        return self._get_config()
 
     @property
     def is_live(self) -> bool:
@@ -91,6 +97,7 @@ class Monitor:
             tuple(self._sampler.sample_sources(membership, definitions, now)),
             (NodeStatus("coordinator", self._coordinator_address), *list_nodes(membership)),
             page_url,
+            tuple(describe_exports(self.config, self._export_records, membership, now)),
         )
         self.history = (*self.history[1 - _HISTORY_LENGTH :], HistoryPoint.from_status(self.status))
 
@@ -99,6 +106,7 @@ class Monitor:
         metadata = self._storage.metadata
         try:
             self.definitions = (read_record(metadata, CATALOG_KEY, Catalog) or Catalog()).definitions
+            self._export_records = read_export_records(metadata, self.config)
             entry = metadata.get(STATUS_KEY)
             metadata.compare_and_swap(
                 STATUS_KEY, entry.revision if entry else ABSENT, encode_status(self.status)

@@ -69,6 +69,17 @@ class CaptureStatus(msgspec.Struct, frozen=True):
     egress: tuple[EgressTotal, ...] = ()
 
 
+class ExportStatus(msgspec.Struct, frozen=True):
+    """A view's Delta Lake table. `lag_seconds` is the time since it last had the view's newest version."""
+
+    view_name: str
+    url: str
+    table_version: int | None = None
+    view_version: int | None = None
+    lag_seconds: float | None = None
+    error: str | None = None
+
+
 class NodeStatus(msgspec.Struct, frozen=True):
     role: str
     address: str
@@ -85,6 +96,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     sources: tuple[CaptureStatus, ...] = ()
     nodes: tuple[NodeStatus, ...] = ()
     page_url: str | None = None
+    exports: tuple[ExportStatus, ...] = ()
     format_version: int = 1
 
     def list_problems(self) -> list[str]:
@@ -92,7 +104,9 @@ class PipelineStatus(msgspec.Struct, frozen=True):
         if not self.is_running:
             return ["no coordinator is active"]
         published_names = {view.name for view in self.views if view.version is not None}
-        problems = []
+        problems = [
+            f"the export of view {e.view_name!r} has stopped: {e.error}" for e in self.exports if e.error
+        ]
         for view in self.views:
             if view.error:
                 problems.append(f"view {view.name!r} has stopped: {view.error}")

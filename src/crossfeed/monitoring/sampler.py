@@ -13,10 +13,12 @@ from crossfeed.monitoring.report import (
     BackfillProgress,
     BuildStatus,
     CaptureStatus,
+    ExportStatus,
     NodeStatus,
     ShardPosition,
     ViewState,
 )
+from crossfeed.storage.export_record import ExportRecord
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _RATE_WINDOW_SECONDS = 10.0
@@ -142,6 +144,22 @@ class StatusSampler:
             )
 
 
+def describe_exports(
+    config: Config, records: Mapping[str, ExportRecord], membership: Membership, now: float
+) -> Iterator[ExportStatus]:
+    has_exporter = any(report.is_exporter for report in membership.gateways.values())
+    for name, export in config.exports.items():
+        record = records.get(name, ExportRecord(0, ""))
+        yield ExportStatus(
+            name,
+            export.url,
+            record.head.table_version if record.head else None,
+            record.head.view_version if record.head else None,
+            None if record.complete_at is None else round(max(now - record.complete_at, 0.0), 3),
+            record.error if has_exporter else "no exporter node is running",
+        )
+
+
 def list_nodes(membership: Membership) -> Iterator[NodeStatus]:
     """Yield the nodes that are connected to the coordinator. Standby coordinators and captures are not."""
     for shard_id, connection in sorted(membership.capture_connections.items()):
@@ -155,5 +173,6 @@ def list_nodes(membership: Membership) -> Iterator[NodeStatus]:
     for worker in membership.workers:
         detail = f"ranges: {primary_counts[worker]} primary, {standby_counts[worker]} standby"
         yield NodeStatus("worker", str(worker.address), detail)
-    yield from (NodeStatus("gateway", connection.peer_name) for connection in membership.gateways)
+    for connection, report in membership.gateways.items():
+        yield NodeStatus("exporter" if report.is_exporter else "gateway", connection.peer_name)
     yield from (NodeStatus("compactor", connection.peer_name) for connection in membership.compactors)

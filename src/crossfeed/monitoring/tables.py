@@ -52,10 +52,13 @@ def build_tables(status: PipelineStatus) -> list[TextTable]:
     source_headers = ("Source", "Capture lag", "Changes/s", "Written/s", "Written", "Cost", "Cost/30 days")
     errors = [(f"view {view.name}", view.error) for view in status.views if view.error and status.is_running]
     errors += [(f"source {item.source}/{item.shard}", item.error) for item in status.sources if item.error]
+    errors += [(f"export of {item.view_name}", item.error) for item in status.exports if item.error]
+    export_headers = ("View", "Location", "Table version", "View version", "Lag")
     tables = [
         TextTable("Errors", ("Subject", "Cause"), list(errors)),
         TextTable("Views", view_headers, [row for view in status.views for row in _list_view_rows(view)]),
         TextTable("Sources", source_headers, list(_list_source_rows(status))),
+        TextTable("Exports", export_headers, list(_list_export_rows(status))),
         TextTable(
             "Nodes", ("Role", "Address", "Detail"), [(n.role, n.address, n.detail) for n in status.nodes]
         ),
@@ -75,6 +78,19 @@ def _list_view_rows(view: BuildStatus) -> Iterator[tuple[str, ...]]:
             item.status,
             format_duration(item.lag_seconds),
             position,
+        )
+
+
+def _list_export_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
+    for item in status.exports:
+        versions = (
+            "" if number is None else str(number) for number in (item.table_version, item.view_version)
+        )
+        yield (
+            item.view_name,
+            item.url,
+            *versions,
+            "" if item.lag_seconds is None else format_duration(item.lag_seconds),
         )
 
 

@@ -6,6 +6,7 @@
 | `views/catalog` | `Catalog` | The coordinator |
 | `views/builds/BUILD` | `ViewRecord` | The coordinator |
 | `captures/SOURCE/SHARD` | `CaptureRecord` | That shard's capture |
+| `exports/DIGEST` | `ExportRecord` | The exporter |
 | `status` | `PipelineStatus`, compressed | The active coordinator's monitoring |
 | `leases/ROLE` | `LeaseRecord` | The role's active process |
 """

@@ -10,6 +10,7 @@ class DeletionVector(msgspec.Struct, frozen=True, rename="camel"):
     path_or_inline_dv: str
     size_in_bytes: int
     offset: int | None = None
+    cardinality: int = 0
 
 
 class DataFile(msgspec.Struct, frozen=True, rename="camel"):

@@ -1,9 +1,5 @@
 """Decoding of Parquet data files. Backfill and the feed both use it, so their values are identical."""
 
-import base64
-import struct
-import uuid
-import zlib
 from collections.abc import Iterator, Mapping
 
 import numpy as np
@@ -11,12 +7,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
-from pyroaring import BitMap64
 
 from crossfeed.model.errors import DataError
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.actions import DataFile, DeletionVector
+from crossfeed.sources.delta.deletion_vectors import (
+    RECORD_OVERHEAD,
+    decode_inline_vector,
+    decode_vector_record,
+    get_vector_path,
+)
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.warehouse import format_as_text, open_cursor
@@ -25,11 +26,6 @@ _DECODED_BATCH_BYTE_COUNT = 4 << 20
 _CHANGE_TYPE_COLUMN = "_change_type"
 _CHANGE_TYPES = pa.array(["insert", "update_postimage", "delete", "update_preimage"])
 _CHANGE_WEIGHTS = np.array([1, 1, -1, -1], np.int8)
-_BITMAP_MAGIC = struct.pack("<I", 1681511377)
-_Z85_TO_BASE85 = bytes.maketrans(
-    b"0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#",
-    b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz!#$%&()*+-;<=>?@^_`{|}~",
-)
 
 
 def open_parquet_file(directory: TableDirectory, file: DataFile) -> pq.ParquetFile:
@@ -113,20 +109,16 @@ class DataFileReader:
     def _read_deleted_indexes(self, vector: DeletionVector | None) -> NDArray[np.int64]:
         if vector is None:
             return np.empty(0, np.int64)
-        location = vector.path_or_inline_dv
         if vector.storage_type == "i":
-            data, is_intact = _decode_z85(location)[: vector.size_in_bytes], True
+            location, indexes = vector.path_or_inline_dv, decode_inline_vector(vector)
         else:
-            if vector.storage_type == "u":
-                file_name = f"deletion_vector_{uuid.UUID(bytes=_decode_z85(location[-20:]))}.bin"
-                location = f"{location[:-20]}/{file_name}".removeprefix("/")
-            # A 4-byte size precedes the bitmap, and a 4-byte checksum follows it.
-            record = self._directory.open_file(location).read_at(vector.size_in_bytes + 8, vector.offset or 1)
-            data = record[4:-4]
-            is_intact = zlib.crc32(data) == int.from_bytes(record[-4:])
-        if not is_intact or not data.startswith(_BITMAP_MAGIC):
+            location, size = get_vector_path(vector), vector.size_in_bytes + RECORD_OVERHEAD
+            indexes = decode_vector_record(
+                self._directory.open_file(location).read_at(size, vector.offset or 1)
+            )
+        if indexes is None:
             raise DataError(f"{self._directory.label} has a corrupt deletion vector: {location}")
-        return np.frombuffer(BitMap64.deserialize(data[4:]).to_array(), np.int64)
+        return np.frombuffer(indexes.to_array(), np.int64)
 
 
 def _convert_values(values: pa.Array, column: DeltaColumn) -> pa.Array:
@@ -145,10 +137,6 @@ def _parse_partition_value(column: DeltaColumn, values: Mapping[str, str | None]
     with open_cursor() as cursor:
         result = cursor.sql(f"SELECT CAST(? AS {column.sql_type})", params=[text]).to_arrow_table()
     return result[0].cast(arrow_type)[0]
-
-
-def _decode_z85(text: str) -> bytes:
-    return base64.b85decode(text.encode().translate(_Z85_TO_BASE85))
 
 
 def _find_stored_name(column: DeltaColumn, parquet_file: pq.ParquetFile) -> str | None:

@@ -1,0 +1,1 @@
+"""Publication of views as Delta Lake tables."""

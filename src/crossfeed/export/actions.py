@@ -1,0 +1,167 @@
+"""A table version, and its encoding as a commit and as a checkpoint of the Delta transaction protocol."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from crossfeed.export.data_files import DataFile
+from crossfeed.storage.records import Cursor
+
+_APPLICATION_ID = "crossfeed"
+# A client may not write a table that has a writer feature which it does not know, but may read it.
+_EXCLUSIVE_WRITER_FEATURE = "crossfeedExport"
+
+_Action = dict[str, dict[str, Any]]
+_TEXT, _INTEGER, _LONG = pa.string(), pa.int32(), pa.int64()
+_TEXT_LIST, _TEXT_MAP = pa.list_(_TEXT), pa.map_(_TEXT, _TEXT)
+_VECTOR_TYPE = pa.struct(
+    {
+        "storageType": _TEXT,
+        "pathOrInlineDv": _TEXT,
+        "offset": _INTEGER,
+        "sizeInBytes": _INTEGER,
+        "cardinality": _LONG,
+    }
+)
+_CHECKPOINT_FIELDS = {
+    "txn": {"appId": _TEXT, "version": _LONG, "lastUpdated": _LONG},
+    "add": {
+        "path": _TEXT,
+        "partitionValues": _TEXT_MAP,
+        "size": _LONG,
+        "modificationTime": _LONG,
+        "dataChange": pa.bool_(),
+        "stats": _TEXT,
+        "tags": _TEXT_MAP,
+        "deletionVector": _VECTOR_TYPE,
+    },
+    "remove": {
+        "path": _TEXT,
+        "deletionTimestamp": _LONG,
+        "dataChange": pa.bool_(),
+        "deletionVector": _VECTOR_TYPE,
+    },
+    "metaData": {
+        "id": _TEXT,
+        "name": _TEXT,
+        "description": _TEXT,
+        "format": pa.struct({"provider": _TEXT, "options": _TEXT_MAP}),
+        "schemaString": _TEXT,
+        "partitionColumns": _TEXT_LIST,
+        "configuration": _TEXT_MAP,
+        "createdTime": _LONG,
+    },
+    "protocol": {
+        "minReaderVersion": _INTEGER,
+        "minWriterVersion": _INTEGER,
+        "readerFeatures": _TEXT_LIST,
+        "writerFeatures": _TEXT_LIST,
+    },
+}
+
+
+class TableVersion(msgspec.Struct, frozen=True):
+    """The whole table at one version. `timestamp` is in Unix milliseconds."""
+
+    table_id: str
+    number: int
+    timestamp: int
+    schema_string: str
+    files: tuple[DataFile, ...]
+    view_name: str
+    view_version: int
+    cursors: tuple[Cursor, ...]
+
+
+def encode_commit(old: TableVersion | None, new: TableVersion, is_data_change: bool) -> bytes:
+    """Return the log file that turns `old` into `new`. `is_data_change` is false for a compaction."""
+    old_files, new_files = set(old.files if old else ()), set(new.files)
+    positions = [
+        {
+            "source": cursor.shard_id.source,
+            "shard": cursor.shard_id.shard,
+            "generation": cursor.position.generation,
+            "position": cursor.text,
+        }
+        for cursor in new.cursors
+    ]
+    commit_info: dict[str, Any] = {
+        "timestamp": new.timestamp,
+        "operation": "WRITE" if is_data_change else "OPTIMIZE",
+        "operationParameters": {},
+        "engineInfo": "Crossfeed",
+        "isBlindAppend": False,
+        # Spark's DESCRIBE HISTORY shows only the keys that it knows.
+        "userMetadata": msgspec.json.encode(
+            {"view_name": new.view_name, "version": new.view_version, "positions": positions}
+        ).decode(),
+    }
+    actions: list[_Action] = [{"commitInfo": commit_info}, _build_transaction(new)]
+    if old is None or old.schema_string != new.schema_string:
+        actions += _build_definition(new)
+    removal = {"deletionTimestamp": new.timestamp, "extendedFileMetadata": True}
+    actions += ({"remove": _describe_file(f, is_data_change) | removal} for f in old_files - new_files)
+    actions += (_build_addition(f, new.timestamp, is_data_change) for f in new_files - old_files)
+    return msgspec.json.Encoder().encode_lines(actions)
+
+
+def encode_checkpoint(version: TableVersion) -> tuple[bytes, bytes]:
+    """Return the checkpoint file, and the contents of `_last_checkpoint` that point to it.
+
+    It has no tombstones. They serve only VACUUM, and the exporter deletes old files without them.
+    """
+    actions = [_build_transaction(version), *_build_definition(version)]
+    actions += (_build_addition(file, version.timestamp, False) for file in version.files)
+    schema = pa.schema({name: pa.struct(fields) for name, fields in _CHECKPOINT_FIELDS.items()})
+    sink = pa.BufferOutputStream()
+    pq.write_table(pa.Table.from_pylist(actions, schema), sink, store_schema=False)
+    pointer = msgspec.json.encode({"version": version.number, "size": len(actions)})
+    return sink.getvalue().to_pybytes(), pointer
+
+
+def _build_transaction(version: TableVersion) -> _Action:
+    return {
+        "txn": {"appId": _APPLICATION_ID, "version": version.view_version, "lastUpdated": version.timestamp}
+    }
+
+
+def _build_definition(version: TableVersion) -> Iterator[_Action]:
+    # A feature cannot simply be dropped, so the protocol does not depend on the view's current columns.
+    features = ["deletionVectors", "timestampNtz"]
+    yield {
+        "protocol": {
+            "minReaderVersion": 3,
+            "minWriterVersion": 7,
+            "readerFeatures": features,
+            "writerFeatures": [*features, _EXCLUSIVE_WRITER_FEATURE],
+        }
+    }
+    yield {
+        "metaData": {
+            "id": version.table_id,
+            "format": {"provider": "parquet", "options": {}},
+            "schemaString": version.schema_string,
+            "partitionColumns": [],
+            "configuration": {"delta.enableDeletionVectors": "true"},
+        }
+    }
+
+
+def _build_addition(file: DataFile, timestamp: int, is_data_change: bool) -> _Action:
+    return {
+        "add": _describe_file(file, is_data_change)
+        | {"modificationTime": timestamp, "stats": file.statistics}
+    }
+
+
+def _describe_file(file: DataFile, is_data_change: bool) -> dict[str, Any]:
+    vector = {"deletionVector": msgspec.to_builtins(file.vector)} if file.vector else {}
+    return {
+        "path": file.path,
+        "partitionValues": {},
+        "size": file.size,
+        "dataChange": is_data_change,
+    } | vector

@@ -1,0 +1,190 @@
+"""Brings one Delta Lake table to the newest committed version of its view."""
+
+import logging
+import time
+from collections.abc import Callable, Sequence
+from uuid import uuid4
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from crossfeed.config.export import ExportConfig
+from crossfeed.export.data_files import DataFile, FileLimits, FileWriter
+from crossfeed.export.edit import TableEdit, choose_files_to_rewrite
+from crossfeed.export.location import TableLocation
+from crossfeed.export.row_index import RowIndex
+from crossfeed.export.schema import ExportSchema
+from crossfeed.export.table_log import TableLog
+from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
+from crossfeed.storage.export_record import ExportRecord, get_export_key
+from crossfeed.storage.layers import Layer, LayerFold
+from crossfeed.storage.manifest import read_added_layers, read_manifest
+from crossfeed.storage.object_store import ObjectNotFoundError
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import ViewRecord, read_view_snapshot
+
+# A pin keeps the view's dead objects, so an export that keeps failing must not hold one indefinitely.
+_MAX_PINNED_FAILURE_SECONDS = 600.0
+# Each commit may compact this many files, plus this multiple of what it deleted. Keeping up takes 1.5.
+_COMPACTION_BUDGET = 3.0
+_logger = logging.getLogger(__name__)
+
+
+class TableExporter:
+    """Construction fences the exporters of earlier epochs. A method that has failed may be called again."""
+
+    def __init__(
+        self,
+        storage: PipelineStorage,
+        view_name: str,
+        config: ExportConfig,
+        epoch: int,
+        limits: FileLimits | None = None,
+        clock: Callable[[], float] = time.time,
+    ) -> None:
+        def claim(stored: ExportRecord | None) -> ExportRecord:
+            if stored and stored.epoch > epoch:
+                raise FencedError(f"a later exporter owns {config.url}")
+            return replace(stored, epoch=epoch) if stored else ExportRecord(epoch, str(uuid4()))
+
+        self.view_name = view_name
+        self.config = config
+        self._storage = storage
+        self._limits = limits or FileLimits()
+        self._clock = clock
+        self._record = OwnedRecord.acquire(storage.metadata, get_export_key(config.url), ExportRecord, claim)
+        self._log: TableLog | None = None
+        self._index: RowIndex | None = None
+        self._failing_since: float | None = None
+
+    def export_latest_version(self) -> bool:
+        """Commit the view's newest version and maintain the table. Return false if the view has none yet."""
+        log, started_at = self._open_log(), self._clock()
+        if (view := self._read_view()) is None:
+            return False
+        _check_not_behind(log, view)
+        writer = FileWriter(log.store, ExportSchema(view.columns), self._limits, log.create_file_id)
+        old_dead_fill = _sum_dead_fill(log)
+        if not self._export_changes(log, writer, view):
+            self._export_all_rows(log, writer, view)
+        log.publish_head()
+        self._record_success(view, started_at)
+
+        assert log.head is not None
+        budget = _COMPACTION_BUDGET * (1 + max(_sum_dead_fill(log) - old_dead_fill, 0))
+        if chosen := choose_files_to_rewrite(log.head.files, budget):
+            edit = TableEdit(writer, log.head.files)
+            edit.rewrite_files(chosen)
+            self._commit_files(log, writer, view, edit.finish(), is_data_change=False)
+        log.collect_garbage(self.config.retention_seconds)
+        log.write_checkpoint_if_due(self.config.retention_seconds)
+        return True
+
+    def record_failure(self, message: str) -> None:
+        now, record = self._clock(), self._record.value
+        self._failing_since = self._failing_since or now
+        pins = record.pins if now - self._failing_since < _MAX_PINNED_FAILURE_SECONDS else {}
+        self._record.write(replace(record, pins=pins, error=message))
+
+    def _record_success(self, view: ViewRecord, complete_at: float) -> None:
+        """The manifest also advances without a commit, when compaction is all that has changed it."""
+        record, self._failing_since = self._record.value, None
+        assert record.head is not None
+        head, pins = replace(record.head, manifest=view.manifest), {view.build: view.manifest.sequence}
+        self._record.write(replace(record, head=head, pins=pins, complete_at=complete_at, error=None))
+
+    def _open_log(self) -> TableLog:
+        if self._log is None or not self._log.is_intact():
+            self._log = self._index = None
+            self._log = TableLog(TableLocation(self.config), self._record, self._clock)
+        self._log.publish_head()
+        return self._log
+
+    def _read_view(self) -> ViewRecord | None:
+        snapshot = read_view_snapshot(self._storage.metadata)
+        builds = [item.build for item in snapshot.catalog.definitions if item.name == self.view_name]
+        return snapshot.records.get(max(filter(snapshot.is_published, builds), default=0))
+
+    def _export_changes(self, log: TableLog, writer: FileWriter, view: ViewRecord) -> bool:
+        """Commit the layers since the table's last version. Return false if they are not available."""
+        head = self._record.value.head
+        if head is None or head.build != view.build:
+            return False
+        assert log.head is not None
+        try:
+            edit = TableEdit(writer, log.head.files)
+            _, layers = read_added_layers(self._storage.objects, view.manifest, [head.manifest])
+            fold = self._fold_layers(view, layers)
+            edit.insert_rows(_convert_rows(writer, rows) for rows in fold.read_inserted())
+            deleted = list(fold.read_deleted())
+            for keys in deleted:
+                edit.delete_rows(self._load_index(log, view).locate_rows(keys))
+            edit.patch_rows([writer.schema.convert_rows(patches) for patches in fold.get_patches()])
+            files = edit.finish()
+        except ObjectNotFoundError as error:
+            _logger.warning("the export of view %r rewrites all rows: %s", view.name, error)
+            return False
+        if view.version != head.view_version or set(files) != set(log.head.files):
+            self._commit_files(log, writer, view, files, deleted)
+        return True
+
+    def _export_all_rows(self, log: TableLog, writer: FileWriter, view: ViewRecord) -> None:
+        self._index = None
+        self._record.write(replace(self._record.value, pins={view.build: view.manifest.sequence}))
+        fold = self._fold_layers(view, read_manifest(self._storage.objects, view.manifest).layers)
+        files = writer.write_rows(_convert_rows(writer, rows) for rows in fold.read_all_rows())
+        self._commit_files(log, writer, view, files)
+        row_count = sum(file.row_count for file in files)
+        _logger.info("exported all %d rows of view %r to %s", row_count, view.name, self.config.url)
+
+    def _commit_files(
+        self,
+        log: TableLog,
+        writer: FileWriter,
+        view: ViewRecord,
+        files: Sequence[DataFile],
+        deleted_keys: Sequence[pa.Table] = (),
+        is_data_change: bool = True,
+    ) -> None:
+        log.commit(view, writer.schema.schema_string, files, is_data_change)
+        # After a failure from here on, the index would not match the head, and is loaded again.
+        index, self._index = self._index, None
+        log.publish_head()
+        if index:
+            for keys in deleted_keys:
+                index.remove_rows(keys)
+            index.update_files(files)
+        self._index = index
+
+    def _load_index(self, log: TableLog, view: ViewRecord) -> RowIndex:
+        if self._index is None:
+            assert log.head is not None
+            index = RowIndex(log.store, view.key_count)
+            index.update_files(log.head.files)
+            self._index = index
+        return self._index
+
+    def _fold_layers(self, view: ViewRecord, layers: Sequence[Layer]) -> LayerFold:
+        return LayerFold(self._storage.objects, layers, view.relation, PartitionRange())
+
+
+def _convert_rows(writer: FileWriter, rows: pa.Table) -> pa.Table:
+    return writer.schema.convert_rows(rows.drop_columns(PARTITION_COLUMN))
+
+
+def _sum_dead_fill(log: TableLog) -> float:
+    return sum(file.fill * (1 - file.live_share) for file in log.head.files) if log.head else 0.0
+
+
+def _check_not_behind(log: TableLog, view: ViewRecord) -> None:
+    """A view that was renamed, or removed and added again, may start before the table's positions."""
+    exported = {cursor.shard_id: cursor for cursor in log.head.cursors} if log.head else {}
+    for cursor in view.cursors:
+        if (old := exported.get(cursor.shard_id)) and cursor.position.log_offset < old.position.log_offset:
+            raise TransientError(
+                f"the table is at position {old.text} of source {cursor.shard_id.source!r} shard "
+                f"{cursor.shard_id.shard}, and the view only at {cursor.text}",
+                "The export waits for the view. If the source was replaced, delete the table.",
+            )

@@ -1,0 +1,93 @@
+"""The exporter process. The holder of the lease runs a thread for each exported table.
+
+Every exporter, also a standby, reports the pins in the tables' records to the coordinator. So the layers
+since a table's last version outlast a takeover, and the successor need not rewrite the table.
+"""
+
+import asyncio
+import logging
+import threading
+import time
+from contextlib import suppress
+
+from crossfeed.cluster.backoff import Backoff
+from crossfeed.cluster.lease import Lease
+from crossfeed.cluster.messages import GatewayReport
+from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog, ignore_message
+from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.config.export import ExportConfig
+from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
+from crossfeed.storage.export_record import read_export_records
+from crossfeed.storage.pipeline_storage import PipelineStorage
+
+_LEASE_KEY = "leases/exporter"
+_POLL_INTERVAL = 0.2
+_PIN_REPORT_INTERVAL = 1.0
+_UNPUBLISHED_POLL_INTERVAL = 1.0
+_MAX_RETRY_DELAY = 30.0
+_logger = logging.getLogger(__name__)
+
+
+async def run_exporter(node: Node, watcher: ConfigWatcher) -> None:
+    """Return once no view asks for an export."""
+    report = GatewayReport({}, is_exporter=True)
+    link = CoordinatorLink(node, ignore_message, lambda: report)
+
+    async def report_pins() -> None:
+        nonlocal report
+        while True:
+            with suppress(TransientError):
+                records = await asyncio.to_thread(read_export_records, node.storage.metadata, watcher.config)
+                pins = sorted((pin for item in records.values() for pin in item.pins.items()), reverse=True)
+                report = GatewayReport(dict(pins), is_exporter=True)
+                link.notify(report)
+            await asyncio.sleep(_PIN_REPORT_INTERVAL)
+
+    tasks = [link.run(), report_pins(), asyncio.to_thread(_export_tables, node.storage, watcher)]
+    await next(asyncio.as_completed(tasks))
+
+
+def _export_tables(storage: PipelineStorage, watcher: ConfigWatcher) -> None:
+    lease = Lease(storage.metadata, _LEASE_KEY)
+    threads: dict[str, threading.Thread] = {}
+    while exports := watcher.config.exports:
+        lease.check()
+        threads = {url: thread for url, thread in threads.items() if thread.is_alive()}
+        for url in {export.url for export in exports.values()} - threads.keys():
+            threads[url] = threading.Thread(target=_export_periodically, args=(storage, watcher, lease, url))
+            threads[url].start()
+        time.sleep(_POLL_INTERVAL)
+    _logger.info("exiting, because no view has an [export] section")
+
+
+def _export_periodically(storage: PipelineStorage, watcher: ConfigWatcher, lease: Lease, url: str) -> None:
+    """Export to `url` for as long as the configuration names it."""
+    # Loading Numba takes seconds, and a restarted exporter must report its pins before that.
+    from crossfeed.export.exporter import TableExporter
+
+    def find_export() -> tuple[str, ExportConfig] | None:
+        return next((item for item in watcher.config.exports.items() if item[1].url == url), None)
+
+    errors, retries = RepeatedErrorLog(f"the export to {url}"), Backoff(1.0, _MAX_RETRY_DELAY)
+    exporter: TableExporter | None = None
+    while export := find_export():
+        started_at = due_at = time.monotonic()
+        try:
+            if exporter is None or (exporter.view_name, exporter.config) != export:
+                exporter = None
+                exporter = TableExporter(storage, *export, lease.epoch)
+            is_published = exporter.export_latest_version()
+            due_at += exporter.config.interval_seconds if is_published else _UNPUBLISHED_POLL_INTERVAL
+            errors.set_error(None)
+            retries.reset()
+        except FencedError:
+            lease.abandon()
+            return
+        except CrossfeedError as error:
+            errors.set_error(str(error))
+            retries.record_attempt(time.monotonic() - started_at)
+            if exporter:
+                with suppress(FencedError):
+                    exporter.record_failure(str(error))
+        while (time.monotonic() < due_at or not retries.is_due()) and find_export() == export:
+            time.sleep(_POLL_INTERVAL)

@@ -1,0 +1,181 @@
+"""Commits, checkpoints and garbage collection of one exported table.
+
+Delta Lake orders commits by creating `N.json` only if it is absent. MinIO's conditional writes can let a
+paused writer replace a file, so the metadata store decides instead:
+
+1. The commit's bytes and the new list of files are written to a *state object* with a unique name.
+2. A fenced compare-and-swap makes it the record's head. That fixes the contents of `N.json` forever.
+3. The bytes are copied to `N.json`, by this exporter or else by its successor, before it commits N + 1.
+
+So a paused predecessor can write only files that nothing refers to, or the same `N.json` again.
+
+A file that was written for version N, and is not in a committed version C >= N, is in no later version
+either. So any exporter, even a fenced one, may delete it once the versions before C have expired.
+"""
+
+import re
+import time
+from collections.abc import Callable, Sequence
+from uuid import UUID, uuid4
+
+import msgspec
+from msgspec.structs import replace
+
+from crossfeed.export.actions import TableVersion, encode_checkpoint, encode_commit
+from crossfeed.export.data_files import DataFile
+from crossfeed.export.location import (
+    LAST_CHECKPOINT_NAME,
+    LOG_DIRECTORY,
+    PRIVATE_DIRECTORY,
+    RESET_HINT,
+    TableLocation,
+    create_file_id,
+    get_commit_name,
+    parse_file_version,
+)
+from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.storage.encoding import encode_header, read_header
+from crossfeed.storage.export_record import ExportedVersion, ExportRecord
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.records import ViewRecord
+
+_CHECKPOINT_INTERVAL = 10
+# Only this many checkpoints per retention period are remembered, and each costs one listing when it expires.
+_COLLECTION_COUNT = 8
+_LOG_FILE_PATTERN = re.compile(rf"{LOG_DIRECTORY}/(\d{{20}})\.")
+
+
+class _Checkpoint(msgspec.Struct, frozen=True, array_like=True):
+    """`created_at` is a Unix time by which readers could see the version `number`."""
+
+    number: int
+    created_at: float
+    state_name: str
+
+
+class _State(msgspec.Struct, frozen=True):
+    """`checkpoints` are those that existed before `version` was committed, oldest first."""
+
+    version: TableVersion
+    commit: bytes
+    checkpoints: tuple[_Checkpoint, ...]
+
+
+class TableLog:
+    """Construction claims or recovers the table. `head` is its last version, or None before the first."""
+
+    def __init__(
+        self,
+        location: TableLocation,
+        record: OwnedRecord[ExportRecord],
+        clock: Callable[[], float] = time.time,
+    ) -> None:
+        self.store = location.store
+        self.head: TableVersion | None = None
+        self._location = location
+        self._record = record
+        self._clock = clock
+        self._checkpoints: list[_Checkpoint] = []
+        self._collected_number = 0
+        self._unpublished_commit: bytes | None = None
+        if not location.is_owned_by(record.value.table_id):
+            location.check_unused()
+            if record.value.head:  # The user has deleted the table.
+                record.write(ExportRecord(record.value.epoch, str(uuid4())))
+            location.claim(record.value.table_id)
+        if record.value.head:
+            state = self._read_state(record.value.head.state_name)
+            self.head, self._checkpoints = state.version, list(state.checkpoints)
+            self._unpublished_commit = state.commit
+
+    def is_intact(self) -> bool:
+        """Return whether the location still holds this table."""
+        return self._location.is_owned_by(self._record.value.table_id)
+
+    def create_file_id(self) -> UUID:
+        """Return the id of one more file for the next version."""
+        return create_file_id(self._record.value.table_id, self._next_number)
+
+    def commit(
+        self, view: ViewRecord, schema_string: str, files: Sequence[DataFile], is_data_change: bool
+    ) -> None:
+        """Make `files`, which hold the rows of `view`, the next version. Call `publish_head` afterwards."""
+        assert view.version is not None and self._unpublished_commit is None
+        if not self.is_intact():
+            raise TransientError(f"{self._location.url} was deleted during an export", RESET_HINT)
+        record, number = self._record.value, self._next_number
+        timestamp = max(int(1000 * self._clock()), self.head.timestamp + 1 if self.head else 0)
+        version = TableVersion(
+            record.table_id,
+            number,
+            timestamp,
+            schema_string,
+            tuple(files),
+            view.name,
+            view.version,
+            view.cursors,
+        )
+        state = _State(version, encode_commit(self.head, version, is_data_change), tuple(self._checkpoints))
+        state_name = f"{PRIVATE_DIRECTORY}/state-{self.create_file_id()}"
+        self.store.put(state_name, encode_header(state))
+        head = ExportedVersion(number, state_name, view.build, view.version, view.manifest)
+        self._record.write(replace(record, head=head, pins={view.build: view.manifest.sequence}))
+        self.head, self._unpublished_commit = version, state.commit
+
+    def publish_head(self) -> None:
+        """Show the last committed version to readers, unless that is known to have been done."""
+        if self.head is None or self._unpublished_commit is None:
+            return
+        name = get_commit_name(self.head.number)
+        if (published := self._location.read_optional(name)) is None:
+            self._location.publish(name, self._unpublished_commit, self.create_file_id())
+        elif published != self._unpublished_commit:
+            raise ConfigError(
+                f"another writer has committed version {self.head.number} of {self._location.url}", RESET_HINT
+            )
+        self._unpublished_commit = None
+
+    def write_checkpoint_if_due(self, retention_seconds: float) -> None:
+        """Versions expire only up to a checkpoint, so a table that rarely changes also gets one by age."""
+        head, last = self._record.value.head, self._checkpoints[-1] if self._checkpoints else None
+        assert head and self.head and self._unpublished_commit is None
+        commit_count = head.table_version - last.number if last else _CHECKPOINT_INTERVAL
+        is_last_expired = last and self._clock() - last.created_at >= retention_seconds
+        if commit_count >= (1 if is_last_expired else _CHECKPOINT_INTERVAL):
+            checkpoint, pointer = encode_checkpoint(self.head)
+            name = f"{LOG_DIRECTORY}/{head.table_version:020}.checkpoint.parquet"
+            self._location.publish(name, checkpoint, self.create_file_id())
+            self._location.publish(LAST_CHECKPOINT_NAME, pointer, self.create_file_id())
+            kept = self._checkpoints
+            if (
+                len(kept) > 1
+                and kept[-1].created_at - kept[-2].created_at < retention_seconds / _COLLECTION_COUNT
+            ):
+                kept.pop()
+            kept.append(_Checkpoint(head.table_version, self._clock(), head.state_name))
+
+    def collect_garbage(self, retention_seconds: float) -> None:
+        """Delete the versions before the newest checkpoint that is older than `retention_seconds`."""
+        expired = [item for item in self._checkpoints if self._clock() - item.created_at >= retention_seconds]
+        if not expired or (oldest := expired[-1]).number <= self._collected_number:
+            return
+        names = sorted(name.removeprefix("./") for name in self.store.list_names(""))
+        # Without its state object, a predecessor has already collected past this checkpoint.
+        if oldest.state_name in names:
+            version = self._read_state(oldest.state_name).version
+            live_names = {oldest.state_name}.union(*(file.list_object_names() for file in version.files))
+            # The log goes first, so that no reader starts on a version whose files are disappearing.
+            self.store.delete(
+                [n for n in names if (match := _LOG_FILE_PATTERN.match(n)) and int(match[1]) < oldest.number]
+            )
+            numbers = {name: parse_file_version(version.table_id, name) for name in set(names) - live_names}
+            self.store.delete([name for name, n in numbers.items() if n is not None and n <= oldest.number])
+        del self._checkpoints[: self._checkpoints.index(oldest)]
+        self._collected_number = oldest.number
+
+    @property
+    def _next_number(self) -> int:
+        return self.head.number + 1 if self.head else 0
+
+    def _read_state(self, name: str) -> _State:
+        return read_header(self.store, name, _State)[0]

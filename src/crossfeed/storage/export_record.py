@@ -1,0 +1,59 @@
+"""The metadata record of one exported Delta Lake table, at `exports/DIGEST`. The exporter writes it."""
+
+import hashlib
+
+import msgspec
+
+from crossfeed.config.pipeline import Config
+from crossfeed.storage.manifest import ManifestRef
+from crossfeed.storage.metadata_store import MetadataStore
+
+EXPORT_RECORD_PREFIX = "exports/"
+
+
+class ExportedVersion(msgspec.Struct, frozen=True):
+    """A version of the table, which has the rows of `manifest` in `build`.
+
+    Attributes:
+        state_name: The object in the table's location that holds the commit and the list of files.
+    """
+
+    table_version: int
+    state_name: str
+    build: int
+    view_version: int
+    manifest: ManifestRef
+
+
+class ExportRecord(msgspec.Struct, frozen=True):
+    """Writing a new `head` commits a version of the table.
+
+    Attributes:
+        epoch: The exporter that owns the record.
+        table_id: The UUID in the table's metadata.
+        pins: By build, the oldest manifest sequence number whose objects the next export reads.
+        complete_at: A Unix time such that the table includes every view version committed before it.
+        error: Why the last attempt failed.
+    """
+
+    epoch: int
+    table_id: str
+    head: ExportedVersion | None = None
+    pins: dict[int, int] = {}
+    complete_at: float | None = None
+    error: str | None = None
+
+
+def get_export_key(url: str) -> str:
+    """A record belongs to a location, so a table continues when its view is renamed."""
+    return EXPORT_RECORD_PREFIX + hashlib.sha256(url.encode()).hexdigest()[:16]
+
+
+def read_export_records(metadata: MetadataStore, config: Config) -> dict[str, ExportRecord]:
+    """Return the records of the configured exports that have started, by view name."""
+    entries = metadata.get_prefix(EXPORT_RECORD_PREFIX) if config.exports else {}
+    return {
+        name: msgspec.msgpack.decode(entry.value, type=ExportRecord)
+        for name, export in config.exports.items()
+        if (entry := entries.get(get_export_key(export.url)))
+    }

@@ -1,0 +1,180 @@
+"""Crashes, paused predecessors and other writers."""
+
+import itertools
+import re
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from deltalake import write_deltalake
+from deltalake.exceptions import DeltaError
+
+from crossfeed.export.data_files import FileLimits
+from crossfeed.export.exporter import TableExporter
+from crossfeed.export.location import TableLocation, get_commit_name
+from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, TransientError
+from crossfeed.storage.export_record import ExportRecord, get_export_key
+from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.owned_record import read_record
+from tests.export.readers import count_text_rows, open_table, read_history, read_with_deltalake
+from tests.export.views import RandomView
+
+
+@pytest.fixture
+def view(storage):
+    view = RandomView(storage)
+    view.commit_changes(100)
+    return view
+
+
+@pytest.fixture
+def exporter(storage, view, export):
+    """An exporter that has committed the view's first version."""
+    exporter = TableExporter(storage, "view", export, 1)
+    exporter.export_latest_version()
+    return exporter
+
+
+def check_history(export, view):
+    history = sorted(read_history(export).items())
+    versions = [entry["version"] for _, entry in history]
+    assert versions == sorted(versions) and versions[-1] == view.version
+    for number, entry in history:
+        rows = read_with_deltalake(export, number)
+        assert count_text_rows(rows) == count_text_rows(view.expected[entry["version"]])
+
+
+def read_files(export):
+    return {path: path.read_bytes() for path in Path(export.url).rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("fault", ["error", "crash", "pause"])
+def test_fault_before_each_write_changes_no_version(storage, view, export, monkeypatch, fault):
+    """In a pause, a successor takes over and commits twice before the write goes on."""
+    epochs, times, put = itertools.count(1), itertools.count(0, 2), LocalObjectStore.put
+    remaining_writes = itertools.count(-1, -1)
+
+    def start_exporter():
+        return TableExporter(storage, "view", export, next(epochs), FileLimits(), lambda: next(times))
+
+    def export_changes(exporter):
+        view.commit_changes(5, 45, 5, patched_customer=view.version % 5)
+        exporter.export_latest_version()
+
+    def put_after_fault(store, name, data):
+        if not name.startswith("views/") and next(remaining_writes) == 0:
+            interrupted_kinds.add(re.sub("[-_][0-9a-f]{8}-.*", "", name))
+            if fault != "pause":
+                raise TransientError("injected")
+            successor = start_exporter()
+            export_changes(successor)
+            export_changes(successor)
+        put(store, name, data)
+
+    monkeypatch.setattr(LocalObjectStore, "put", put_after_fault)
+    exporter, interrupted_kinds = start_exporter(), set()
+    for write_index in [2, 2, 3, *range(13)]:
+        remaining_writes = itertools.count(write_index, -1)
+        with suppress(CrossfeedError):
+            export_changes(exporter)
+        remaining_writes = itertools.count(-1, -1)
+        exporter = exporter if fault == "error" else start_exporter()
+        export_changes(exporter)
+    check_history(export, view)
+    assert interrupted_kinds >= {"part", "deletion_vector", "_crossfeed/state", "_crossfeed/temporary"}
+
+
+def test_fenced_exporter_cannot_commit_or_start_again(storage, view, export, exporter):
+    TableExporter(storage, "view", export, 2)
+    view.commit_changes(1)
+    with pytest.raises(FencedError):
+        exporter.export_latest_version()
+    with pytest.raises(FencedError):
+        TableExporter(storage, "view", export, 1)
+    assert open_table(export).version() == 0
+
+
+def test_collected_history_costs_a_rewrite(storage, view, export, exporter):
+    view.commit_changes(1, 1)
+    first_name = view.manifest.head.name
+    while first_name in view.manifest.get_object_names():
+        view.commit_changes(1, 1)
+    storage.objects.delete([first_name])
+    exporter.export_latest_version()
+    view.commit_changes(1, 20)
+    exporter.export_latest_version()
+    check_history(export, view)
+
+
+def test_view_that_is_behind_the_table_is_not_exported(storage, view, export, exporter):
+    view.commit_changes(1)
+    exporter.export_latest_version()
+    successor = RandomView(storage, build=2)
+    successor.commit_changes(7)
+    with pytest.raises(TransientError, match="at position 2 of source 'erp' shard 0, and the view only at 1"):
+        exporter.export_latest_version()
+    assert read_with_deltalake(export).num_rows == 101
+    successor.commit_changes(7)
+    exporter.export_latest_version()
+    assert read_with_deltalake(export).num_rows == 14
+
+
+def test_failing_export_releases_its_pin(storage, export, exporter):
+    times = iter([1000, 1599, 1600])
+    exporter = TableExporter(storage, "view", export, 2, clock=lambda: next(times))
+    for expected_pins in ({1: 1}, {1: 1}, {}):
+        exporter.record_failure("the bucket is full")
+        record = read_record(storage.metadata, get_export_key(export.url), ExportRecord)
+        assert (record.pins, record.error) == (expected_pins, "the bucket is full")
+
+
+def test_deleted_table_is_exported_anew(view, export, exporter):
+    table_id = open_table(export).metadata().id
+    shutil.rmtree(export.url)
+    view.commit_changes(1, 1)
+    exporter.export_latest_version()
+    check_history(export, view)
+    assert open_table(export).metadata().id != table_id
+
+
+@pytest.mark.parametrize(
+    ("fill_location", "message"),
+    [
+        (lambda export: write_deltalake(export.url, pa.table({"a": [1]})), "holds a Delta Lake table"),
+        (lambda export: TableLocation(export).store.put("notes.txt", b"text"), "such as 'notes.txt'"),
+        (lambda export: TableLocation(export).claim("other"), "_crossfeed_table_other"),
+    ],
+)
+def test_used_location_is_refused_and_unchanged(storage, view, export, fill_location, message):
+    fill_location(export)
+    files = read_files(export)
+    with pytest.raises(ConfigError, match=message):
+        TableExporter(storage, "view", export, 1).export_latest_version()
+    assert read_files(export) == files
+
+
+@pytest.mark.parametrize("export", ["directory", "s3"], indirect=True)
+def test_second_of_two_concurrent_claims_is_withdrawn(export):
+    location = TableLocation(export)
+    location.claim("first")
+    with pytest.raises(ConfigError):
+        location.claim("second")
+    assert location.is_owned_by("first") and not location.is_owned_by("second")
+
+
+def test_other_clients_refuse_to_write_the_table(view, export, exporter):
+    with pytest.raises(DeltaError, match="crossfeedExport"):
+        write_deltalake(export.url, view.expected[1], mode="append")
+    assert open_table(export).version() == 0
+
+
+def test_commit_of_another_writer_is_not_overwritten(view, export, exporter):
+    path = Path(export.url) / get_commit_name(1)
+    path.write_text('{"commitInfo":{}}\n')
+    for _ in range(2):
+        view.commit_changes(1)
+        with pytest.raises(ConfigError, match="another writer has committed version 1"):
+            exporter.export_latest_version()
+    assert path.read_text() == '{"commitInfo":{}}\n' and open_table(export).version() == 1
