@@ -102,6 +102,7 @@ def run_node(
     from crossfeed.cluster.network import Network
     from crossfeed.cluster.node import Node, retry_transient_errors
     from crossfeed.cluster.reload import ConfigWatcher
+    from crossfeed.columnar.arena import set_arena_directory
     from crossfeed.storage.pipeline_storage import open_storage
 
     watcher = ConfigWatcher(config_path)
@@ -109,6 +110,7 @@ def run_node(
     process_name = f"capture:{source}:{shard}" if role is Role.CAPTURE else role
     configure_logging(process_name, config.monitoring.log_format)
     logging.getLogger("crossfeed").setLevel(config.monitoring.log_level.upper())
+    set_arena_directory(config.local_directory)
     threading.excepthook = _exit_on_thread_error
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
     storage = asyncio.run(retry_transient_errors(lambda: asyncio.to_thread(open_storage, config)))

@@ -8,6 +8,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from crossfeed.columnar.intrinsics import get_address, load_word
+
 Indexes = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
@@ -60,7 +62,11 @@ def get_validity(array: pa.Array) -> Mask:
     """Return true for each value that is not NULL."""
     if array.null_count == 0:
         return np.ones(len(array), np.bool_)
-    return array.is_valid().to_numpy(zero_copy_only=False)
+    if (bitmap := array.buffers()[0]) is None:
+        return np.zeros(len(array), np.bool_)
+    start, skipped_count = divmod(array.offset, 8)
+    bits = np.unpackbits(np.frombuffer(bitmap, np.uint8)[start:], count=skipped_count + len(array), bitorder="little")
+    return bits[skipped_count:].view(np.bool_)
 
 
 def build_array(arrow_type: pa.DataType, buffers: Sequence[np.ndarray], validity: Mask | None) -> pa.Array:
@@ -84,31 +90,45 @@ def normalize_key(array: pa.Array) -> pa.Array:
 
 @numba.njit(cache=True, nogil=True)
 def _compare_strings(
-    left_offsets: np.ndarray, left_data: np.ndarray, right_offsets: np.ndarray, right_data: np.ndarray
-) -> np.ndarray:
-    equal = np.empty(len(left_offsets) - 1, np.bool_)
+    left_offsets: np.ndarray,
+    left_data: np.ndarray,
+    right_offsets: np.ndarray,
+    right_data: np.ndarray,
+    left_rows: np.ndarray,
+    equal: np.ndarray,
+) -> None:
     for row in range(len(equal)):
-        left, right = left_offsets[row], right_offsets[row]
-        length = left_offsets[row + 1] - left
-        is_equal = length == right_offsets[row + 1] - right
-        index = 0
-        while is_equal and index < length:
-            is_equal = left_data[left + index] == right_data[right + index]
+        left, right = left_offsets[left_rows[row]], right_offsets[row]
+        size = left_offsets[left_rows[row] + 1] - left
+        difference, index = size ^ (right_offsets[row + 1] - right), 0
+        while difference == 0 and index + 8 <= size:
+            left_word = load_word(get_address(left_data) + left + index)
+            difference = left_word ^ load_word(get_address(right_data) + right + index)
+            index += 8
+        while difference == 0 and index < size:
+            difference = np.int64(left_data[left + index] != right_data[right + index])
             index += 1
-        equal[row] = is_equal
-    return equal
+        equal[row] = difference == 0
 
 
-def compare_arrays(left: pa.Array, right: pa.Array) -> Mask:
-    """Return true where two arrays of one type hold the same bytes, or both hold NULL."""
-    if len(left) == 0:
-        return np.empty(0, np.bool_)
+def compare_arrays(left: pa.Array, right: pa.Array, left_rows: Indexes | None = None) -> Mask:
+    """Return true where two arrays of one type hold the same bytes, or both hold NULL.
+
+    With `left_rows`, compares `left.take(left_rows)` instead of `left`.
+    """
+    equal = np.empty(len(right), np.bool_)
+    if len(right) == 0:
+        return equal
+    selection = slice(None) if left_rows is None else left_rows
     if is_variable_width(left.type):
-        equal = _compare_strings(*get_offsets_and_data(left), *get_offsets_and_data(right))
+        rows = np.arange(len(left)) if left_rows is None else left_rows
+        _compare_strings(*get_offsets_and_data(left), *get_offsets_and_data(right), rows, equal)
+    elif (values := get_values(left)[selection]).itemsize == 16:
+        equal = (values.view(np.int64) == get_values(right).view(np.int64)).view(np.uint16) == 0x0101
     else:
-        equal = get_values(left) == get_values(right)
+        equal = values == get_values(right)
     if left.null_count or right.null_count:
-        left_validity = get_validity(left)
+        left_validity = get_validity(left)[selection]
         return (left_validity == get_validity(right)) & (equal | ~left_validity)
     return equal
 

@@ -1,132 +1,244 @@
-"""Mutable columns addressed by slot. Slot -1 reads as NULL, which is how left joins pad."""
+"""Arrow columns as fields of a `RecordStore`. Slot -1 reads as NULL, which is how left joins pad."""
 
 from abc import ABC, abstractmethod
 
 import numba
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
+from crossfeed.columnar.arena import Arena
 from crossfeed.columnar.arrays import (
     Indexes,
-    Mask,
-    build_array,
     get_offsets_and_data,
     get_validity,
     get_value_dtype,
     get_values,
     is_variable_width,
 )
+from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line, store_word
+from crossfeed.columnar.record_store import RecordStore, Words, get_byte_mask
 
-
-class ColumnStore(ABC):
-    """The values of one column. Capacity always exceeds the highest slot, so that -1 can be read."""
-
-    def __init__(self, arrow_type: pa.DataType) -> None:
-        self.type = arrow_type
-        self._capacity = 0
-        self._is_null: Mask | None = None
-
-    def resize(self, capacity: int) -> None:
-        self._capacity = capacity
-        if self._is_null is not None:
-            self._is_null.resize(capacity, refcheck=False)
-        self._resize_values(capacity)
-
-    def write(self, slots: Indexes, array: pa.Array) -> None:
-        """Store the non-empty `array` in the free `slots`."""
-        if array.null_count and self._is_null is None:
-            self._is_null = np.zeros(self._capacity, np.bool_)
-        if self._is_null is not None:
-            self._is_null[slots] = ~get_validity(array)
-        self._write_values(slots, array)
-
-    def read(self, slots: Indexes) -> pa.Array:
-        validity = slots >= 0
-        if self._is_null is not None:
-            validity &= ~self._is_null.take(slots)
-        return build_array(self.type, self._read_buffers(slots), None if validity.all() else validity)
-
-    def release(self, slots: Indexes) -> None:  # noqa: B027
-        """Free the memory that the values in `slots` own."""
-
-    @abstractmethod
-    def _resize_values(self, capacity: int) -> None: ...
-
-    @abstractmethod
-    def _write_values(self, slots: Indexes, array: pa.Array) -> None: ...
-
-    @abstractmethod
-    def _read_buffers(self, slots: Indexes) -> list[np.ndarray]: ...
-
-
-class _FixedWidthStore(ColumnStore):
-    def __init__(self, arrow_type: pa.DataType) -> None:
-        super().__init__(arrow_type)
-        self._values = np.zeros(0, get_value_dtype(arrow_type))
-
-    def _resize_values(self, capacity: int) -> None:
-        self._values.resize(capacity, refcheck=False)
-
-    def _write_values(self, slots: Indexes, array: pa.Array) -> None:
-        self._values[slots] = get_values(array)
-
-    def _read_buffers(self, slots: Indexes) -> list[np.ndarray]:
-        return [self._values.take(slots)]
+_MAX_INLINE_SIZE = 40  # A UUID's text fits.
+_MIN_GARBAGE_SIZE = 1 << 16
+_HEAP_COMPACTION_SPEED = 4
 
 
 @numba.njit(cache=True, nogil=True)
-def _gather_strings(heap: np.ndarray, starts: np.ndarray, offsets: np.ndarray) -> np.ndarray:
-    data = np.empty(offsets[-1], np.uint8)
-    for row in range(len(starts)):
-        # Unsigned indexes skip the check for negative ones, which lets the copy vectorize.
-        source, target = np.uint64(starts[row]), np.uint64(offsets[row])
-        for index in range(offsets[row + 1] - offsets[row]):
-            data[target + np.uint64(index)] = heap[source + np.uint64(index)]
-    return data
+def _build_validity(slots: np.ndarray, null_flags: np.ndarray, bitmap: np.ndarray) -> int:
+    """Fill the words of `bitmap`, and return the number of NULLs. `null_flags` has one row, or none."""
+    valid_count = 0
+    for index in range(len(bitmap)):
+        word = 0
+        for bit in range(min(64, len(slots) - 64 * index)):
+            row = np.uint64(64 * index + bit)
+            is_valid = np.int64(slots[row] >= 0)
+            if len(null_flags):
+                is_valid &= ~null_flags[0, row]
+            word |= is_valid << bit
+            valid_count += is_valid
+        bitmap[index] = word
+    return len(slots) - valid_count
+
+
+class ColumnStore(ABC):
+    """The values of one column.
+
+    Attributes:
+        fields: Those of the value, then a NULL flag once the column has had a NULL.
+    """
+
+    def __init__(self, arrow_type: pa.DataType, records: RecordStore) -> None:
+        self.type = arrow_type
+        self.fields = np.empty(0, np.int64)
+        self._records = records
+        self._value_field_count = 0
+
+    def encode(self, array: pa.Array) -> Words:
+        """Return the values of `fields` for the non-empty `array`, after adding the fields that it needs."""
+        words = self._encode_values(array)
+        for index in range(self._value_field_count, len(words)):
+            self.fields = np.insert(self.fields, index, self._records.add_field(words[index, 0]))
+            self._value_field_count += 1
+        if array.null_count and len(self.fields) == len(words):
+            self.fields = np.append(self.fields, self._records.add_field(0))
+        return words if len(self.fields) == len(words) else np.concatenate([words, ~get_validity(array)[None]])
+
+    def decode(self, words: Words, slots: Indexes) -> pa.Array:
+        """Return the array whose `fields` in `slots` have the values `words`."""
+        if len(words) == 0 or len(slots) == 0:
+            return pa.nulls(len(slots), self.type)
+        bitmap = np.empty((len(slots) + 63) // 64, np.int64)
+        null_count = _build_validity(slots, words[self._value_field_count :], bitmap)
+        buffers = map(pa.py_buffer, self._decode_values(words[: self._value_field_count]))
+        validity = pa.py_buffer(bitmap) if null_count else None
+        return pa.Array.from_buffers(self.type, len(slots), [validity, *buffers], null_count)
+
+    def release(self, slots: Indexes) -> None:  # noqa: B027
+        """Note that the values in `slots` are garbage."""
+
+    def collect_garbage(self, states: NDArray[np.uint8]) -> None:  # noqa: B027
+        """Do work in proportion to what was encoded since the last call. Slots in state 0 are free."""
+
+    @abstractmethod
+    def _encode_values(self, array: pa.Array) -> Words: ...
+
+    @abstractmethod
+    def _decode_values(self, words: Words) -> list[np.ndarray]: ...
+
+
+class _FixedWidthStore(ColumnStore):
+    def __init__(self, arrow_type: pa.DataType, records: RecordStore) -> None:
+        super().__init__(arrow_type, records)
+        self._dtype = get_value_dtype(arrow_type)
+
+    def _encode_values(self, array: pa.Array) -> Words:
+        values = get_values(array)
+        words = values.astype(np.int64) if values.itemsize < 8 else values.view(np.int64)
+        return words.reshape(len(array), -1).T
+
+    def _decode_values(self, words: Words) -> list[np.ndarray]:
+        if self._dtype.itemsize == 8:
+            return [words]
+        if self._dtype.itemsize == 16:
+            return [np.stack(list(words), axis=1)]
+        values = words[0].astype(self._dtype)
+        return [np.packbits(values, bitorder="little") if self._dtype == np.bool_ else values]
+
+
+@numba.njit(cache=True, nogil=True)
+def _measure_strings(offsets: np.ndarray) -> tuple[int, int]:
+    """Return the largest size of an inline value, and the total size of the others."""
+    inline_size = heap_size = 0
+    for row in range(len(offsets) - 1):
+        size = offsets[row + 1] - offsets[row]
+        inline_size = max(inline_size, size if size <= _MAX_INLINE_SIZE else 0)
+        heap_size += size if size > _MAX_INLINE_SIZE else 0
+    return inline_size, heap_size
+
+
+@numba.njit(cache=True, nogil=True)
+def _encode_strings(
+    offsets: np.ndarray, data: np.ndarray, heap: np.ndarray, location: int, words: np.ndarray
+) -> None:
+    for row in range(len(offsets) - 1):
+        start, size = offsets[row], offsets[row + 1] - offsets[row]
+        words[0, row] = size
+        if size > _MAX_INLINE_SIZE:
+            # Unsigned indexes skip the check for negative ones, which lets the copy vectorize.
+            for index in range(size):
+                heap[np.uint64((location >> 1) + index)] = data[np.uint64(start + index)]
+            words[1, row] = location
+            location += 2 * size
+        elif start + _MAX_INLINE_SIZE <= len(data):
+            for index in range(len(words) - 1):
+                word = load_word(get_address(data) + start + 8 * index)
+                words[1 + index, row] = word & get_byte_mask(max(size - 8 * index, 0))
+        else:
+            for index in range(size):
+                words[1 + index // 8, row] |= np.int64(data[start + index]) << 8 * (index % 8)
+
+
+@numba.njit(cache=True, nogil=True)
+def _decode_strings(
+    words: np.ndarray, heaps: tuple[np.ndarray, np.ndarray], offsets: np.ndarray, data: np.ndarray
+) -> None:
+    """Copies whole words. The next value overwrites the excess, and `data` has room for the last one's."""
+    addresses, sizes = (get_address(heaps[0]), get_address(heaps[1])), (len(heaps[0]), len(heaps[1]))
+    offsets[0] = end = 0
+    for row in range(words.shape[1]):
+        size, target = words[0, row], get_address(data) + end
+        if size <= _MAX_INLINE_SIZE:
+            for index in range(len(words) - 1):
+                store_word(target + 8 * index, words[1 + index, row])
+        else:
+            location, later_location = words[1, row], words[1, min(row + 16, words.shape[1] - 1)]
+            prefetch_line(addresses[later_location & 1] + (later_location >> 1))
+            prefetch_line(addresses[later_location & 1] + (later_location >> 1) + 64)
+            if (location >> 1) + size + 8 > sizes[location & 1]:
+                raise IndexError("a slot was read after its removal")
+            for index in range(0, size, 8):
+                store_word(target + index, load_word(addresses[location & 1] + (location >> 1) + index))
+        end += size
+        offsets[row + 1] = end
 
 
 class _VariableWidthStore(ColumnStore):
-    """Appends values to a heap, and compacts the heap instead of growing it when half is garbage."""
+    """The fields are a value's size, then its bytes or, if it is long, `2 * heap offset + heap index`.
 
-    def __init__(self, arrow_type: pa.DataType) -> None:
-        super().__init__(arrow_type)
-        self._starts = np.zeros(0, np.int64)
-        self._lengths = np.zeros(0, np.uint32)
-        self._heap = np.zeros(0, np.uint8)
-        self._heap_end = 0
-        self._garbage_size = 0
+    Long values are appended to the current heap. When half of it is garbage, the other heap becomes current,
+    and later writes each move a share of the live values there.
+    """
+
+    def __init__(self, arrow_type: pa.DataType, records: RecordStore) -> None:
+        super().__init__(arrow_type, records)
+        self._heaps = [Arena(), Arena()]
+        self._heap_index = 0
+        self._live_size = 0
+        self._recently_added_size = 0
+        self._next_moved_slot = 0
 
     def release(self, slots: Indexes) -> None:
-        self._garbage_size += int(self._lengths.take(slots).sum())
-        self._lengths[slots] = 0
+        if self._live_size:
+            sizes = self._records.read(self.fields[:1], slots)
+            self._live_size -= int(sizes[sizes > _MAX_INLINE_SIZE].sum())
 
-    def _resize_values(self, capacity: int) -> None:
-        self._starts.resize(capacity, refcheck=False)
-        self._lengths.resize(capacity, refcheck=False)
+    def collect_garbage(self, states: NDArray[np.uint8]) -> None:
+        added_size, self._recently_added_size = self._recently_added_size, 0
+        self._live_size += added_size
+        old_index = 1 - self._heap_index
+        if old_size := self._heaps[old_index].size:
+            start = self._next_moved_slot
+            end = start + 1 + len(states) * _HEAP_COMPACTION_SPEED * added_size // old_size
+            self._move_values(start + np.flatnonzero(states[start:end]))
+            self._next_moved_slot = end
+            if end >= len(states):
+                self._heaps[old_index] = Arena()
+            return
+        # Compaction visits every slot, so a small heap must have garbage in proportion to them too.
+        garbage_size = self._heaps[self._heap_index].size - self._live_size
+        if garbage_size > max(self._live_size, len(states), _MIN_GARBAGE_SIZE):
+            self._heap_index, self._next_moved_slot = old_index, 0
 
-    def _write_values(self, slots: Indexes, array: pa.Array) -> None:
+    def _move_values(self, slots: Indexes) -> None:
+        words = self._records.read(self.fields[:2], slots)
+        if len(rows := self._find_heap_rows(words, 1 - self._heap_index)):
+            offsets, data = self._decode_values(words.take(rows, axis=1))
+            offsets.flags.writeable = data.flags.writeable = False
+            self._records.write(self.fields[:2], slots[rows], self._store_values(offsets, data, 2, offsets[-1]))
+
+    def _encode_values(self, array: pa.Array) -> Words:
         offsets, data = get_offsets_and_data(array)
-        size = int(offsets[-1] - offsets[0])
-        if self._heap_end + size > len(self._heap):
-            # Compaction visits every slot, so a small heap must have garbage in proportion to them too.
-            if self._garbage_size > max(self._heap_end // 2, self._capacity):
-                self._compact_heap()
-            self._heap.resize((self._heap_end + size) * 5 // 4, refcheck=False)
-        self._heap[self._heap_end : self._heap_end + size] = data[offsets[0] : offsets[-1]]
-        self._starts[slots] = offsets[:-1] + (self._heap_end - offsets[0])
-        self._lengths[slots] = np.diff(offsets)
-        self._heap_end += size
+        inline_size, heap_size = _measure_strings(offsets)
+        field_count = max(2, 1 + (inline_size + 7) // 8, self._value_field_count)
+        words = self._store_values(offsets, data, field_count, heap_size)
+        self._recently_added_size += heap_size
+        return words
 
-    def _read_buffers(self, slots: Indexes) -> list[np.ndarray]:
-        offsets = np.zeros(len(slots) + 1, np.int64)
-        np.cumsum(self._lengths.take(slots), out=offsets[1:])
-        return [offsets, _gather_strings(self._heap, self._starts.take(slots), offsets)]
+    def _store_values(self, offsets: np.ndarray, data: np.ndarray, field_count: int, heap_size: int) -> Words:
+        heap = self._heaps[self._heap_index]
+        location = 2 * heap.allocate(int(heap_size)) + self._heap_index if heap_size else 0
+        words = np.zeros((field_count, len(offsets) - 1), np.int64)
+        _encode_strings(offsets, data, heap.data, location, words)
+        return words
 
-    def _compact_heap(self) -> None:
-        offsets, data = self._read_buffers(np.arange(self._capacity))
-        self._starts[:] = offsets[:-1]
-        self._heap, self._heap_end, self._garbage_size = data.copy(), len(data), 0
+    def _decode_values(self, words: Words) -> list[np.ndarray]:
+        def find_ranges(rows: Indexes) -> tuple[Indexes, Indexes]:
+            starts = words[1, rows] >> 1
+            return starts, starts + words[0, rows] + 8
+
+        for index, heap in enumerate(self._heaps):
+            if heap.size:
+                heap.prefetch(self._find_heap_rows(words, index), find_ranges)
+        offsets = np.empty(words.shape[1] + 1, np.int64)
+        data = np.empty(words[0].sum() + _MAX_INLINE_SIZE, np.uint8)
+        _decode_strings(words, (self._heaps[0].data, self._heaps[1].data), offsets, data)
+        return [offsets, data[:-_MAX_INLINE_SIZE]]
+
+    @staticmethod
+    def _find_heap_rows(words: Words, heap_index: int) -> Indexes:
+        return np.flatnonzero((words[0] > _MAX_INLINE_SIZE) & (words[1] & 1 == heap_index))
 
 
-def create_column_store(arrow_type: pa.DataType) -> ColumnStore:
-    return _VariableWidthStore(arrow_type) if is_variable_width(arrow_type) else _FixedWidthStore(arrow_type)
+def create_column_store(arrow_type: pa.DataType, records: RecordStore) -> ColumnStore:
+    return (_VariableWidthStore if is_variable_width(arrow_type) else _FixedWidthStore)(arrow_type, records)

@@ -1,168 +1,247 @@
-"""A multimap from 64-bit hashes to row slots.
+"""A multimap from hashes to row slots, as a log-structured merge tree of immutable sorted runs.
 
-A linear-probing table has one bucket per distinct hash, which points to a doubly linked list of slots.
-Adding or removing a slot is O(1) even under a key with millions of rows, and such a key does not slow
-down lookups of other keys.
+An entry is one word: 31 bits of the hash, then the slot. A hash table would dirty a random page for every
+change, which the kernel must write back. Runs are written once and sequentially, and the slots of a key with
+millions of rows are adjacent.
+
+Nothing is removed. A probe skips the entries whose slot has state 0, and a merge drops them. So a slot
+must keep state 0 until a purge that started after its removal has finished. A background merge may read an
+outdated state, but then it only keeps an entry that it could have dropped.
 """
+
+import functools
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from crossfeed.columnar.arrays import Indexes
+from crossfeed.columnar.arena import Arena, read_ahead
+from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.columnar.hashing import Hashes
+from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line
 
-_NONE = -1
-_MAX_LOAD_FACTOR = 0.6
+States = NDArray[np.uint8]
 
-
-@numba.njit(cache=True, nogil=True)
-def _find_bucket(bucket_hashes: np.ndarray, heads: np.ndarray, row_hash: np.uint64) -> int:
-    """Return the bucket that holds `row_hash`, or the empty bucket where it belongs."""
-    mask = len(heads) - 1
-    bucket = int(np.int64(row_hash)) & mask
-    while heads[bucket] != _NONE and bucket_hashes[bucket] != row_hash:
-        bucket = (bucket + 1) & mask
-    return bucket
-
-
-@numba.njit(cache=True, nogil=True)
-def _rehash(old_hashes: np.ndarray, old_heads: np.ndarray, hashes: np.ndarray, heads: np.ndarray) -> None:
-    for old_bucket in range(len(old_heads)):
-        if old_heads[old_bucket] != _NONE:
-            bucket = _find_bucket(hashes, heads, old_hashes[old_bucket])
-            hashes[bucket], heads[bucket] = old_hashes[old_bucket], old_heads[old_bucket]
+_HASH_BITS = 31
+_HASH_MASK = (1 << _HASH_BITS) - 1
+_LOW_HALF = (1 << 32) - 1
+_SENTINEL = (1 << 63) - 1
+_ENTRIES_PER_BUCKET = 4
+_SCAN_LENGTH = 8  # The entries that a search compares without a branch. As many sentinels end a run.
+_BATCH_SIZE = 64
+_SIZE_RATIO = 8
+_MIN_RUN_LENGTH = 1024
+_MIN_BACKGROUND_LENGTH = 1 << 20
+_MERGE_EXECUTOR = ThreadPoolExecutor(1, "index-merge")
 
 
 @numba.njit(cache=True, nogil=True)
-def _link_slots(
-    bucket_hashes: np.ndarray,
-    heads: np.ndarray,
-    links: np.ndarray,
-    hashes: np.ndarray,
-    slots: np.ndarray,
-    free_count: int,
-) -> tuple[int, int]:
-    """Link slots until `free_count` buckets are used up. Return the counts of slots and of buckets."""
-    added_bucket_count = 0
-    for row in range(len(slots)):
-        if added_bucket_count == free_count:
-            return row, added_bucket_count
-        slot = slots[row]
-        bucket = _find_bucket(bucket_hashes, heads, hashes[row])
-        head = heads[bucket]
-        links[2 * slot], links[2 * slot + 1] = head, _NONE
-        if head == _NONE:
-            bucket_hashes[bucket] = hashes[row]
-            added_bucket_count += 1
-        else:
-            links[2 * head + 1] = slot
-        heads[bucket] = slot
-    return len(slots), added_bucket_count
-
-
-@numba.njit(cache=True, nogil=True)
-def _unlink_slots(
-    bucket_hashes: np.ndarray, heads: np.ndarray, links: np.ndarray, hashes: np.ndarray, slots: np.ndarray
+def _merge_entries(
+    left: np.ndarray, right: np.ndarray, states: np.ndarray, entries: np.ndarray, bucket_starts: np.ndarray
 ) -> int:
-    mask = len(heads) - 1
-    removed_bucket_count = 0
-    for row in range(len(slots)):
-        following, preceding = links[2 * slots[row]], links[2 * slots[row] + 1]
-        if following != _NONE:
-            links[2 * following + 1] = preceding
-        if preceding != _NONE:
-            links[2 * preceding] = following
-            continue
-        gap = _find_bucket(bucket_hashes, heads, hashes[row])
-        heads[gap] = following
-        if following != _NONE:
-            continue
-        removed_bucket_count += 1
-        # Backward-shift deletion: move up each later bucket whose probe sequence crosses the gap.
-        bucket = (gap + 1) & mask
-        while heads[bucket] != _NONE:
-            if (bucket - np.int64(bucket_hashes[bucket])) & mask >= (bucket - gap) & mask:
-                bucket_hashes[gap], heads[gap] = bucket_hashes[bucket], heads[bucket]
-                heads[bucket] = _NONE
-                gap = bucket
-            bucket = (bucket + 1) & mask
-    return removed_bucket_count
+    """Merge the live entries of two sorted arrays that end in sentinels, and return their number."""
+    left_address, right_address = get_address(left), get_address(right)
+    count, bucket_count = 0, len(bucket_starts) - 1
+    total = len(entries) - _SCAN_LENGTH
+    left_end = right_end = output_end = 0
+    for start in range(0, total, 256):
+        left_end = read_ahead(left, left_address, left_end)
+        right_end = read_ahead(right, right_address, right_end)
+        output_end = read_ahead(entries, get_address(entries) + 8 * count, output_end)
+        batch = entries[count : count + min(256, total - start)]
+        for index in range(len(batch)):
+            left_entry, right_entry = load_word(left_address), load_word(right_address)
+            left_step = (left_entry - right_entry) >> 63 & 8
+            left_address += left_step
+            right_address += 8 - left_step
+            batch[index] = min(left_entry, right_entry)
+            prefetch_line(get_address(states) + (batch[index] & _LOW_HALF))
+        for index in range(len(batch)):
+            entry = entries[np.uint64(count)] = batch[index]
+            count += states[entry & _LOW_HALF] != 0
+            bucket_starts[np.uint64(((entry >> 32) * bucket_count >> _HASH_BITS) + 1)] = count
+    end = 0
+    for bucket in range(bucket_count + 1):
+        end = bucket_starts[bucket] = max(end, bucket_starts[bucket])
+    return count
 
 
 @numba.njit(cache=True, nogil=True)
-def _find_heads(bucket_hashes: np.ndarray, heads: np.ndarray, hashes: np.ndarray) -> np.ndarray:
-    found = np.empty(len(hashes), np.int64)
+def _find_first_entries(run: np.ndarray, hashes: np.ndarray, states: np.ndarray, found: np.ndarray) -> None:
+    """Set `found` to the address of the first entry at or above each hash. Each pass prefetches the next."""
+    entries, bucket_starts, bucket_count = run[0], run[1], run[2]
     for row in range(len(hashes)):
-        found[row] = heads[_find_bucket(bucket_hashes, heads, hashes[row])]
-    return found
+        found[row] = bucket_starts + 4 * (hashes[row] * bucket_count >> _HASH_BITS)
+        prefetch_line(found[row])
+    for row in range(len(hashes)):
+        found[row] = load_word(found[row])
+        prefetch_line(entries + 8 * (found[row] & _LOW_HALF))
+        prefetch_line(entries + 8 * ((found[row] & _LOW_HALF) + _SCAN_LENGTH))
+    for row in range(len(hashes)):
+        start, end, target = found[row] & _LOW_HALF, found[row] >> 32, hashes[row] << 32
+        while end - start > _SCAN_LENGTH:
+            middle = (start + end) >> 1
+            start, end = (middle, end) if load_word(entries + 8 * middle) < target else (start, middle)
+        smaller_count = 0
+        for index in range(_SCAN_LENGTH):
+            smaller_count += load_word(entries + 8 * (start + index)) < target
+        found[row] = entries + 8 * (start + smaller_count)
+        entry = load_word(found[row])
+        prefetch_line(get_address(states) + (entry - target) * (entry - target < _LOW_HALF))
 
 
 @numba.njit(cache=True, nogil=True)
 def _collect_slots(
-    links: np.ndarray,
-    first_slots: np.ndarray,
+    runs: np.ndarray,
+    hashes: np.ndarray,
     states: np.ndarray,
     accepted_states: np.ndarray,
     limit: int,
-    rows: np.ndarray,
-    slots: np.ndarray,
+    max_dead_count: int,
+    found: np.ndarray,
+    matches: np.ndarray,
 ) -> int:
-    """Fill `rows` and `slots` as far as they reach, and return the total number of matches."""
-    total = 0
-    for row in range(len(first_slots)):
-        slot, end = first_slots[row], total + limit
-        while slot != _NONE and total < end:
-            if accepted_states[states[slot]]:
-                if total < len(rows):
-                    rows[total], slots[total] = row, slot
-                total += 1
-            slot = links[2 * slot]
+    """Fill `matches` with rows and slots as far as it reaches, and return the total number of matches.
+
+    Returns -1 after skipping more than `max_dead_count` entries of removed slots.
+    """
+    total = dead_count = 0
+    for start in range(0, len(hashes), _BATCH_SIZE):
+        batch = hashes[start : start + _BATCH_SIZE]
+        for run in range(len(runs)):
+            _find_first_entries(runs[run], batch, states, found[run])
+        for row in range(len(batch)):
+            end, target = total + limit, batch[row] << 32
+            for run in range(len(runs)):
+                address = found[run, row]
+                while load_word(address) - target < _LOW_HALF and total < end:
+                    slot = load_word(address) & _LOW_HALF
+                    if accepted_states[states[slot]]:
+                        if total < matches.shape[1]:
+                            matches[0, total], matches[1, total] = start + row, slot
+                        total += 1
+                    else:
+                        dead_count += states[slot] == 0
+                    address += 8
+            if dead_count > max_dead_count:
+                return -1
     return total
 
 
+class _Run:
+    """The merged live entries of `left` and `right`, with a directory of equal ranges of hashes."""
+
+    def __init__(self, left: np.ndarray, right: np.ndarray, states: States) -> None:
+        capacity = len(left) + len(right) - _SCAN_LENGTH
+        self._arena = Arena()
+        self._arena.allocate(8 * capacity)
+        entries = self._arena.data[: 8 * capacity].view(np.int64)
+        self._bucket_count = capacity // _ENTRIES_PER_BUCKET
+        self._bucket_starts = np.zeros(self._bucket_count + 1, np.int32)
+        self.length = _merge_entries(left, right, states, entries, self._bucket_starts)
+        self.entries = entries[: self.length + _SCAN_LENGTH]
+        self.entries[self.length :] = _SENTINEL
+        self._arena.release(self.entries.nbytes, entries.nbytes - self.entries.nbytes)
+        self.descriptor = (entries.ctypes.data, self._bucket_starts.ctypes.data, self._bucket_count)
+
+    def prefetch(self, hashes: Indexes) -> None:
+        self._arena.prefetch(hashes, self._find_ranges)
+
+    def _find_ranges(self, hashes: Indexes) -> tuple[Indexes, Indexes]:
+        buckets = hashes * self._bucket_count >> _HASH_BITS
+        entry_size = np.int64(8)
+        ends = self._bucket_starts[1:][buckets] * entry_size + 8 * _SCAN_LENGTH
+        return self._bucket_starts[buckets] * entry_size, ends
+
+
+_NO_ENTRIES = np.full(_SCAN_LENGTH, _SENTINEL)
+
+
+def _merge_runs(runs: Sequence[_Run], entries: np.ndarray, states: States) -> _Run:
+    """Merge sorted `entries` and `runs`, from the last and smallest run to the first."""
+    first = _Run(runs[-1].entries if runs else _NO_ENTRIES, entries, states)
+    return functools.reduce(lambda merged, run: _Run(run.entries, merged.entries, states), runs[-2::-1], first)
+
+
+def _truncate_hashes(hashes: Hashes) -> Indexes:
+    return hashes.view(np.int64) & _HASH_MASK
+
+
 class HashIndex:
-    """Maps hashes to slots. The caller supplies a slot's hash both when adding and when removing it."""
+    """Maps hashes to slots. A probe may also return slots of other hashes. An error loses no entry."""
 
     def __init__(self) -> None:
-        self._bucket_hashes = np.zeros(16, np.uint64)
-        self._heads = np.full(16, _NONE, np.int32)
-        self._used_bucket_count = 0
-        # The following slot at `2 * slot`, and the preceding one at `2 * slot + 1`.
-        self._links = np.empty(0, np.int32)
+        self._runs: list[_Run] = []  # Oldest and largest first.
+        self._descriptors = np.empty((0, 3), np.int64)
+        self._merge: Future[_Run] | None = None
+        self._merged_runs = slice(0, 0)
+        self._is_merge_purging = False
+        self.is_purging = False
 
-    def resize(self, slot_capacity: int) -> None:
-        self._links.resize(2 * slot_capacity, refcheck=False)
+    def add(self, hashes: Hashes, slots: Indexes, states: States) -> None:
+        """Add `slots`, whose `states` are already set."""
+        entries = np.concatenate([_truncate_hashes(hashes) << 32 | slots, _NO_ENTRIES])
+        entries.sort()
+        start, length = len(self._runs), len(slots)
+        while start > self._merged_runs.stop and (
+            self._runs[start - 1].length < max(_SIZE_RATIO * length, _MIN_RUN_LENGTH)
+        ):
+            start -= 1
+            length += self._runs[start].length
+        if length < _MIN_BACKGROUND_LENGTH or self._merge or start == len(self._runs):
+            self._replace_runs(slice(start, None), _merge_runs(self._runs[start:], entries, states))
+        else:
+            self._replace_runs(slice(len(self._runs), None), _merge_runs([], entries, states))
+            self._start_merge(start, states)
 
-    def add(self, hashes: Hashes, slots: Indexes) -> None:
-        while len(slots):
-            free_count = int(len(self._heads) * _MAX_LOAD_FACTOR) - self._used_bucket_count
-            slot_count, bucket_count = _link_slots(
-                self._bucket_hashes, self._heads, self._links, hashes, slots, free_count
-            )
-            self._used_bucket_count += bucket_count
-            hashes, slots = hashes[slot_count:], slots[slot_count:]
-            if len(slots):
-                self._grow_buckets()
+    def request_purge(self) -> None:
+        """Set `is_purging` until `advance_merges` has dropped the entries of the slots now in state 0."""
+        self.is_purging, self._is_merge_purging = True, False
 
-    def remove(self, hashes: Hashes, slots: Indexes) -> None:
-        self._used_bucket_count -= _unlink_slots(self._bucket_hashes, self._heads, self._links, hashes, slots)
+    def advance_merges(self, states: States) -> None:
+        """Use the result of a finished background merge, and start a requested purge."""
+        if self._merge and self._merge.done():
+            merge, merged_runs = self._merge, self._merged_runs
+            self._merge, self._merged_runs = None, slice(0, 0)
+            self._replace_runs(merged_runs, merge.result())
+            self.is_purging &= not self._is_merge_purging
+        if self.is_purging and not self._merge:
+            if self._count_entries() < _MIN_BACKGROUND_LENGTH:
+                self._purge_now(states)
+            else:
+                self._start_merge(0, states)
 
-    def probe(
-        self, hashes: Hashes, states: NDArray[np.uint8], accepted_states: NDArray[np.bool_], limit: int
-    ) -> tuple[Indexes, Indexes]:
-        """Return `(rows, slots)`: for each of `hashes`, up to `limit` slots whose state is accepted."""
-        first_slots = _find_heads(self._bucket_hashes, self._heads, hashes)
-        capacity = len(hashes) * 2
+    def probe(self, hashes: Hashes, states: States, accepted_states: Mask, limit: int) -> tuple[Indexes, Indexes]:
+        """Return `(rows, slots)`: for each of `hashes` in order, up to `limit` slots in an accepted state."""
+        truncated = _truncate_hashes(hashes)
+        for run in self._runs:
+            run.prefetch(truncated)
+        capacity, max_dead_count = 2 * len(hashes), self._count_entries() + 16 * len(hashes)
         while True:
-            rows, slots = np.empty(capacity, np.int64), np.empty(capacity, np.int64)
-            total = _collect_slots(self._links, first_slots, states, accepted_states, limit, rows, slots)
-            if total <= capacity:
-                return rows[:total], slots[:total]
-            capacity = total
+            found, matches = np.empty((len(self._runs), _BATCH_SIZE), np.int64), np.empty((2, capacity), np.int64)
+            total = _collect_slots(
+                self._descriptors, truncated, states, accepted_states, limit, max_dead_count, found, matches
+            )
+            if total < 0:
+                self._purge_now(states)
+            elif total <= capacity:
+                return matches[0, :total], matches[1, :total]
+            capacity = max(capacity, total)
 
-    def _grow_buckets(self) -> None:
-        bucket_count = 2 * len(self._heads)
-        hashes, heads = np.zeros(bucket_count, np.uint64), np.full(bucket_count, _NONE, np.int32)
-        _rehash(self._bucket_hashes, self._heads, hashes, heads)
-        self._bucket_hashes, self._heads = hashes, heads
+    def _count_entries(self) -> int:
+        return sum(run.length for run in self._runs)
+
+    def _purge_now(self, states: States) -> None:
+        self._replace_runs(slice(None), _merge_runs(self._runs, _NO_ENTRIES, states))
+        self._merge, self._merged_runs, self.is_purging = None, slice(0, 0), False
+
+    def _start_merge(self, start: int, states: States) -> None:
+        self._merge = _MERGE_EXECUTOR.submit(_merge_runs, self._runs[start:-1], self._runs[-1].entries, states)
+        self._merged_runs, self._is_merge_purging = slice(start, len(self._runs)), start == 0
+
+    def _replace_runs(self, replaced: slice, run: _Run) -> None:
+        runs = self._runs.copy()
+        runs[replaced] = [run]
+        self._descriptors, self._runs = np.array([item.descriptor for item in runs]), runs

@@ -17,6 +17,7 @@ from crossfeed.columnar.arrays import (
     is_variable_width,
     normalize_key,
 )
+from crossfeed.columnar.intrinsics import get_address, load_word, swap_bytes
 from crossfeed.model.partitions import PARTITION_BITS
 
 Hashes = NDArray[np.uint64]
@@ -43,9 +44,13 @@ def _mix_strings(hashes: np.ndarray, offsets: np.ndarray, data: np.ndarray) -> N
         end = offsets[row + 1]
         state = _mix(hashes[row], np.uint64(end - offsets[row]))
         for start in range(offsets[row], end, 8):
-            word = np.uint64(0)
-            for index in range(start, min(start + 8, end)):
-                word = (word << np.uint64(8)) | np.uint64(data[index])
+            if start + 8 <= len(data):
+                excess_bit_count = np.uint64(8 * max(start + 8 - end, 0))
+                word = swap_bytes(load_word(get_address(data) + start)) >> excess_bit_count
+            else:
+                word = np.uint64(0)
+                for index in range(start, end):
+                    word = (word << np.uint64(8)) | np.uint64(data[index])
             state = _mix(state, word)
         hashes[row] = state
 
@@ -66,11 +71,6 @@ def hash_columns(columns: Sequence[pa.Array]) -> Hashes:
         if column.null_count:
             hashes[~get_validity(column)] = 0
     return hashes
-
-
-def is_hash_exact(key_types: Sequence[pa.DataType]) -> bool:
-    """Return whether equal hashes imply equal keys, for keys that have no NULL."""
-    return len(key_types) == 1 and not is_variable_width(key_types[0]) and key_types[0].bit_width <= 64
 
 
 def compute_partitions(columns: Sequence[pa.Array]) -> NDArray[np.uint16]:

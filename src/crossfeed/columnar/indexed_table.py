@@ -1,6 +1,7 @@
-"""An in-memory table with hash indexes, whose operations cost what they touch."""
+"""A table with hash indexes, whose operations cost what they touch."""
 
 from collections.abc import Sequence
+from itertools import accumulate
 
 import numpy as np
 import pyarrow as pa
@@ -9,11 +10,15 @@ from numpy.typing import NDArray
 from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, get_arrays, get_validity, normalize_key
 from crossfeed.columnar.column_store import create_column_store
 from crossfeed.columnar.hash_index import HashIndex
-from crossfeed.columnar.hashing import Hashes, hash_columns, is_hash_exact
+from crossfeed.columnar.hashing import Hashes, hash_columns
+from crossfeed.columnar.record_store import RecordStore
 
 NO_LIMIT = 1 << 40
 ANY_STATE = np.arange(256) > 0
 NO_SLOTS = np.empty(0, np.int64)
+
+_MAX_REMOVED_SHARE = 1 / 8
+_WRITE_BATCH_SIZE = 16_384  # Keeps the encoded fields in the CPU's cache.
 
 
 def _hash_complete_keys(keys: Sequence[pa.Array]) -> tuple[Hashes, Indexes | None]:
@@ -29,65 +34,79 @@ class IndexedTable:
     """Immutable rows in reusable slots. Each slot has a state byte, which is 0 if the slot is free.
 
     The caller gives the other states their meaning, and selects rows by state when it probes. A key that
-    has a NULL is never indexed and never matches.
+    has a NULL is never indexed and never matches. A slot whose state has been 0 must be removed, because the
+    indexes may have dropped it. An insert that fails has no effect.
+
+    Removed slots are collected until the indexes are purged of them, and then reused in ascending order. So
+    writes sweep through the records, and dirty one page for many rows.
     """
 
     def __init__(self, schema: pa.Schema) -> None:
         self.schema = schema
-        self.states = np.zeros(0, np.uint8)
-        self._columns = {field.name: create_column_store(field.type) for field in schema}
+        self.states = np.zeros(1, np.uint8)  # The last slot stays free, so that slot -1 has state 0.
+        self._records = RecordStore()
+        self._columns = {field.name: create_column_store(field.type, self._records) for field in schema}
         self._indexes: dict[tuple[str, ...], HashIndex] = {}
         self._slot_count = 0
-        self._free_slots = np.empty(0, np.int64)
-        self._free_count = 0
-        self._resize(1)
+        self._removed_count = 0
+        self._purged_slots = self._free_slots = np.empty(0, np.int32)
 
     def create_index(self, key_names: tuple[str, ...]) -> HashIndex:
         """Return the index on `key_names`, building it if it does not exist."""
         if key_names not in self._indexes:
-            index = self._indexes[key_names] = HashIndex()
-            index.resize(len(self.states))
-            slots = np.flatnonzero(self.states)
-            index.add(*self._hash_slots(self.read_columns(key_names, slots), slots))
+            index, slots = HashIndex(), np.flatnonzero(self.states)
+            self._add_to_index(index, self.read_columns(key_names, slots), slots)
+            self._indexes[key_names] = index
         return self._indexes[key_names]
 
     def drop_index(self, key_names: tuple[str, ...]) -> None:
         self._indexes.pop(key_names, None)
 
     def insert(self, rows: pa.Table, state: int) -> Indexes:
-        """Store `rows`, and return their slots."""
+        """Store `rows`, and return their slots. May replace `states` by a longer array."""
         if rows.num_rows == 0:
             return NO_SLOTS
+        self._collect_garbage()
         slots = self._allocate_slots(rows.num_rows)
-        self.states[slots] = state
-        arrays = dict(zip(self._columns, get_arrays(rows, list(self._columns)), strict=True))
-        for name, column in self._columns.items():
-            column.write(slots, arrays[name])
-        for key_names, index in self._indexes.items():
-            index.add(*self._hash_slots([arrays[name] for name in key_names], slots))
+        try:
+            arrays = dict(zip(self._columns, get_arrays(rows, list(self._columns)), strict=True))
+            for start in range(0, len(slots), _WRITE_BATCH_SIZE):
+                batch = [array.slice(start, _WRITE_BATCH_SIZE) for array in arrays.values()]
+                self._write_records(batch, slots[start : start + _WRITE_BATCH_SIZE])
+            self.states[slots] = state
+            for key_names, index in self._indexes.items():
+                self._add_to_index(index, [arrays[name] for name in key_names], slots)
+        except Exception:
+            self.states[slots] = 0
+            self._removed_count += len(slots)
+            raise
         return slots
 
     def remove(self, slots: Indexes) -> None:
         """Free the distinct, occupied `slots`."""
         if len(slots) == 0:
             return
-        for key_names, index in self._indexes.items():
-            index.remove(*self._hash_slots(self.read_columns(key_names, slots), slots))
         for column in self._columns.values():
             column.release(slots)
         self.states[slots] = 0
-        end = self._free_count + len(slots)
-        if end > len(self._free_slots):
-            self._free_slots.resize(end * 5 // 4, refcheck=False)
-        self._free_slots[self._free_count : end] = slots
-        self._free_count = end
+        self._removed_count += len(slots)
 
     def read_column(self, name: str, slots: Indexes) -> pa.Array:
         """Return the values in `slots`, with NULL for slot -1."""
-        return self._columns[name].read(slots)
+        column = self._columns[name]
+        return column.decode(self._records.read(column.fields, slots), slots)
 
     def read_columns(self, names: Sequence[str], slots: Indexes) -> list[pa.Array]:
-        return [self.read_column(name, slots) for name in names]
+        """Like `read_column` for each of `names`, but visits each record once."""
+        if len(names) <= 1:
+            return [self.read_column(name, slots) for name in names]
+        columns = [self._columns[name] for name in names]
+        words = self._records.read(np.concatenate([column.fields for column in columns]), slots)
+        ends = accumulate(len(column.fields) for column in columns)
+        return [
+            column.decode(words[end - len(column.fields) : end], slots)
+            for column, end in zip(columns, ends, strict=True)
+        ]
 
     def read_rows(self, names: Sequence[str], slots: Indexes) -> pa.Table:
         return pa.table(self.read_columns(names, slots), names=list(names))
@@ -117,31 +136,47 @@ class IndexedTable:
     ) -> Mask:
         """Return which results of `find_candidates` are not hash collisions."""
         is_match = np.ones(len(rows), np.bool_)
-        if len(rows) and not is_hash_exact([key.type for key in keys]):
-            for name, key in zip(key_names, keys, strict=True):
-                stored = normalize_key(self.read_column(name, slots))
-                is_match &= compare_arrays(normalize_key(key).take(rows), stored)
+        if len(rows):
+            for key, stored in zip(keys, self.read_columns(key_names, slots), strict=True):
+                is_match &= compare_arrays(normalize_key(key), normalize_key(stored), rows)
         return is_match
 
-    @staticmethod
-    def _hash_slots(keys: Sequence[pa.Array], slots: Indexes) -> tuple[Hashes, Indexes]:
+    def _write_records(self, arrays: Sequence[pa.Array], slots: Indexes) -> None:
+        columns = self._columns.values()
+        parts = [column.encode(array) for column, array in zip(columns, arrays, strict=True)]
+        fields = np.concatenate([column.fields for column in columns])
+        words = np.concatenate(parts, out=np.empty((len(fields), len(slots)), np.int64))
+        self._records.write(fields, slots, words)
+
+    def _add_to_index(self, index: HashIndex, keys: Sequence[pa.Array], slots: Indexes) -> None:
         hashes, rows = _hash_complete_keys(keys)
-        return hashes, slots if rows is None else slots[rows]
+        if len(hashes):
+            index.add(hashes, slots if rows is None else slots[rows], self.states)
+
+    def _collect_garbage(self) -> None:
+        for column in self._columns.values():
+            column.collect_garbage(self.states)
+        if self._removed_count > self._slot_count * _MAX_REMOVED_SHARE and len(self._purged_slots) == 0:
+            is_removed = self.states[: self._slot_count] == 0
+            is_removed[self._free_slots] = False
+            self._purged_slots, self._removed_count = np.flatnonzero(is_removed).astype(np.int32), 0
+            for index in self._indexes.values():
+                index.request_purge()
+        for index in self._indexes.values():
+            index.advance_merges(self.states)
+        if len(self._purged_slots) and not any(index.is_purging for index in self._indexes.values()):
+            self._free_slots = np.concatenate([self._free_slots, self._purged_slots])
+            self._purged_slots = np.empty(0, np.int32)
 
     def _allocate_slots(self, count: int) -> Indexes:
-        reused_count = min(count, self._free_count)
-        self._free_count -= reused_count
-        reused = self._free_slots[self._free_count : self._free_count + reused_count]
-        start, self._slot_count = self._slot_count, self._slot_count + count - reused_count
-        if self._slot_count >= len(self.states):
-            self._resize(self._slot_count * 5 // 4 + 1)
-        return np.concatenate([reused, np.arange(start, self._slot_count)])
-
-    def _resize(self, capacity: int) -> None:
-        if capacity >= 1 << 31:
-            raise MemoryError("a worker holds more than 1.7 billion rows of one table; add workers")
-        self.states.resize(capacity, refcheck=False)
-        for column in self._columns.values():
-            column.resize(capacity)
-        for index in self._indexes.values():
-            index.resize(capacity)
+        reused = self._free_slots[:count]
+        start, end = self._slot_count, self._slot_count + count - len(reused)
+        if end >= len(self.states):
+            if (capacity := end * 5 // 4 + 1) >= 1 << 31:
+                raise MemoryError("a worker holds more than 1.7 billion rows of one table; add workers")
+            # A background merge may be reading the old array, so it cannot be resized in place.
+            states = np.zeros(capacity, np.uint8)
+            states[:start] = self.states[:start]
+            self.states = states
+        self._slot_count, self._free_slots = end, self._free_slots[count:]
+        return np.concatenate([reused, np.arange(start, end)])
