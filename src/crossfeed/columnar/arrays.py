@@ -35,7 +35,7 @@ def get_value_dtype(arrow_type: pa.DataType) -> np.dtype:
     return np.dtype("V16" if arrow_type.byte_width == 16 else f"u{arrow_type.byte_width}")
 
 
-def _view_buffer(buffer: pa.Buffer | None, dtype: np.dtype, offset: int, length: int) -> np.ndarray:
+def view_buffer(buffer: pa.Buffer | None, dtype: np.dtype, offset: int, length: int) -> np.ndarray:
     values = np.frombuffer(buffer or b"", dtype, length, offset * dtype.itemsize)
     # Numba compiles a kernel once per writability of each argument, so all views are read-only.
     values.flags.writeable = False
@@ -46,15 +46,15 @@ def get_values(array: pa.Array) -> np.ndarray:
     """Return the bits of a fixed-width array's values. The value of a NULL is arbitrary."""
     if pa.types.is_boolean(array.type):
         return array.fill_null(False).to_numpy(zero_copy_only=False)
-    return _view_buffer(array.buffers()[1], get_value_dtype(array.type), array.offset, len(array))
+    return view_buffer(array.buffers()[1], get_value_dtype(array.type), array.offset, len(array))
 
 
 def get_offsets_and_data(array: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
     """Return the `len(array) + 1` offsets and the bytes of a non-empty variable-width array."""
     _, offsets, data = array.buffers()
     return (
-        _view_buffer(offsets, np.dtype(np.int64), array.offset, len(array) + 1),
-        _view_buffer(data, np.dtype(np.uint8), 0, data.size if data else 0),
+        view_buffer(offsets, np.dtype(np.int64), array.offset, len(array) + 1),
+        view_buffer(data, np.dtype(np.uint8), 0, data.size if data else 0),
     )
 
 

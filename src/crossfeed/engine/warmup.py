@@ -6,6 +6,7 @@ from crossfeed.columnar.arrays import get_arrays
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
 from crossfeed.model.changes import Changes
+from crossfeed.storage.encoding import compress_table, decompress_table
 
 
 def compile_kernels() -> None:
@@ -16,3 +17,4 @@ def compile_kernels() -> None:
     table.insert(rows, 1)
     table.remove(table.probe(key_names, get_arrays(rows, key_names), ANY_STATE)[1])
     collapse_changes(Changes.from_rows(rows), ["text"])
+    decompress_table(compress_table(rows))

@@ -7,6 +7,7 @@ from typing import TypeVar
 import msgspec
 import pyarrow as pa
 
+from crossfeed.columnar.byte_planes import join_planes, split_planes
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.object_store import ObjectStore
 
@@ -41,14 +42,15 @@ def deserialize_table(data: bytes | pa.Buffer) -> pa.Table:
 
 
 def compress_table(table: pa.Table) -> bytes:
-    """Return the size of the Arrow IPC stream of `table`, then that stream as a zstd frame."""
-    stream = serialize_table(table.combine_chunks())
-    return _TABLE_PREFIX.pack(stream.size) + _CODEC.compress(stream, asbytes=True)
+    """Return the size of the byte planes of the Arrow IPC stream of `table`, then those as a zstd frame."""
+    planes = split_planes(serialize_table(table.combine_chunks()))
+    return _TABLE_PREFIX.pack(planes.size) + _CODEC.compress(planes, asbytes=True)
 
 
 def decompress_table(data: bytes) -> pa.Table:
-    [stream_size] = _TABLE_PREFIX.unpack_from(data)
-    return deserialize_table(_CODEC.decompress(memoryview(data)[_TABLE_PREFIX.size :], stream_size))
+    [planes_size] = _TABLE_PREFIX.unpack_from(data)
+    planes = _CODEC.decompress(memoryview(data)[_TABLE_PREFIX.size :], planes_size)
+    return deserialize_table(join_planes(planes))
 
 
 class ObjectBuilder:
