@@ -91,10 +91,14 @@ DEFINITIONS: dict[str, tuple[str, dict[str, Table]]] = {
         JOIN db.invoices i USING (invoice_id) JOIN db.accounts a USING (account_id)""",
         {
             "lines": Table(
-                1, 0.6, "n AS line_id, uniform(n, 1, {rows} * 0.7) AS invoice_id, uniform(v, 2, 99) AS quantity"
+                1,
+                0.6,
+                "n AS line_id, uniform(n, 1, {rows} * 0.7) AS invoice_id, uniform(v, 2, 99) AS quantity",
             ),
             "invoices": Table(
-                0.7, 0.3, "n AS invoice_id, uniform(n, 3, {rows} / 2) AS account_id, uniform(v, 4, 1e6) AS total"
+                0.7,
+                0.3,
+                "n AS invoice_id, uniform(n, 3, {rows} / 2) AS account_id, uniform(v, 4, 1e6) AS total",
             ),
             "accounts": Table(0.5, 0.1, "n AS account_id, uniform(v, 5, 1e8) AS balance"),
         },
@@ -126,7 +130,8 @@ DEFINITIONS: dict[str, tuple[str, dict[str, Table]]] = {
         },
     ),
     "computed": (
-        """SELECT o.order_id, round(o.amount * 1.19, 2) AS gross, upper(t.tier) || '-' || o.customer_id AS tag,
+        """SELECT o.order_id, round(o.amount * 1.19, 2) AS gross,
+        upper(t.tier) || '-' || o.customer_id AS tag,
         CASE WHEN o.amount > 5000 THEN 'large' ELSE 'small' END AS size
         FROM db.orders o LEFT JOIN db.tiers t ON t.customer_id = o.customer_id AND o.amount > 100
         WHERE o.amount > 10""",

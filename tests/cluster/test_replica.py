@@ -8,6 +8,7 @@ from crossfeed.cluster.worker.replica import Replica
 from crossfeed.columnar.hash_index import HashIndex
 from crossfeed.engine.dataflow import Step
 from crossfeed.model.changes import Changes
+from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.schema import TableDescription
 from crossfeed.planner.planner import plan_view
@@ -15,6 +16,7 @@ from crossfeed.storage.layers import LayerFold
 from crossfeed.storage.manifest import Manifest, ManifestRef
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.segments import read_segment, write_segment
+from tests.columnar.cache_files import limit_file_size, use_cache_files
 from tests.planner.catalog import build_table
 
 TABLE = build_table("db.items", "id BIGINT; value BIGINT").schema
@@ -93,3 +95,14 @@ def test_error_in_the_middle_of_an_insert_leaves_no_row(tmp_path, monkeypatch):
     driver.run_version(replica, [{1: 1, 2: 1}])
     driver.run_version(replica, [{1: 2, 2: 2}])
     assert driver.read_view() == [(1, 2), (2, 2)]
+
+
+def test_version_succeeds_once_the_cache_has_disk_space_again(tmp_path):
+    driver = Driver(tmp_path)
+    replica = driver.create_replica()
+    with use_cache_files(tmp_path):
+        driver.run_version(replica, [{1: 0, 2: 0}])
+        with limit_file_size(1 << 20), pytest.raises(TransientError, match="cannot extend a cache file"):
+            driver.run_version(replica, [{1: 1, 3: 1}])
+        driver.run_version(replica, [{1: 1, 3: 1}])
+    assert driver.read_view() == [(1, 1), (2, 0), (3, 1)]

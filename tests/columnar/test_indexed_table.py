@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.columnar.arrays import assign_group_ids, compare_arrays
-from crossfeed.columnar.hashing import compute_partitions, hash_columns
+from crossfeed.columnar.hashing import assign_group_ids_by_hash, compute_partitions, hash_columns
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
 
 VALUES = {
@@ -57,6 +57,7 @@ def test_keys_with_equal_hashes_do_not_match():
     keys = pa.table({"a": [1, 2], "b": np.zeros(2, np.int64) - first_hashes})
     columns = [column.combine_chunks() for column in keys.columns]
     assert len(set(hash_columns(columns))) == 1
+    assert assign_group_ids_by_hash(columns)[1] == 2
     table = IndexedTable(keys.schema)
     slots = table.insert(keys, 1)
     rows, found = table.probe(("a", "b"), columns, ANY_STATE)

@@ -4,7 +4,6 @@ The files have no name, so they vanish with their process, and nothing is ever r
 reserved by `pwrite` before the mapping touches it. So a full disk raises an error instead of SIGBUS.
 """
 
-import math
 import mmap
 import os
 import resource
@@ -28,7 +27,10 @@ _PAGE_SIZE = mmap.PAGESIZE
 _WILL_NEED = mmap.MADV_WILLNEED
 _MAX_READ_SIZE = 128 << 10  # Linux truncates a request to the device's read-ahead size, by default this.
 _READ_AHEAD_SIZE = 2 << 20
-_MIN_SAMPLE_INTERVAL = 64
+# One key in so many is checked for residency: normally, and for some accesses after a page was missing.
+_SPARSE_SAMPLE_INTERVAL, _DENSE_SAMPLE_INTERVAL = 1024, 64
+_DENSE_SAMPLE_COUNT = 64
+_MAX_UNSAMPLED_KEY_COUNT = 4096
 
 _directory: Path | None = None
 _min_file_size = 0
@@ -75,6 +77,13 @@ def read_ahead(array: np.ndarray, address: int, requested_end: int) -> int:
     return start + _MAX_READ_SIZE
 
 
+def compile_paging_kernels() -> None:
+    """Call the kernels that only an arena in a file uses."""
+    data, offsets = np.zeros(1, np.uint8), np.empty(0, np.int64)
+    _are_pages_resident(data, offsets, data)
+    _request_pages(data, offsets, offsets)
+
+
 class Arena:
     """The first `size` bytes of `data` are allocated. An allocation may replace `data`."""
 
@@ -84,6 +93,8 @@ class Arena:
         self._mapping: mmap.mmap | None = None
         self._descriptor: int | None = None
         self._reserved_size = 0
+        self._unsampled_key_count = 0
+        self._dense_samples_left = 0
 
     def allocate(self, size: int) -> int:
         """Append `size` zero bytes, and return their offset. Raises `TransientError` if the disk is full."""
@@ -113,15 +124,27 @@ class Arena:
                     mmap.MADV_REMOVE, offset + skipped_size, (size - skipped_size) & -_PAGE_SIZE
                 )
 
-    def prefetch(self, keys: np.ndarray, find_ranges: Callable[[np.ndarray], tuple[Indexes, Indexes]]) -> None:
+    def prefetch(
+        self, keys: np.ndarray, find_ranges: Callable[[np.ndarray], tuple[Indexes, Indexes]]
+    ) -> None:
         """If a sample of `keys` is not in memory, read the byte ranges of all of them concurrently.
 
         Page faults would read them one at a time, which is about 40 times slower (journal/worker-state.md).
         """
-        if self._mapping:
-            starts, _ = find_ranges(keys[:: max(_MIN_SAMPLE_INTERVAL, 2 * math.isqrt(len(keys)))])
-            if not _are_pages_resident(self.data, starts, np.zeros(1, np.uint8)):
-                _request_pages(self.data, *map(np.sort, find_ranges(keys)))
+        if not self._mapping:
+            return
+        self._unsampled_key_count += len(keys)
+        if self._dense_samples_left > 0:
+            interval = _DENSE_SAMPLE_INTERVAL
+        elif self._unsampled_key_count > _MAX_UNSAMPLED_KEY_COUNT:
+            interval = 1 + _SPARSE_SAMPLE_INTERVAL * len(keys) // self._unsampled_key_count
+        else:
+            return
+        self._unsampled_key_count = 0
+        self._dense_samples_left -= 1
+        if not _are_pages_resident(self.data, find_ranges(keys[::interval])[0], np.zeros(1, np.uint8)):
+            self._dense_samples_left = _DENSE_SAMPLE_COUNT
+            _request_pages(self.data, *map(np.sort, find_ranges(keys)))
 
     def _move_data(self, data: np.ndarray) -> None:
         data[: self.size] = self.data[: self.size]

@@ -13,6 +13,16 @@ from crossfeed.columnar.intrinsics import get_address, load_word
 Indexes = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
+# A step makes hundreds of type checks, and these ids are several times faster than `pyarrow.types`.
+_BOOLEAN_ID = pa.bool_().id
+_VARIABLE_WIDTH_IDS = {pa.large_string().id, pa.large_binary().id}
+_NARROW_INTEGER_IDS = {pa.int8().id, pa.int16().id, pa.int32().id}
+_FLOAT_IDS = {pa.float32().id, pa.float64().id}
+_DTYPES_BY_BIT_WIDTH = {
+    width: np.dtype(code)
+    for width, code in {1: "?", 8: "u1", 16: "u2", 32: "u4", 64: "u8", 128: "V16"}.items()
+}
+
 
 def get_array(table: pa.Table, name: str) -> pa.Array:
     """Return the column `name` as one contiguous array."""
@@ -25,26 +35,22 @@ def get_arrays(table: pa.Table, names: Sequence[str]) -> list[pa.Array]:
 
 
 def is_variable_width(arrow_type: pa.DataType) -> bool:
-    return pa.types.is_large_string(arrow_type) or pa.types.is_large_binary(arrow_type)
+    return arrow_type.id in _VARIABLE_WIDTH_IDS
 
 
 def get_value_dtype(arrow_type: pa.DataType) -> np.dtype:
     """Return an uninterpreted NumPy type as wide as one value of the fixed-width `arrow_type`."""
-    if pa.types.is_boolean(arrow_type):
-        return np.dtype(np.bool_)
-    return np.dtype("V16" if arrow_type.byte_width == 16 else f"u{arrow_type.byte_width}")
+    return _DTYPES_BY_BIT_WIDTH[arrow_type.bit_width]
 
 
 def view_buffer(buffer: pa.Buffer | None, dtype: np.dtype, offset: int, length: int) -> np.ndarray:
-    values = np.frombuffer(buffer or b"", dtype, length, offset * dtype.itemsize)
     # Numba compiles a kernel once per writability of each argument, so all views are read-only.
-    values.flags.writeable = False
-    return values
+    return np.frombuffer(memoryview(buffer or b"").toreadonly(), dtype, length, offset * dtype.itemsize)
 
 
 def get_values(array: pa.Array) -> np.ndarray:
     """Return the bits of a fixed-width array's values. The value of a NULL is arbitrary."""
-    if pa.types.is_boolean(array.type):
+    if array.type.id == _BOOLEAN_ID:
         return array.fill_null(False).to_numpy(zero_copy_only=False)
     return view_buffer(array.buffers()[1], get_value_dtype(array.type), array.offset, len(array))
 
@@ -65,7 +71,9 @@ def get_validity(array: pa.Array) -> Mask:
     if (bitmap := array.buffers()[0]) is None:
         return np.zeros(len(array), np.bool_)
     start, skipped_count = divmod(array.offset, 8)
-    bits = np.unpackbits(np.frombuffer(bitmap, np.uint8)[start:], count=skipped_count + len(array), bitorder="little")
+    bits = np.unpackbits(
+        np.frombuffer(bitmap, np.uint8)[start:], count=skipped_count + len(array), bitorder="little"
+    )
     return bits[skipped_count:].view(np.bool_)
 
 
@@ -80,9 +88,9 @@ def build_array(arrow_type: pa.DataType, buffers: Sequence[np.ndarray], validity
 
 def normalize_key(array: pa.Array) -> pa.Array:
     """Return `array` in a form whose bytes are equal exactly where the SQL values are equal."""
-    if pa.types.is_signed_integer(array.type):
-        return array if array.type == pa.int64() else array.cast(pa.int64())
-    if pa.types.is_floating(array.type):
+    if (type_id := array.type.id) in _NARROW_INTEGER_IDS:
+        return array.cast(pa.int64())
+    if type_id in _FLOAT_IDS:
         without_negative_zero = pc.add(array.cast(pa.float64()), 0.0)
         return pc.if_else(pc.is_nan(array), float("nan"), without_negative_zero)
     return array

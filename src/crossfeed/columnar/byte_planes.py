@@ -52,7 +52,10 @@ def _choose_headers(words: np.ndarray, headers: np.ndarray, values: np.ndarray) 
         for index in range(length - 1):
             value, difference = values[index + 1], values[index + 1] - values[index]
             low, high = min(low, value), max(high, value)
-            low_difference, high_difference = min(low_difference, difference), max(high_difference, difference)
+            low_difference, high_difference = (
+                min(low_difference, difference),
+                max(high_difference, difference),
+            )
         width, difference_width = _count_bytes(high - low), _count_bytes(high_difference - low_difference)
         if min(width, difference_width) > _PLANE_COUNT:
             headers[0, block] = _IS_UNCHANGED

@@ -6,7 +6,8 @@ import numba
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import assign_group_ids, get_arrays
+from crossfeed.columnar.arrays import get_arrays
+from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.model.changes import Changes, Operation
 
 _DELETE, _MOVE = int(Operation.DELETE), int(Operation.MOVE)
@@ -52,9 +53,13 @@ def collapse_changes(changes: Changes, primary_key: Sequence[str]) -> Changes:
     keys = changes.rows.select(primary_key)
     if changes.old_keys is not None:
         keys = pa.concat_tables([keys, changes.old_keys.select(primary_key)])
-    key_ids, key_count = assign_group_ids(get_arrays(keys, primary_key))
+    key_ids, key_count = assign_group_ids_by_hash(get_arrays(keys, primary_key))
     if key_count == len(changes) and changes.old_keys is None:
         return changes
+    if not changes.unchanged and changes.old_keys is None:
+        last_rows = np.zeros(key_count, np.int64)
+        np.maximum.at(last_rows, key_ids, np.arange(len(changes)))
+        return changes.take(last_rows)
 
     partial_names = list(changes.unchanged)
     unchanged = np.zeros((len(changes), len(partial_names)), np.bool_)

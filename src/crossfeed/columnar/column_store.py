@@ -10,11 +10,14 @@ from numpy.typing import NDArray
 from crossfeed.columnar.arena import Arena
 from crossfeed.columnar.arrays import (
     Indexes,
+    Mask,
+    compare_arrays,
     get_offsets_and_data,
     get_validity,
     get_value_dtype,
     get_values,
     is_variable_width,
+    normalize_key,
 )
 from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line, store_word
 from crossfeed.columnar.record_store import RecordStore, Words, get_byte_mask
@@ -32,7 +35,7 @@ def _build_validity(slots: np.ndarray, null_flags: np.ndarray, bitmap: np.ndarra
         word = 0
         for bit in range(min(64, len(slots) - 64 * index)):
             row = np.uint64(64 * index + bit)
-            is_valid = np.int64(slots[row] >= 0)
+            is_valid = int(slots[row] >= 0)
             if len(null_flags):
                 is_valid &= ~null_flags[0, row]
             word |= is_valid << bit
@@ -62,7 +65,9 @@ class ColumnStore(ABC):
             self._value_field_count += 1
         if array.null_count and len(self.fields) == len(words):
             self.fields = np.append(self.fields, self._records.add_field(0))
-        return words if len(self.fields) == len(words) else np.concatenate([words, ~get_validity(array)[None]])
+        return (
+            words if len(self.fields) == len(words) else np.concatenate([words, ~get_validity(array)[None]])
+        )
 
     def decode(self, words: Words, slots: Indexes) -> pa.Array:
         """Return the array whose `fields` in `slots` have the values `words`."""
@@ -73,6 +78,11 @@ class ColumnStore(ABC):
         buffers = map(pa.py_buffer, self._decode_values(words[: self._value_field_count]))
         validity = pa.py_buffer(bitmap) if null_count else None
         return pa.Array.from_buffers(self.type, len(slots), [validity, *buffers], null_count)
+
+    def match_keys(self, keys: pa.Array, rows: Indexes, slots: Indexes) -> Mask:
+        """Return where the `rows` of `keys` equal the values in `slots`. Neither may be NULL."""
+        stored = self.decode(self._records.read(self.fields, slots), slots)
+        return compare_arrays(normalize_key(keys), normalize_key(stored), rows)
 
     def release(self, slots: Indexes) -> None:  # noqa: B027
         """Note that the values in `slots` are garbage."""
@@ -91,6 +101,12 @@ class _FixedWidthStore(ColumnStore):
     def __init__(self, arrow_type: pa.DataType, records: RecordStore) -> None:
         super().__init__(arrow_type, records)
         self._dtype = get_value_dtype(arrow_type)
+        self._is_word_comparable = self._dtype.itemsize == 8 and not pa.types.is_floating(arrow_type)
+
+    def match_keys(self, keys: pa.Array, rows: Indexes, slots: Indexes) -> Mask:
+        if self._is_word_comparable and keys.type.id == self.type.id:
+            return get_values(keys).view(np.int64).take(rows) == self._records.read(self.fields[:1], slots)[0]
+        return super().match_keys(keys, rows, slots)
 
     def _encode_values(self, array: pa.Array) -> Words:
         values = get_values(array)
@@ -101,7 +117,9 @@ class _FixedWidthStore(ColumnStore):
         if self._dtype.itemsize == 8:
             return [words]
         if self._dtype.itemsize == 16:
-            return [np.stack(list(words), axis=1)]
+            pairs = np.empty(words.size, np.int64)
+            pairs[0::2], pairs[1::2] = words
+            return [pairs]
         values = words[0].astype(self._dtype)
         return [np.packbits(values, bitorder="little") if self._dtype == np.bool_ else values]
 
@@ -205,7 +223,9 @@ class _VariableWidthStore(ColumnStore):
         if len(rows := self._find_heap_rows(words, 1 - self._heap_index)):
             offsets, data = self._decode_values(words.take(rows, axis=1))
             offsets.flags.writeable = data.flags.writeable = False
-            self._records.write(self.fields[:2], slots[rows], self._store_values(offsets, data, 2, offsets[-1]))
+            self._records.write(
+                self.fields[:2], slots[rows], self._store_values(offsets, data, 2, offsets[-1])
+            )
 
     def _encode_values(self, array: pa.Array) -> Words:
         offsets, data = get_offsets_and_data(array)

@@ -162,7 +162,9 @@ _NO_ENTRIES = np.full(_SCAN_LENGTH, _SENTINEL)
 def _merge_runs(runs: Sequence[_Run], entries: np.ndarray, states: States) -> _Run:
     """Merge sorted `entries` and `runs`, from the last and smallest run to the first."""
     first = _Run(runs[-1].entries if runs else _NO_ENTRIES, entries, states)
-    return functools.reduce(lambda merged, run: _Run(run.entries, merged.entries, states), runs[-2::-1], first)
+    return functools.reduce(
+        lambda merged, run: _Run(run.entries, merged.entries, states), runs[-2::-1], first
+    )
 
 
 def _truncate_hashes(hashes: Hashes) -> Indexes:
@@ -213,14 +215,19 @@ class HashIndex:
             else:
                 self._start_merge(0, states)
 
-    def probe(self, hashes: Hashes, states: States, accepted_states: Mask, limit: int) -> tuple[Indexes, Indexes]:
+    def probe(
+        self, hashes: Hashes, states: States, accepted_states: Mask, limit: int
+    ) -> tuple[Indexes, Indexes]:
         """Return `(rows, slots)`: for each of `hashes` in order, up to `limit` slots in an accepted state."""
         truncated = _truncate_hashes(hashes)
         for run in self._runs:
             run.prefetch(truncated)
         capacity, max_dead_count = 2 * len(hashes), self._count_entries() + 16 * len(hashes)
         while True:
-            found, matches = np.empty((len(self._runs), _BATCH_SIZE), np.int64), np.empty((2, capacity), np.int64)
+            found, matches = (
+                np.empty((len(self._runs), _BATCH_SIZE), np.int64),
+                np.empty((2, capacity), np.int64),
+            )
             total = _collect_slots(
                 self._descriptors, truncated, states, accepted_states, limit, max_dead_count, found, matches
             )
@@ -238,7 +245,9 @@ class HashIndex:
         self._merge, self._merged_runs, self.is_purging = None, slice(0, 0), False
 
     def _start_merge(self, start: int, states: States) -> None:
-        self._merge = _MERGE_EXECUTOR.submit(_merge_runs, self._runs[start:-1], self._runs[-1].entries, states)
+        self._merge = _MERGE_EXECUTOR.submit(
+            _merge_runs, self._runs[start:-1], self._runs[-1].entries, states
+        )
         self._merged_runs, self._is_merge_purging = slice(start, len(self._runs)), start == 0
 
     def _replace_runs(self, replaced: slice, run: _Run) -> None:

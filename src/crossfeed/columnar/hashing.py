@@ -11,13 +11,16 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from crossfeed.columnar.arrays import (
+    Indexes,
+    assign_group_ids,
+    compare_arrays,
     get_offsets_and_data,
     get_validity,
     get_values,
     is_variable_width,
     normalize_key,
 )
-from crossfeed.columnar.intrinsics import get_address, load_word, swap_bytes
+from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line, swap_bytes
 from crossfeed.model.partitions import PARTITION_BITS
 
 Hashes = NDArray[np.uint64]
@@ -34,8 +37,13 @@ def _mix(state: np.uint64, word: np.uint64) -> np.uint64:
 
 @numba.njit(cache=True, nogil=True)
 def _mix_words(hashes: np.ndarray, words: np.ndarray) -> None:
-    for row in range(len(hashes)):
-        hashes[row] = _mix(hashes[row], words[row])
+    """`words` has one or two words for each row."""
+    if len(words) == len(hashes):
+        for row in range(len(hashes)):
+            hashes[row] = _mix(hashes[row], words[row])
+    else:
+        for row in range(len(hashes)):
+            hashes[row] = _mix(_mix(hashes[row], words[2 * row]), words[2 * row + 1])
 
 
 @numba.njit(cache=True, nogil=True)
@@ -63,14 +71,47 @@ def hash_columns(columns: Sequence[pa.Array]) -> Hashes:
     for column in map(normalize_key, columns):
         if is_variable_width(column.type):
             _mix_strings(hashes, *get_offsets_and_data(column))
-        elif (values := get_values(column)).itemsize == 16:
-            _mix_words(hashes, values.view(np.uint64)[0::2].copy())
-            _mix_words(hashes, values.view(np.uint64)[1::2].copy())
         else:
-            _mix_words(hashes, values.astype(np.uint64))
+            values = get_values(column)
+            words = values.astype(np.uint64) if values.itemsize < 8 else values.view(np.uint64)
+            words.setflags(write=False)
+            _mix_words(hashes, words)
         if column.null_count:
             hashes[~get_validity(column)] = 0
     return hashes
+
+
+@numba.njit(cache=True, nogil=True)
+def _group_hashes(
+    hashes: np.ndarray, buckets: np.ndarray, group_ids: np.ndarray, first_rows: np.ndarray
+) -> int:
+    """A bucket of the linear-probing table holds 1 + the first row of a hash, or 0."""
+    mask, group_count = len(buckets) - 1, 0
+    for row in range(len(hashes)):
+        prefetch_line(get_address(buckets) + 4 * (np.int64(hashes[min(row + 16, len(hashes) - 1)]) & mask))
+        bucket = np.int64(hashes[row]) & mask
+        while buckets[bucket] and hashes[buckets[bucket] - 1] != hashes[row]:
+            bucket = (bucket + 1) & mask
+        if buckets[bucket]:
+            first_rows[row] = buckets[bucket] - 1
+            group_ids[row] = group_ids[first_rows[row]]
+        else:
+            buckets[bucket], first_rows[row], group_ids[row] = row + 1, row, group_count
+            group_count += 1
+    return group_count
+
+
+def assign_group_ids_by_hash(columns: Sequence[pa.Array]) -> tuple[Indexes, int]:
+    """Like `assign_group_ids`, and several times faster unless the hashes of two distinct rows collide."""
+    hashes = hash_columns(columns)
+    group_ids, first_rows = np.empty((2, len(hashes)), np.int64)
+    buckets = np.zeros(4 << len(hashes).bit_length(), np.int32)
+    group_count = _group_hashes(hashes, buckets, group_ids, first_rows)
+    if group_count == len(hashes) or all(
+        compare_arrays(column, column, first_rows).all() for column in map(normalize_key, columns)
+    ):
+        return group_ids, group_count
+    return assign_group_ids(columns)
 
 
 def compute_partitions(columns: Sequence[pa.Array]) -> NDArray[np.uint16]:

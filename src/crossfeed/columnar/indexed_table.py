@@ -1,13 +1,14 @@
 """A table with hash indexes, whose operations cost what they touch."""
 
 from collections.abc import Sequence
+from functools import reduce
 from itertools import accumulate
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, get_arrays, get_validity, normalize_key
+from crossfeed.columnar.arrays import Indexes, Mask, get_arrays, get_validity
 from crossfeed.columnar.column_store import create_column_store
 from crossfeed.columnar.hash_index import HashIndex
 from crossfeed.columnar.hashing import Hashes, hash_columns
@@ -24,9 +25,9 @@ _WRITE_BATCH_SIZE = 16_384  # Keeps the encoded fields in the CPU's cache.
 def _hash_complete_keys(keys: Sequence[pa.Array]) -> tuple[Hashes, Indexes | None]:
     """Return the hashes of the keys that have no NULL, and their row numbers unless that is all of them."""
     hashes = hash_columns(keys)
-    if not any(key.null_count for key in keys):
+    if not (masks := [get_validity(key) for key in keys if key.null_count]):
         return hashes, None
-    rows = np.flatnonzero(np.logical_and.reduce([get_validity(key) for key in keys]))
+    [rows] = reduce(np.logical_and, masks).nonzero()
     return hashes[rows], rows
 
 
@@ -109,15 +110,15 @@ class IndexedTable:
         ]
 
     def read_rows(self, names: Sequence[str], slots: Indexes) -> pa.Table:
-        return pa.table(self.read_columns(names, slots), names=list(names))
+        return pa.Table.from_arrays(self.read_columns(names, slots), names=list(names))
 
     def probe(
         self, key_names: tuple[str, ...], keys: Sequence[pa.Array], accepted_states: NDArray[np.bool_]
     ) -> tuple[Indexes, Indexes]:
-        """Return `(rows, slots)`: each row number in `keys`, paired with each accepted slot of that key."""
+        """Return `(rows, slots)`: each row number in `keys`, in order, with each accepted slot of its key."""
         rows, slots = self.find_candidates(key_names, keys, accepted_states, NO_LIMIT)
         is_match = self.verify_candidates(key_names, keys, rows, slots)
-        return (rows, slots) if is_match.all() else (rows[is_match], slots[is_match])
+        return (rows, slots) if np.count_nonzero(is_match) == len(rows) else (rows[is_match], slots[is_match])
 
     def find_candidates(
         self,
@@ -135,11 +136,12 @@ class IndexedTable:
         self, key_names: tuple[str, ...], keys: Sequence[pa.Array], rows: Indexes, slots: Indexes
     ) -> Mask:
         """Return which results of `find_candidates` are not hash collisions."""
-        is_match = np.ones(len(rows), np.bool_)
-        if len(rows):
-            for key, stored in zip(keys, self.read_columns(key_names, slots), strict=True):
-                is_match &= compare_arrays(normalize_key(key), normalize_key(stored), rows)
-        return is_match
+        if len(rows) == 0:
+            return np.empty(0, np.bool_)
+        pairs = zip(key_names, keys, strict=True)
+        return reduce(
+            np.logical_and, [self._columns[name].match_keys(key, rows, slots) for name, key in pairs]
+        )
 
     def _write_records(self, arrays: Sequence[pa.Array], slots: Indexes) -> None:
         columns = self._columns.values()

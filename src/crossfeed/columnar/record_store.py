@@ -50,7 +50,9 @@ def get_byte_mask(size: int) -> int:
 
 
 @numba.njit(cache=True, nogil=True)
-def _find_missing_bits(layout: np.ndarray, fields: np.ndarray, words: np.ndarray, missing: np.ndarray) -> bool:
+def _find_missing_bits(
+    layout: np.ndarray, fields: np.ndarray, words: np.ndarray, missing: np.ndarray
+) -> bool:
     has_missing_bits = False
     for index in range(len(fields)):
         field = layout[fields[index]]

@@ -18,7 +18,8 @@ U is not stored. Its tuples are found from the index on the left key's input, ex
 and forward to input k - 1, so the cost of a step follows the rows that it changes.
 """
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -27,7 +28,7 @@ from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows
 from crossfeed.engine.expressions import ColumnReader, ExpressionEvaluator
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED, Relation
-from crossfeed.model.plan import Expression, Stage
+from crossfeed.model.plan import Expression, InputColumn, Stage
 
 Tuples = list[Indexes]
 """One array of slots per input joined so far, all of the same length."""
@@ -47,6 +48,23 @@ def _pad_tuples(tuples: Tuples) -> Tuples:
     return [*tuples, np.full(len(tuples[0]), -1)]
 
 
+def _find_decorating_inputs(stage: Stage) -> set[int]:
+    """Return the inputs that affect neither which tuples exist, nor their keys, nor their partitions."""
+    uses = [
+        stage.filter,
+        *(item.expression for item in stage.outputs if item.column.name in stage.partition_by),
+    ]
+    required = {
+        *stage.key_inputs,
+        *(argument.input_index for use in uses if use for argument in use.arguments),
+    }
+    for right, join in reversed(list(enumerate(stage.joins, start=1))):
+        if right in required or join.kind == "inner":
+            arguments = join.condition.arguments if join.condition else ()
+            required |= {right, join.left_input, *(argument.input_index for argument in arguments)}
+    return set(range(len(stage.inputs))) - required
+
+
 class DeltaJoin:
     """Computes how one step changes the joined and filtered tuples of a stage."""
 
@@ -61,6 +79,7 @@ class DeltaJoin:
         self._relations = relations
         self._layouts = layouts
         self._evaluator = evaluator
+        self._decorating_inputs = _find_decorating_inputs(stage)
         # All three are keyed by the index of the join's right input.
         self._joins = dict(enumerate(stage.joins, start=1))
         self._left_names = {
@@ -72,11 +91,17 @@ class DeltaJoin:
             relations[right].create_index(self._right_names[right])
 
     def compute_delta(self) -> tuple[Tuples, Tuples]:
-        """Return the deleted tuples and the added tuples."""
+        """Return the deleted tuples and the added tuples.
+
+        A deleted tuple only identifies its row, so it may have -1 for an input that just supplies values.
+        """
         deleted, added = [self._relations[0].deleted], [self._relations[0].added]
         for right, join in self._joins.items():
             deleted_slots, added_slots = self._relations[right].get_visible_changes()
-            deleted_parts = [self._join_next_input(deleted, BEFORE_STEP)[1]]
+            if right in self._decorating_inputs:
+                deleted_parts = [_pad_tuples(deleted)]
+            else:
+                deleted_parts = [self._join_next_input(deleted, BEFORE_STEP)[1]]
             added_parts = [self._join_next_input(added, AFTER_STEP)[1]]
             for slots, parts, opposite_parts, opposite_states in (
                 (deleted_slots, deleted_parts, added_parts, AFTER_STEP),
@@ -85,7 +110,7 @@ class DeltaJoin:
                 if len(slots):
                     _, matches = self._match_unchanged_left(right, slots)
                     parts.append(matches)
-                    if join.kind == "left":
+                    if join.kind == "left" and len(matches[0]):
                         opposite_parts.append(self._pad_unmatched(matches[:-1], opposite_states))
             deleted, added = _concatenate_tuples(deleted_parts), _concatenate_tuples(added_parts)
         return self._filter_tuples(deleted), self._filter_tuples(added)
@@ -109,6 +134,17 @@ class DeltaJoin:
         return lambda column: self._relations[column.input_index].read_column(
             self._layouts[column.input_index].stored_names[column.name], tuples[column.input_index]
         )
+
+    def read_columns(self, columns: Iterable[InputColumn], tuples: Tuples) -> dict[InputColumn, pa.Array]:
+        """Return `columns` for each of `tuples`, visiting each input's rows once."""
+        columns_by_input = defaultdict(list)
+        for column in dict.fromkeys(columns):
+            columns_by_input[column.input_index].append(column)
+        arrays: dict[InputColumn, pa.Array] = {}
+        for index, group in columns_by_input.items():
+            names = self._layouts[index].get_stored_names(column.name for column in group)
+            arrays.update(zip(group, self._relations[index].read_columns(names, tuples[index]), strict=True))
+        return arrays
 
     def _filter_tuples(self, tuples: Tuples) -> Tuples:
         return _take_tuples(tuples, self._test(self._stage.filter, tuples)) if self._stage.filter else tuples
@@ -138,8 +174,16 @@ class DeltaJoin:
             return tuples[0], _pad_tuples(tuples)
         keys = self._read_left_keys(tuples)
         origins, slots = self._relations[right].probe(self._right_names[right], keys, states)
-        origins, matches = self._apply_condition(origins, [*_take_tuples(tuples, origins), slots])
-        if self._joins[right].kind == "inner":
+        if self._joins[right].condition:
+            origins, (*_, slots) = self._apply_condition(origins, [*_take_tuples(tuples, origins), slots])
+        is_inner = self._joins[right].kind == "inner"
+        if not (is_inner and len(origins) < len(tuples[0])) and not (origins[1:] == origins[:-1]).any():
+            # Each tuple gives one result, so the arrays of `tuples` need no copy.
+            padded = _pad_tuples(tuples)
+            padded[-1][origins] = slots
+            return np.arange(len(tuples[0])), padded
+        matches = [*_take_tuples(tuples, origins), slots]
+        if is_inner:
             return origins, matches
         is_unmatched = np.ones(len(tuples[0]), np.bool_)
         is_unmatched[origins] = False

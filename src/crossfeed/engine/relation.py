@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, get_arrays
+from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays
 from crossfeed.columnar.indexed_table import NO_SLOTS, IndexedTable
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.errors import DataError
@@ -46,13 +46,29 @@ class Relation(IndexedTable):
         self.key_names = tuple(get_key_names(schema))
         self.added = self.deleted = NO_SLOTS
         self._uncommitted: list[Indexes] = []
+        # The slots and the rows of the step's last insert, which are read again without decoding.
+        self._last_insert: tuple[Indexes, pa.Table] | None = None
 
     def load_rows(self, rows: pa.Table) -> None:
         """Add rows of the committed version."""
         self.insert(rows, _OLD | _NEW | _COMMITTED)
 
     def add_rows(self, rows: pa.Table) -> None:
-        self.added = np.concatenate([self.added, self.insert(rows, _NEW)])
+        if rows.num_rows:
+            rows = rows.combine_chunks()
+            slots = self.insert(rows, _NEW)
+            self.added = np.concatenate([self.added, slots]) if len(self.added) else slots
+            self._last_insert = slots, rows
+
+    def read_column(self, name: str, slots: Indexes) -> pa.Array:
+        if self._last_insert and slots is self._last_insert[0]:
+            return get_array(self._last_insert[1], name)
+        return super().read_column(name, slots)
+
+    def read_columns(self, names: Sequence[str], slots: Indexes) -> list[pa.Array]:
+        if self._last_insert and slots is self._last_insert[0]:
+            return get_arrays(self._last_insert[1], names)
+        return super().read_columns(names, slots)
 
     def delete_slots(self, slots: Indexes) -> None:
         """Delete distinct rows that the current step has not changed yet."""
@@ -111,6 +127,9 @@ class Relation(IndexedTable):
         return Delta(deleted, self.read_rows(self.schema.names, self.added))
 
     def end_step(self) -> None:
+        self._last_insert = None
+        if len(self.added) == 0 and len(self.deleted) == 0:
+            return
         self.states[self.added] = _OLD | _NEW
         self.states[self.deleted] &= np.uint8(_COMMITTED)
         is_committed = self.states[self.deleted] != 0

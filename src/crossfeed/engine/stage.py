@@ -14,6 +14,8 @@ from crossfeed.model.deltas import Delta
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Output, Stage
 
+_NO_ROW_ID = pa.scalar(0, pa.int64())
+
 
 class StageOperator:
     """Computes the delta of a stage's output from the current step of its inputs.
@@ -67,7 +69,9 @@ class StageOperator:
         )
 
     def _compute_outputs(self, outputs: Sequence[Output], tuples: Tuples) -> dict[str, pa.Array]:
-        arrays = self._evaluator.evaluate_outputs(outputs, self._join.create_reader(tuples), len(tuples[0]))
+        arguments = (argument for output in outputs for argument in output.expression.arguments)
+        columns = self._join.read_columns(arguments, tuples)
+        arrays = self._evaluator.evaluate_outputs(outputs, columns.__getitem__, len(tuples[0]))
         return {output.column.name: array for output, array in zip(outputs, arrays, strict=True)}
 
     def _read_keys(self, tuples: Tuples, outputs: Mapping[str, pa.Array]) -> list[pa.Array]:
@@ -80,7 +84,7 @@ class StageOperator:
 
     def _read_row_ids(self, input_indexes: Sequence[int], tuples: Tuples) -> list[pa.Array]:
         return [
-            array.fill_null(0) if array.null_count else array
+            array.fill_null(_NO_ROW_ID) if array.null_count else array
             for index in input_indexes
             for array in self._inputs[index].read_columns(self._inputs[index].key_names, tuples[index])
         ]

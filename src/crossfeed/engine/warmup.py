@@ -1,7 +1,9 @@
 """Compilation of the kernels at start, so that the first update or takeover does not wait for it."""
 
+import numpy as np
 import pyarrow as pa
 
+from crossfeed.columnar.arena import compile_paging_kernels
 from crossfeed.columnar.arrays import get_arrays
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
@@ -16,5 +18,6 @@ def compile_kernels() -> None:
     table.create_index(key_names)
     table.insert(rows, 1)
     table.remove(table.probe(key_names, get_arrays(rows, key_names), ANY_STATE)[1])
-    collapse_changes(Changes.from_rows(rows), ["text"])
+    collapse_changes(Changes(rows, np.zeros(32, np.uint8), old_keys=rows), ["text"])
     decompress_table(compress_table(rows))
+    compile_paging_kernels()
