@@ -59,6 +59,7 @@ def test_each_role_and_then_every_process_is_killed_under_load(environment):
 
 
 def test_compaction_and_garbage_collection_remove_old_objects(environment):
+    environment.write_config()  # Without overlays, each fan-out leaves dead rows.
     storage = open_storage(load_config(environment.config_path))
 
     def list_changing_objects():

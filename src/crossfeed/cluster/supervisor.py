@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -82,21 +83,22 @@ def supervise(
     signals: set[int] = set()
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, lambda number, frame: signals.add(number))
-    children: dict[tuple[str, ...], _Child] = {}
+    children: dict[tuple[tuple[str, ...], int], _Child] = {}
     reload: Future[Config] | None = None
     try:
         while True:
-            nodes = list(map(tuple, list_nodes(config)))
-            for arguments in nodes:
-                if arguments not in children:
-                    children[arguments] = _Child(arguments, environment, config)
+            counts = Counter(map(tuple, list_nodes(config)))
+            nodes = [(arguments, index) for arguments, count in counts.items() for index in range(count)]
+            for key in nodes:
+                if key not in children:
+                    children[key] = _Child(key[0], environment, config)
             exited = {key: child for key, child in children.items() if child.process.poll() is not None}
             time.sleep(0.1)
             if signals - {signal.SIGHUP}:
                 return 0
-            for arguments, child in exited.items():
-                if arguments not in nodes:
-                    children.pop(arguments).process.communicate()
+            for key, child in exited.items():
+                if key not in nodes:
+                    children.pop(key).process.communicate()
                 elif child.process.returncode == CONFIG_ERROR_EXIT_CODE:
                     return CONFIG_ERROR_EXIT_CODE
                 elif time.monotonic() - child.started_at >= _MIN_RESTART_INTERVAL:
