@@ -45,10 +45,10 @@ class Driver:
             reads = [((PLAN.mirrors[0].name, 0), read_segment(self.store, "segment").parts["items"].extent)]
             step = Step(1000 * attempt.number + 100 * index, False, True)
             rounds = replica.run_step(
-                RunStep(ReplicaId(1, 1, 0), attempt, index, base, target, [], step, reads)
+                RunStep(ReplicaId(1, 1, 0), attempt, index, base, target, {}, step, reads)
             )
             with pytest.raises(StopIteration) as stop:
-                rounds.send(next(rounds))
+                rounds.send(next(rounds).messages.values())
             layers.append(stop.value.value.pieces)
         if is_committed:
             self.manifest = self.manifest.append_layers(self.store, target.name, layers)

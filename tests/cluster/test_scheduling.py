@@ -3,6 +3,7 @@ import time
 import pytest
 
 from crossfeed.cluster.coordinator.scheduling import STEP_SIZE_PER_RANGE, Scheduler
+from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.storage.records import CaptureRecord, Cursor, ViewDefinition, ViewRecord
 from crossfeed.storage.segments import Stream
@@ -18,7 +19,7 @@ def test_time_from_a_clock_that_was_ahead_does_not_hide_later_lag(cursor_offset_
     cursors = tuple(Cursor(shard_id, 0, position, "", cursor_time) for shard_id in shard_ids)
     record = ViewRecord("view", 1, 1, "view", definition.plan.columns, 1, (), cursors=cursors)
 
-    scheduler = Scheduler(definition, dict.fromkeys(shard_ids, capture), read_segment=None)
+    scheduler = Scheduler(definition, dict.fromkeys(shard_ids, capture), SegmentCache(store=None))
     schedule = scheduler.create_schedule(record, STEP_SIZE_PER_RANGE, is_netted=False)
 
     expected_time = cursor_time if is_kept else reported_time

@@ -31,7 +31,7 @@ async def run_on_workers(busy_times):
     for index in range(len(busy_times)):
         workers.append(Worker(await network.connect(address, ignore_message), Address("worker", index)))
         replica_id, head = ReplicaId(1, len(busy_times), index), ManifestRef()
-        requests.append(RunStep(replica_id, Attempt(1, 1), 0, head, head, [], Step(1, False, True), []))
+        requests.append(RunStep(replica_id, Attempt(1, 1), 0, head, head, {}, Step(1, False, True), []))
     return [done.next_row_id for done in await run_step(workers, requests, straggler_timeout=0.05)]
 
 

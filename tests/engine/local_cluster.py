@@ -45,7 +45,10 @@ class LocalCluster:
                     outboxes.append(run.send(look_up(request)) if isinstance(request, Lookups) else request)
                 except StopIteration as stop:
                     results.append(stop.value)
-            inboxes = [list(messages) for messages in zip(*outboxes, strict=True)]
+            inboxes = [
+                [sent[index] for sent, _ in outboxes if index in sent] for index in range(len(outboxes))
+            ]
+            assert list(map(len, inboxes)) == [outbox.sender_count for outbox in outboxes]
         self._next_row_id = max(result.next_row_id for result in results)
         name = self.plan.stages[-1].name
         self._apply_view_deltas([result.deltas[name] for result in results if name in result.deltas])

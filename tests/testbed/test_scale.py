@@ -14,7 +14,7 @@ from crossfeed.testbed.scale.report import CheckedSample, Measurements, format_c
 from crossfeed.testbed.scale.scenario import assign_roles, read_scenario
 
 SCENARIO = """
-duration_seconds = 24
+duration_seconds = 25
 start_delay_seconds = 3
 analyst_count = 20
 size = { orders = 20000, shipments = 6000 }
@@ -23,9 +23,12 @@ settings.cluster = { version_interval_seconds = 0.5, overlay_threshold_rows = 10
 groups = [
     { roles = { director = 1, etcd = 1, coordinator = 1, compactor = 1, gateway = 1, analysts = 1 } },
     { host_count = 2, roles = { erp = 1, tms = 1, bucket = 1, worker = 1 } },
-    { roles = { crm = 1, warehouse = 1 } },
+    { roles = { crm = 1, warehouse = 2, worker = 1 } },
 ]
-outages = [{ role = "worker", count = 2, start_seconds = 2, end_seconds = 3, stagger_seconds = 12 }]
+outages = [
+    { role = "worker", first_index = 0, count = 2, start_seconds = 1, end_seconds = 2, stagger_seconds = 6 },
+    { role = "worker", first_index = 2, end_seconds = 8 },
+]
 """
 SCENARIO_PATHS = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))
 
@@ -64,7 +67,7 @@ def test_every_member_of_a_scenario_has_its_own_address(path):
     [
         ("host_count = 2", "host_count = 3", "needs 5 hosts, and the list has 4"),
         ("etcd = 1, ", "", "the role etcd has 0 members"),
-        ('"worker", count = 2', '"worker", count = 3', "the role worker has 2 members, and needs 3"),
+        ("first_index = 2", "first_index = 3", "the role worker has 3 members, and needs 4"),
         ("analyst_count", "analysts", "unknown field `analysts`"),
     ],
 )

@@ -27,11 +27,18 @@ _logger = logging.getLogger(__name__)
 
 
 class Lease:
-    """Construction blocks until the lease `key` is free, or has not been renewed for `LEASE_DURATION`."""
+    """Construction blocks until the lease `key` is free, or has not been renewed for `LEASE_DURATION`.
 
-    def __init__(self, metadata: MetadataStore, key: str, address: Address | None = None) -> None:
+    `time_scale` multiplies that duration, and the intervals between requests.
+    """
+
+    def __init__(
+        self, metadata: MetadataStore, key: str, address: Address | None = None, time_scale: float = 1.0
+    ) -> None:
         self._key = key
+        self._time_scale = time_scale
         self._record = self._wait_for_lease(metadata, address)
+        self._renewed_at = time.monotonic()
         self.epoch = self._record.value.epoch
         _logger.info("acquired %s with epoch %d", key, self.epoch)
         self._has_ended = threading.Event()
@@ -41,6 +48,10 @@ class Lease:
         """Raise `FencedError` if another process is known to hold the lease."""
         if self._has_ended.is_set():
             raise FencedError(f"another process has taken over {self._key}")
+
+    def is_overdue(self) -> bool:
+        """Return whether another process may have taken over, unknown to this one."""
+        return time.monotonic() - self._renewed_at >= LEASE_DURATION * self._time_scale
 
     def abandon(self) -> None:
         """Release the lease in the background, so that a standby need not wait for its expiry."""
@@ -54,7 +65,8 @@ class Lease:
                 if entry and entry.revision != seen_revision:
                     seen_revision, seen_at = entry.revision, time.monotonic()
                 held = msgspec.msgpack.decode(entry.value, type=LeaseRecord) if entry else None
-                if held is None or held.is_released or time.monotonic() - seen_at >= LEASE_DURATION:
+                has_expired = time.monotonic() - seen_at >= LEASE_DURATION * self._time_scale
+                if held is None or held.is_released or has_expired:
                     value = LeaseRecord(held.epoch + 1 if held else 1, secrets.token_hex(8), address)
                     record = OwnedRecord(metadata, self._key, value, entry.revision if entry else ABSENT)
                     record.write(value)
@@ -65,13 +77,14 @@ class Lease:
                 _logger.warning("%s", error)
                 # The holder could not renew either, so its time starts again.
                 seen_revision = ABSENT
-            time.sleep(0.2)
+            time.sleep(0.2 * self._time_scale)
 
     def _renew_periodically(self) -> None:
         try:
-            while not self._has_ended.wait(_RENEWAL_INTERVAL):
-                value = self._record.value
+            while not self._has_ended.wait(_RENEWAL_INTERVAL * self._time_scale):
+                value, started_at = self._record.value, time.monotonic()
                 self._record.write(replace(value, renewal_count=value.renewal_count + 1))
+                self._renewed_at = started_at
             self._record.write(replace(self._record.value, is_released=True))
         except FencedError:
             self._has_ended.set()

@@ -17,6 +17,7 @@ from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewRecord, get_view_key
+from crossfeed.storage.segments import Segment
 
 
 class ReplicaId(NamedTuple):
@@ -65,6 +66,10 @@ class WorkerHello(_Message, frozen=True):
     replicas: list[tuple[ReplicaId, bool]]
 
 
+class LeaseOverdue(_Message, frozen=True):
+    """The coordinator has not renewed its lease in time, so another one may have taken over."""
+
+
 class CompactorHello(_Message, frozen=True):
     pass
 
@@ -84,6 +89,7 @@ class CaptureReport(_Message, frozen=True):
         is_blocked: A retry will not cure `error`. The schema of a table may have changed.
         backfill_errors: By build, why its backfill or repair is suspended while the log goes on.
         history_start: The offset from which lookups are exact, if a build needs them and there is one.
+        segments: By name, the headers of the log's segments since the last report.
     """
 
     shard_id: ShardId
@@ -93,6 +99,7 @@ class CaptureReport(_Message, frozen=True):
     is_blocked: bool = False
     backfill_errors: dict[int, str] = {}
     history_start: LogOffset | None = None
+    segments: dict[str, Segment] = {}
 
 
 class LookUpRows(_Message, frozen=True):
@@ -159,7 +166,7 @@ class RunStep(_Message, frozen=True):
     """Run one step of an attempt to get from the manifest `base` to `target`.
 
     Attributes:
-        peers: The worker that runs each range.
+        peers: By range index, the workers to which this range sends.
         reads: The segment parts that this range reads and distributes, in log order.
         lookup_targets: By mirror name, for the range that makes its lookups.
     """
@@ -169,7 +176,7 @@ class RunStep(_Message, frozen=True):
     step_index: int
     base: ManifestRef
     target: ManifestRef
-    peers: list[Address]
+    peers: dict[int, Address]
     step: Step
     reads: list[tuple[Channel, Extent]]
     lookup_targets: dict[str, LookupTarget] = {}
@@ -258,6 +265,7 @@ Message = (
     Done
     | Failure
     | WorkerHello
+    | LeaseOverdue
     | CompactorHello
     | CaptureReport
     | LookUpRows

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -9,7 +10,7 @@ from typing import TypeVar
 
 from crossfeed.cluster.connection import Connection, Handler
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY
-from crossfeed.cluster.messages import Message
+from crossfeed.cluster.messages import LeaseOverdue, Message
 from crossfeed.cluster.network import Network
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
@@ -20,6 +21,8 @@ from crossfeed.storage.records import LeaseRecord
 
 ResultT = TypeVar("ResultT")
 _RENEWAL_POLL_COUNT = 8
+_CONNECTED_POLL_INTERVAL = 30.0
+_MAX_POLL_INTERVAL = 3.0
 _logger = logging.getLogger(__name__)
 
 
@@ -75,6 +78,9 @@ async def retry_transient_errors(operation: Callable[[], Awaitable[ResultT]]) ->
 class CoordinatorLink:
     """Stays connected to whichever process holds the coordinator's lease.
 
+    While connected, it rarely reads the lease, unless the coordinator reports that it is overdue. Otherwise
+    it polls, less often as the metadata store gets slower, so that many nodes cannot overload that.
+
     Attributes:
         is_partitioned: The coordinator renewed its lease while this node's last attempt to connect failed.
     """
@@ -85,6 +91,7 @@ class CoordinatorLink:
         self._create_hello = create_hello
         self._connection: Connection | None = None
         self.is_partitioned = False
+        self._next_poll_at = 0.0
 
     def notify(self, message: Message) -> None:
         """Send `message` if there is a connection."""
@@ -92,10 +99,13 @@ class CoordinatorLink:
             self._connection.notify(message)
 
     async def run(self) -> None:
-        connected_epoch = 0
+        connected_epoch, delay = 0, 0.2
         while True:
+            self._next_poll_at = time.monotonic() + _CONNECTED_POLL_INTERVAL
             try:
+                started_at = time.monotonic()
                 lease = await self._read_lease()
+                delay = min(max(0.2, 20 * (time.monotonic() - started_at)), _MAX_POLL_INTERVAL)
                 if lease and lease.address and (self._connection is None or lease.epoch != connected_epoch):
                     connected_epoch = lease.epoch
                     await self._connect(lease.address)
@@ -103,10 +113,19 @@ class CoordinatorLink:
             except TransientError as error:
                 _logger.debug("no connection to the coordinator: %s", error)
             if self._connection is None:
-                await asyncio.sleep(0.2)
-            elif await wait_for_event(self._connection.closed, 1.0):
-                self._connection = None
-                await asyncio.sleep(0.1)
+                await asyncio.sleep(delay)
+            while self._connection and time.monotonic() < self._next_poll_at:
+                if await wait_for_event(self._connection.closed, 0.5):
+                    self._connection = None
+                    await asyncio.sleep(0.1)
+
+    async def _handle_message(
+        self, connection: Connection, message: Message, payload: bytes
+    ) -> Message | None:
+        if isinstance(message, LeaseOverdue):
+            self._next_poll_at = 0.0
+            return None
+        return await self._handler(connection, message, payload)
 
     async def _read_lease(self) -> LeaseRecord | None:
         metadata = self._node.storage.metadata
@@ -130,6 +149,6 @@ class CoordinatorLink:
         # A paused coordinator accepts connections and never answers. Look for its successor soon.
         with suppress(TimeoutError):
             async with asyncio.timeout(1.5):
-                self._connection = await self._node.network.connect(address, self._handler)
+                self._connection = await self._node.network.connect(address, self._handle_message)
         if hello := self._create_hello():
             self.notify(hello)

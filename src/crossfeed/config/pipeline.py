@@ -65,6 +65,7 @@ class ClusterConfig(Section):
 
     Attributes:
         standby_count: Warm copies of each worker's state. Defaults to 1 with etcd, otherwise 0.
+        shrink_delay_seconds: How long lost workers are awaited before views are split into fewer ranges.
         version_interval_seconds: The shortest time between two versions of a view.
         overlay_threshold_rows: The fan-out from which a dimension's update is published as an overlay,
             instead of by rewriting the joined rows (journal/fan-out.md).
@@ -75,6 +76,7 @@ class ClusterConfig(Section):
     tls_key_file: Path | None = None
     tls_ca_file: Path | None = None
     standby_count: int | None = Field(default=None, ge=0, le=3)
+    shrink_delay_seconds: float = Field(default=300.0, ge=0)
     version_interval_seconds: float = Field(default=0.2, ge=0.01, le=30)
     overlay_threshold_rows: int = Field(default=200_000, ge=1)
 
@@ -131,6 +133,11 @@ class Config(Section):
     def local_directory(self) -> Path:
         assert self.storage.local_directory is not None
         return self.storage.local_directory
+
+    @property
+    def polling_scale(self) -> float:
+        """Lengthens the intervals of captures' polls and leases, which bounds their total request rate."""
+        return max(1.0, sum(len(source.urls) for source in self.sources.values()) / 40)
 
     @property
     def standby_count(self) -> int:

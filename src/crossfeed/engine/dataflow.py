@@ -1,6 +1,6 @@
 """One view's plan, run over one range of partitions.
 
-All ranges run a step together, in rounds of all-to-all exchange:
+All ranges run a step together, in rounds of exchange:
 
 1. Only if the step has primary key updates with unchanged columns: these go to the owner of the old key,
    which completes them.
@@ -11,7 +11,7 @@ A partial mirror is resolved after the level that it depends on, and has rounds 
 """
 
 from collections import defaultdict
-from collections.abc import Generator, Iterable, Mapping, Sequence
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from graphlib import TopologicalSorter
 from typing import Any
@@ -25,10 +25,11 @@ from crossfeed.engine.layout import build_layouts
 from crossfeed.engine.partial_mirror import Lookups, PartialAccess, PartialMirrorOperator
 from crossfeed.engine.relation import Relation
 from crossfeed.engine.resolve import MirrorResolver
-from crossfeed.engine.routing import Channel, Message, Router, group_by_channel
+from crossfeed.engine.routing import ALL_RANGES, Channel, Delivery, Received, Round, Router
+from crossfeed.engine.sharded_changes import ShardedChanges, list_deliveries
 from crossfeed.engine.stage import StageOperator
 from crossfeed.model.access import LookupTotals
-from crossfeed.model.changes import Changes, Operation, concatenate_changes, decode_changes, encode_changes
+from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
@@ -56,7 +57,7 @@ class Step:
 
 @dataclass(frozen=True)
 class StepResult:
-    """The deltas of this range's partitions by relation name, and a bound above the row ids it used."""
+    """The deltas that this range stores, by relation name, and a bound above the row ids it used."""
 
     deltas: dict[str, Delta]
     next_row_id: int
@@ -110,9 +111,8 @@ class Dataflow:
 
     def run_step(
         self, step: Step, inputs: Mapping[Channel, Changes]
-    ) -> Generator[list[Message] | Lookups, Any, StepResult]:
-        """Run one step. A `yield` gives a message for every range and takes the message from each, or
-        gives `Lookups` and takes their reply.
+    ) -> Generator[Round | Lookups, Any, StepResult]:
+        """Run one step. A `yield` gives a request and takes its reply.
 
         `inputs` are the changes that this range has read, by mirror name and shard. Within one step, all
         changes to one key of a shard must be in the inputs of one range.
@@ -121,24 +121,27 @@ class Dataflow:
         changes = [(channel, self._collapse(channel[0], part)) for channel, part in inputs.items()]
         if step.has_partial_moves:
             changes = yield from self._complete_moves(changes, step)
-        received = yield self._route_changes(changes, by_old_key=False)
         deferred: dict[str, dict[int, Changes]] = defaultdict(dict)
-        for (name, shard), part in self._merge_changes(received).items():
+        for name, owned in (yield from self._exchange_changes(changes, by_old_key=False)).items():
+            resolver = self._resolvers[name]
             if name in step.partial_accesses:
-                deferred[name][shard] = part
+                deferred[name] = owned.split_by_shard()
+            elif owned.truncated_shards:
+                for shard, part in owned.split_by_shard().items():
+                    resolver.apply_changes(shard, part, step.is_exact, self._allocate_row_ids)
             else:
-                self._resolvers[name].apply_changes(shard, part, step.is_exact, self._allocate_row_ids)
+                resolver.apply_changes(owned.shards, owned.changes, step.is_exact, self._allocate_row_ids)
 
         lookups = {}
         for names in self._list_levels(step):
             if operators := [self._operators[name] for name in names if name in self._operators]:
-                self._apply_deltas((yield self._route_deltas(operators)))
+                self._apply_deltas((yield from self._router.exchange_rows(self._compute_deltas(operators))))
             for name in filter(step.partial_accesses.__contains__, names):
                 lookups[name] = yield from self._partial_mirrors[name].resolve_changes(
                     step.partial_accesses[name], deferred[name], self._allocate_row_ids
                 )
 
-        deltas = {name: self._read_owned_delta(name) for name in self.relations}
+        deltas = {name: self._read_owned_delta(name, step) for name in self.relations}
         patches = self._view_operator.extract_patches(step.first_row_id, self._min_patched_row_count)
         deltas[self._view_operator.name] = self._view_operator.compute_delta(patches)
         for relation in self.relations.values():
@@ -191,7 +194,7 @@ class Dataflow:
 
     def _complete_moves(
         self, changes: Sequence[tuple[Channel, Changes]], step: Step
-    ) -> Generator[list[Message], list[Message], list[tuple[Channel, Changes]]]:
+    ) -> Generator[Round, Any, list[tuple[Channel, Changes]]]:
         moves, others = [], []
         for channel, part in changes:
             if channel[0] in step.partial_accesses:
@@ -202,63 +205,47 @@ class Dataflow:
                 moves.append((channel, part.take(np.flatnonzero(is_move))))
             rest = part.take(np.flatnonzero(~is_move))
             others.append((channel, Changes(rest.rows, rest.operations, rest.unchanged, None, rest.truncate)))
-        received = yield self._route_changes(moves, by_old_key=True)
-        for (name, shard), part in self._merge_changes(received).items():
-            others.append(((name, shard), self._resolvers[name].complete_moves(shard, part, step.is_exact)))
+        for name, owned in (yield from self._exchange_changes(moves, by_old_key=True)).items():
+            for shard, part in owned.split_by_shard().items():
+                others.append(
+                    ((name, shard), self._resolvers[name].complete_moves(shard, part, step.is_exact))
+                )
         return others
 
-    def _route_changes(
+    def _exchange_changes(
         self, changes: Iterable[tuple[Channel, Changes]], *, by_old_key: bool
-    ) -> list[Message]:
-        messages = self._router.create_messages()
+    ) -> Generator[Round, Any, dict[str, ShardedChanges]]:
+        """Return, by mirror name, the changes of all ranges whose key this one owns."""
+        deliveries: list[Delivery] = []
         for channel, part in changes:
-            partitions = self._resolvers[channel[0]].compute_partitions(
-                part.old_keys if by_old_key else part.rows
-            )
-            encoded = encode_changes(part)
-            for message, rows in zip(messages, self._router.split_by_owner(partitions), strict=True):
-                if len(rows) or (part.truncate and not by_old_key):
-                    message.append((channel, encoded.take(rows)))
-        return messages
-
-    @staticmethod
-    def _merge_changes(received: Iterable[Message]) -> dict[Channel, Changes]:
-        # Collapsed changes have no order, but all of them follow their channel's truncation.
+            keys = part.old_keys if by_old_key else part.rows
+            owners = self._router.find_owners(self._resolvers[channel[0]].compute_partitions(keys))
+            deliveries += list_deliveries(channel, part, owners)
+        received = yield from self._router.exchange_rows(deliveries)
         return {
-            channel: concatenate_changes(
-                sorted(map(decode_changes, tables), key=lambda part: not part.truncate)
-            )
-            for channel, tables in group_by_channel(received).items()
+            name: ShardedChanges.from_received(received, name, self._resolvers[name].table.arrow_schema)
+            for name in sorted({name for name, _ in received})
         }
 
-    def _route_deltas(self, operators: Iterable[StageOperator]) -> list[Message]:
-        messages = self._router.create_messages()
+    def _compute_deltas(self, operators: Iterable[StageOperator]) -> Iterator[Delivery]:
         for operator in operators:
-            if not (delta := operator.compute_delta()):
-                continue
-            for kind, table in ((_DELETED, delta.deleted), (_INSERTED, delta.inserted)):
+            delta = operator.compute_delta()
+            for kind, table in ((_DELETED, delta.deleted), (_INSERTED, delta.inserted)) if delta else ():
                 if self.layouts[operator.name].is_replicated:
-                    shares = [table] * self._router.range_count
+                    yield (operator.name, kind), table, ALL_RANGES
                 else:
                     partitions = table.column(PARTITION_COLUMN).to_numpy()
-                    shares = [table.take(rows) for rows in self._router.split_by_owner(partitions)]
-                for message, share in zip(messages, shares, strict=True):
-                    if share.num_rows:
-                        message.append(((operator.name, kind), share))
-        return messages
+                    yield (operator.name, kind), table, self._router.find_owners(partitions)
 
-    def _apply_deltas(self, received: Iterable[Message]) -> None:
-        tables = group_by_channel(received)
+    def _apply_deltas(self, tables: Received) -> None:
         for name in {name for name, _ in tables}:
             self.relations[name].apply_delta(
                 Delta.from_tables(tables[name, _DELETED], tables[name, _INSERTED])
             )
 
-    def _read_owned_delta(self, name: str) -> Delta | None:
+    def _read_owned_delta(self, name: str, step: Step) -> Delta | None:
+        """One range stores all of a replicated relation's delta, so that its readers need one request."""
         relation = self.relations[name]
-        if len(relation.added) == 0 and len(relation.deleted) == 0:
-            return None
-        delta = relation.read_delta()
-        if self.layouts[name].is_replicated:
-            return Delta(self._range.filter_rows(delta.deleted), self._range.filter_rows(delta.inserted))
-        return delta
+        is_chosen = step.first_row_id % self._router.range_count == self._router.range_index
+        is_owned = is_chosen or not self.layouts[name].is_replicated
+        return relation.read_delta() if is_owned and len(relation.added) + len(relation.deleted) else None

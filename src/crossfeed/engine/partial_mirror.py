@@ -31,7 +31,7 @@ from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import UNCHANGED, Relation, Slice
 from crossfeed.engine.resolve import MirrorResolver
-from crossfeed.engine.routing import Message, Router, group_by_channel
+from crossfeed.engine.routing import ALL_RANGES, Channel, Delivery, Received, Round, Router
 from crossfeed.model.access import LookupTotals
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
 from crossfeed.model.plan import Mirror
@@ -113,10 +113,10 @@ class PartialMirrorOperator:
 
     def resolve_changes(
         self, access: PartialAccess, logged: Mapping[int, Changes], allocate_row_ids: Callable[[int], Indexes]
-    ) -> Generator[list[Message] | Lookups, Any, LookupTotals]:
+    ) -> Generator[Round | Lookups, Any, LookupTotals]:
         """Apply this range's collapsed changes by shard, with the rounds of eviction and of lookups."""
         parts: dict[int, list[Changes]] = defaultdict(list)
-        requests: Message = []
+        requests: list[tuple[Channel, pa.Table]] = []
         for shard in access.cleared_shards:
             parts[shard].append(
                 replace(Changes.from_rows(self._table.arrow_schema.empty_table()), truncate=True)
@@ -185,9 +185,7 @@ class PartialMirrorOperator:
     def _read_rows(self, names: Sequence[str], slots: Indexes) -> pa.Table:
         return pa.table({name: self._relation.read_column(self._stored_names[name], slots) for name in names})
 
-    def _evict_rows(
-        self, slots: Indexes, coverage: KeyCoverage | None
-    ) -> Generator[list[Message], Any, None]:
+    def _evict_rows(self, slots: Indexes, coverage: KeyCoverage | None) -> Generator[Round, Any, None]:
         """Delete the unneeded rows in `slots`. Their keys go to the ranges that may reference them."""
         is_needed = self._filter.test_rows(
             lambda name: get_array(self._read_rows([name], slots), name), len(slots)
@@ -196,37 +194,33 @@ class PartialMirrorOperator:
             assert self._mirror.semijoin is not None
             keys, fits = _convert_keys(self._read_rows(self._join_names, slots), coverage.key_schema)
             asked = keys.append_column("row", pa.array(np.arange(len(slots)))).filter(is_needed & fits)
+            asked = asked.append_column("sender", pa.repeat(self._router.range_index, asked.num_rows))
+            owners: np.ndarray | int = ALL_RANGES
             if indexes := self._mirror.semijoin.partition_indexes:
                 partitions = compute_partitions(get_arrays(asked, [asked.column_names[i] for i in indexes]))
-                shares = [asked.take(rows) for rows in self._router.split_by_owner(partitions)]
-            else:
-                shares = [asked] * self._router.range_count
-            received = yield [[((_JOIN_KEYS, 0), share)] if share.num_rows else [] for share in shares]
-            answers = yield [
-                [
-                    (channel, table.select(["row"]).filter(coverage.release_keys(table)))
-                    for channel, table in message
-                ]
-                for message in received
-            ]
+                owners = self._router.find_owners(partitions)
+            channel = (_JOIN_KEYS, 0)
+            received = yield from self._router.exchange_rows([(channel, asked, owners)])
+            needed = [table.filter(coverage.release_keys(table)) for table in received[channel]]
+            answers = yield from self._router.exchange_rows(
+                (channel, table.select(["row"]), table.column("sender").to_numpy()) for table in needed
+            )
             is_needed = np.zeros(len(slots), np.bool_)
-            for table in group_by_channel(answers)[_JOIN_KEYS, 0]:
+            for table in answers[channel]:
                 is_needed[table.column("row").to_numpy()] = True
         self._relation.delete_slots(slots[~is_needed])
 
     def _look_up_rows(
-        self, requests: Message
-    ) -> Generator[list[Message] | Lookups, Any, dict[tuple[str, int], list[pa.Table]]]:
+        self, requests: Sequence[tuple[Channel, pa.Table]]
+    ) -> Generator[Round | Lookups, Any, Received]:
         """One range merges the keys of all, so that each shard gets one batch. Return this range's rows."""
         name, schema = self._mirror.name, self._table.arrow_schema
         leader_index = get_lookup_range(name, self._router.range_count)
-        messages = self._router.create_messages()
-        messages[leader_index] = [(channel, keys) for channel, keys in requests if keys.num_rows]
-        received = yield messages
-        messages = self._router.create_messages()
+        received = yield from self._router.exchange_rows((*request, leader_index) for request in requests)
+        deliveries: list[Delivery] = []
         if self._router.range_index == leader_index:
             batches = []
-            for (kind, shard), tables in group_by_channel(received).items():
+            for (kind, shard), tables in received.items():
                 names = self._join_names if kind == _JOIN_KEYS else self._table.primary_key
                 keys, fits = _convert_keys(pa.concat_tables(tables), pa.schema(map(schema.field, names)))
                 keys = keys.filter(fits)
@@ -236,7 +230,6 @@ class PartialMirrorOperator:
             for shard, rows in (yield Lookups(name, batches)):
                 # If the log omits the rows that fail the predicate, it would not keep them current.
                 rows = rows.filter(self._test_rows(rows)) if self._table.predicate else rows
-                owned = self._router.split_by_owner(self._resolver.compute_partitions(rows))
-                for message, indexes in zip(messages, owned, strict=True):
-                    message += [((name, shard), rows.take(indexes))] if len(indexes) else []
-        return group_by_channel((yield messages))
+                owners = self._router.find_owners(self._resolver.compute_partitions(rows))
+                deliveries.append(((name, shard), rows, owners))
+        return (yield from self._router.exchange_rows(deliveries))

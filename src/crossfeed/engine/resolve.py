@@ -15,6 +15,9 @@ from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Mirror
 
+Shards = int | np.ndarray
+"""The shard of all changes, or of each one. A truncation needs the first."""
+
 
 class MirrorResolver:
     """Applies collapsed changes to the rows of one mirror whose primary keys hash to this worker.
@@ -42,7 +45,7 @@ class MirrorResolver:
         return Changes(rows, np.where(is_dropped, Operation.DELETE, Operation.UPSERT).astype(np.uint8))
 
     def apply_changes(
-        self, shard: int, changes: Changes, is_exact: bool, allocate_row_ids: Callable[[int], Indexes]
+        self, shard: Shards, changes: Changes, is_exact: bool, allocate_row_ids: Callable[[int], Indexes]
     ) -> None:
         """Apply upserts and deletes of distinct keys. A change that leaves its row as it is has no effect."""
         assert changes.old_keys is None, "has_partial_moves is false for a partial move"
@@ -66,25 +69,25 @@ class MirrorResolver:
         new_row_ids = pa.array(allocate_row_ids(row_ids.null_count))
         columns[self._relation.key_names[0]] = pc.replace_with_mask(row_ids, row_ids.is_null(), new_row_ids)
         if self._has_shards:
-            columns[SHARD_COLUMN] = np.full(rows.num_rows, shard, np.uint16)
+            columns[SHARD_COLUMN] = np.full(len(changes), shard, np.uint16)[is_added]
         self._relation.add_rows(pa.table(columns))
 
-    def find_slots(self, shard: int, keys: pa.Table) -> Indexes:
+    def find_slots(self, shard: Shards, keys: pa.Table) -> Indexes:
         """Return the slot of each key in `shard`, or -1."""
         key_arrays = get_arrays(keys, self.table.primary_key)
         if any(array.null_count for array in key_arrays):
             raise DataError(f"table {self.table.label} has a NULL in its primary key")
         rows, slots = self._relation.probe(self._key_names, key_arrays, UNCHANGED)
         found = np.full(keys.num_rows, -1)
-        in_shard = self._is_in_shard(shard, slots)
+        in_shard = self._is_in_shard(np.broadcast_to(shard, keys.num_rows)[rows], slots)
         found[rows[in_shard]] = slots[in_shard]
         return found
 
-    def _find_shard_slots(self, shard: int) -> Indexes:
+    def _find_shard_slots(self, shard: Shards) -> Indexes:
         slots = np.flatnonzero(UNCHANGED[self._relation.states])
         return slots[self._is_in_shard(shard, slots)]
 
-    def _is_in_shard(self, shard: int, slots: Indexes) -> Mask:
+    def _is_in_shard(self, shard: Shards, slots: Indexes) -> Mask:
         if not self._has_shards:
             return np.ones(len(slots), np.bool_)
         return self._relation.read_column(SHARD_COLUMN, slots).to_numpy() == shard

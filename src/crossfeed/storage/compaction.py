@@ -12,7 +12,7 @@ _MIN_MERGED_LAYER_COUNT = 16
 _MIN_DEAD_ROW_COUNT = 10_000
 
 
-def choose_layers_to_merge(layers: Sequence[Layer]) -> tuple[int, int] | None:
+def choose_layers_to_merge(layers: Sequence[Layer], has_older_layers: bool = False) -> tuple[int, int] | None:
     """Return the bounds of the slice of `layers` to merge next, or None.
 
     All layers are merged once dead rows outnumber live ones, which bounds both disk use and write
@@ -25,7 +25,7 @@ def choose_layers_to_merge(layers: Sequence[Layer]) -> tuple[int, int] | None:
         for kind in (PieceKind.INSERTED, PieceKind.DELETED)
     )
     live_count = inserted_count - dead_count
-    if dead_count >= max(live_count, _MIN_DEAD_ROW_COUNT):
+    if not has_older_layers and dead_count >= max(live_count, _MIN_DEAD_ROW_COUNT):
         return 0, len(layers)
     if len(layers) <= _MAX_LAYER_COUNT:
         return None

@@ -5,6 +5,7 @@ writes about 30 values a second. So whichever writer gets a revision that is a m
 `retained_revision_count` compacts the history up to that many revisions earlier.
 """
 
+import random
 from base64 import b64decode, b64encode
 from collections.abc import Sequence
 from contextlib import suppress
@@ -28,7 +29,7 @@ class EtcdMetadataStore(MetadataStore):
     def __init__(self, urls: Sequence[str], prefix: str, retained_revision_count: int = 5000) -> None:
         self._retained_revision_count = retained_revision_count
         self._endpoints = [url.replace("etcd", "http", 1).rstrip("/") for url in urls]
-        self._endpoint_index = 0
+        self._endpoint_index = random.randrange(len(urls))
         self._prefix = f"/{prefix}/"
         self._pool = urllib3.PoolManager(maxsize=16, timeout=_TIMEOUT, retries=False)
 

@@ -79,7 +79,8 @@ def write_segment(
     changes: Mapping[str, Changes],
     position: Position | None = None,
     complete_at: float = 0.0,
-) -> None:
+) -> Segment:
+    """Write a segment, and return what `read_segment` would."""
     builder = ObjectBuilder(name)
     parts = {
         table_name: SegmentPart(
@@ -87,12 +88,18 @@ def write_segment(
         )
         for table_name, part in changes.items()
     }
-    builder.write(store, encode_header(Segment(parts, position, complete_at)))
+    segment = Segment(parts, position, complete_at)
+    header = encode_header(segment)
+    builder.write(store, header)
+    return _shift_extents(segment, len(header))
 
 
 def read_segment(store: ObjectStore, name: str) -> Segment:
     """Return a segment's header, with the extents' offsets counted from the start of the object."""
-    segment, header_size = read_header(store, name, Segment)
+    return _shift_extents(*read_header(store, name, Segment))
+
+
+def _shift_extents(segment: Segment, header_size: int) -> Segment:
     parts = {
         table_name: replace(part, extent=replace(part.extent, offset=part.extent.offset + header_size))
         for table_name, part in segment.parts.items()

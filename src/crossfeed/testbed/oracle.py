@@ -165,8 +165,8 @@ class Oracle:
 
     def _query_view(
         self, sql: str, view_name: str, positions: Mapping[SourceShard, int]
-    ) -> duckdb.DuckDBPyConnection:
+    ) -> duckdb.DuckDBPyRelation:
         self._connection.execute("DELETE FROM sampled_positions")
         rows = [(*source_shard, position) for source_shard, position in positions.items()]
         self._connection.executemany("INSERT INTO sampled_positions VALUES (?, ?, ?)", rows)
-        return self._connection.execute(sql.format(view=quote_identifier(view_name)))
+        return self._connection.sql(sql.format(view=quote_identifier(view_name)))

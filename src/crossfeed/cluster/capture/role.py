@@ -241,6 +241,9 @@ class _ActiveCapture:
         self._errors.set_error(error)
         record = self._record.value
         record = replace(record, complete_at=self._complete_at or record.complete_at)
+        segments = {}
+        if session := self._lookups.session:
+            segments, session.unreported_segments = session.unreported_segments, {}
         self._report(
             CaptureReport(
                 self._shard_id,
@@ -249,15 +252,16 @@ class _ActiveCapture:
                 self._totals.get_counters(),
                 is_blocked,
                 self._suspensions.list_errors(record),
-                self._lookups.session.history_start if self._lookups.session else None,
+                session.history_start if session else None,
+                segments,
             )
         )
 
     def _maintain_periodically(self) -> None:
         """Follow the catalog and delete garbage, without delaying the log."""
-        storage = self._node.storage
+        storage, scale = self._node.storage, self._node.config.polling_scale
         collected_at, collected_state = 0.0, None
-        while not self._has_stopped.wait(_CATALOG_POLL_INTERVAL):
+        while not self._has_stopped.wait(_CATALOG_POLL_INTERVAL * scale):
             try:
                 self._views = read_view_snapshot(storage.metadata)
                 record = self._record.value
@@ -269,7 +273,7 @@ class _ActiveCapture:
                 )
                 if (
                     state != collected_state
-                    and time.monotonic() - collected_at >= _GARBAGE_COLLECTION_INTERVAL
+                    and time.monotonic() - collected_at >= _GARBAGE_COLLECTION_INTERVAL * scale
                 ):
                     names = storage.objects.list_names(self._shard_id.key)
                     storage.objects.delete(find_garbage(self._record.value, names))
@@ -311,7 +315,9 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
         # A standby imports and compiles the connector now, which would otherwise delay its takeover.
         SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id).compile_kernels()
         while True:
-            lease = Lease(node.storage.metadata, f"leases/{shard_id.key}")
+            lease = Lease(
+                node.storage.metadata, f"leases/{shard_id.key}", time_scale=node.config.polling_scale
+            )
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:
                 return _ActiveCapture(node, watcher, shard_id, lease, send_report, totals, lookups).run()

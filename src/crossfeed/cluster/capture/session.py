@@ -37,7 +37,7 @@ from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, ViewSnapshot
-from crossfeed.storage.segments import Stream, write_segment
+from crossfeed.storage.segments import Segment, Stream, write_segment
 
 _HEAD_PROBE_INTERVAL = 0.5
 _READ_THREAD_COUNT = 32
@@ -67,6 +67,7 @@ class CaptureSession:
         self.requests = requests
         self.changed_at: dict[str, float] = {}
         self.history_start: LogOffset | None = None
+        self.unreported_segments: dict[str, Segment] = {}
         self._totals = totals
         self._first_views = views
         self._source = source
@@ -152,7 +153,9 @@ class CaptureSession:
         ends_transaction = position is not None and self._next_sequence > record.log.next_sequence
         if batch.changes or ends_transaction:
             name = record.log.get_name(self._next_sequence)
-            write_segment(self._store, name, batch.changes, position, self.complete_at)
+            self.unreported_segments[name] = write_segment(
+                self._store, name, batch.changes, position, self.complete_at
+            )
             self._next_sequence += 1
         return replace(
             record,

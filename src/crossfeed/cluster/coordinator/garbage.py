@@ -7,8 +7,11 @@ An object may be deleted once no manifest can refer to it again and no reader st
   are left alone, since this coordinator may itself have been fenced. Age alone never makes an object dead.
 - Readers pin the manifest that they hold. A reader that has lost its connection loses its pin, and may
   then miss an object. That costs it a reload from the newest manifest, never a wrong answer.
+
+A commit names the objects that it removes. Only those of failed attempts and earlier epochs need a listing.
 """
 
+import math
 from collections.abc import Collection, Iterable
 
 from crossfeed.cluster.messages import Attempt
@@ -23,26 +26,31 @@ class GarbageTracker:
         self._epoch = epoch
         self._dead_since: dict[str, tuple[int, float]] = {}
 
-    def find_garbage(
-        self,
-        listed_names: Iterable[str],
-        manifest: Manifest,
-        running_attempts: Collection[Attempt],
-        pins: Iterable[int],
-        now: float,
-    ) -> list[str]:
-        """Return the objects to delete. All arguments must be newer than the listing."""
-        live_names = manifest.get_object_names()
-        self._dead_since = {
-            name: self._dead_since.get(name, (manifest.head.sequence, now))
-            for name in listed_names
-            if name not in live_names
-            and (attempt := Attempt.parse_object_name(name)).epoch <= self._epoch
+    def add_dead_objects(self, names: Iterable[str], sequence: int, now: float) -> None:
+        """Record that no manifest from `sequence` on refers to `names`."""
+        for name in names:
+            self._dead_since.setdefault(name, (sequence, now))
+
+    def add_listing(
+        self, names: Iterable[str], manifest: Manifest, running_attempts: Collection[Attempt], now: float
+    ) -> None:
+        """Find the dead objects among `names`. The other arguments must be newer than the listing."""
+        dead_names = (
+            name
+            for name in set(names) - manifest.get_object_names()
+            if (attempt := Attempt.parse_object_name(name)).epoch <= self._epoch
             and attempt not in running_attempts
-        }
-        oldest_pin = min(pins, default=manifest.head.sequence)
-        return [
+        )
+        self.add_dead_objects(dead_names, manifest.head.sequence, now)
+
+    def pop_garbage(self, pins: Iterable[int], now: float) -> list[str]:
+        """Return the objects to delete, and forget them."""
+        oldest_pin = min(pins, default=math.inf)
+        names = [
             name
             for name, (sequence, dead_at) in self._dead_since.items()
             if now - dead_at >= (_RECONNECT_TIME if sequence <= oldest_pin else _MAX_PIN_DURATION)
         ]
+        for name in names:
+            del self._dead_since[name]
+        return names

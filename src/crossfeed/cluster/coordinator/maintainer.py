@@ -18,21 +18,23 @@ from crossfeed.cluster.coordinator.scheduling import (
     STEP_SIZE_PER_RANGE,
     Schedule,
     Scheduler,
-    SegmentReader,
     StepInput,
 )
 from crossfeed.cluster.coordinator.seeding import DonorState, copy_next_mirror
+from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, get_straggler_timeout, run_step
 from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.messages import Attempt, RunStep, StepDone, ViewReport
-from crossfeed.cluster.node import RepeatedErrorLog
+from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.pipeline import Config
 from crossfeed.engine.dataflow import Step
 from crossfeed.engine.partial_mirror import get_lookup_range
+from crossfeed.engine.routing import list_hops
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.storage.object_store import ObjectStoreUnreachableError
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
+_IDLE_CHECK_INTERVAL = 0.25
 _TRANSIENT_RETRY_DELAY = 0.1
 _MISSING_HISTORY_RETRY_DELAY = 0.5
 _DATA_ERROR_RETRY_DELAY = 3.0
@@ -51,7 +53,7 @@ class Builds:
     """
 
     membership: Membership
-    read_segment: SegmentReader
+    segments: SegmentCache
     get_config: Callable[[], Config]
     pipeline_id: str
     maintainers: dict[int, "ViewMaintainer"] = field(default_factory=dict)
@@ -124,7 +126,7 @@ class ViewMaintainer:
 
     async def _commit_continuously(self) -> None:
         while True:
-            started_at = time.monotonic()
+            started_at, next_change = time.monotonic(), self._membership.next_change
             try:
                 async with self._commit_lock:
                     has_committed = not self._is_paused() and await self._commit_next_version()
@@ -136,6 +138,7 @@ class ViewMaintainer:
                     await asyncio.sleep(max(_DATA_ERROR_RETRY_DELAY, 3 * (time.monotonic() - started_at)))
                 self._is_netting = True
             except TransientError as error:
+                _logger.debug("view %r retries a version: %s", self.definition.name, error)
                 if isinstance(error, PeerUnreachableError):
                     self._membership.quarantine_worker(error.address)
                     self._has_moved_step |= isinstance(error, SlowWorkerError)
@@ -150,7 +153,7 @@ class ViewMaintainer:
                     interval = self._builds.get_config().cluster.version_interval_seconds
                     await asyncio.sleep(started_at + interval - time.monotonic())
                 elif not has_committed:
-                    await self._membership.wait_for_change()
+                    await wait_for_event(next_change, _IDLE_CHECK_INTERVAL)
 
     def _report_delay(self, cause: str) -> None:
         """Report a condition that normally passes by itself, if it has lasted."""
@@ -184,7 +187,7 @@ class ViewMaintainer:
             return False
         captures = {key: self._membership.captures[key].record for key in self._shard_ids}
         history_starts = {key: self._membership.captures[key].history_start for key in self._shard_ids}
-        scheduler = Scheduler(self.definition, captures, self._builds.read_segment, history_starts)
+        scheduler = Scheduler(self.definition, captures, self._builds.segments, history_starts)
         if gaps := scheduler.find_gaps(self._latest):
             await self._request_repairs(gaps)
         if not scheduler.is_repair_ready(self._latest):
@@ -295,6 +298,7 @@ class ViewMaintainer:
     async def _run_steps(
         self, schedule: Schedule, accesses: Sequence[StepAccess], runners: Sequence[ReplicaState]
     ) -> None:
+        started_at = time.monotonic()
         with self.store.start_attempt() as attempt:
             for runner in runners:
                 runner.has_failed_step = True
@@ -307,10 +311,17 @@ class ViewMaintainer:
                 layers.append(tuple(piece for result in results for piece in result.pieces))
                 record = replace(record, next_row_id=max(result.next_row_id for result in results))
                 record = self._access.add_results(record, access, results)
-            await self.store.commit_layers(record, attempt, list(filter(None, layers)))
-        head = self.store.record.manifest
+            target = self.store.get_target(attempt, len(runners))
+            await self.store.commit_layers(record, target, list(filter(None, layers)))
         for runner in runners:
-            runner.head, runner.pinned_sequence, runner.has_failed_step = head, head.sequence, False
+            runner.set_head(target)
+        _logger.debug(
+            "view %r applied %d changes on %d ranges in %.3f s",
+            record.name,
+            sum(part.row_count for step in schedule.steps for group in step.groups for _, part in group),
+            len(runners),
+            time.monotonic() - started_at,
+        )
 
     async def _run_step(
         self,
@@ -325,10 +336,13 @@ class ViewMaintainer:
         base = self.store.record
         is_exact = base.version is not None and not base.repair_causes
         step = Step(first_row_id, step_input.has_partial_moves, is_exact, access.accesses)
-        peers, target = [runner.worker.address for runner in runners], self.store.get_target(attempt)
+        addresses = [runner.worker.address for runner in runners]
+        target = self.store.get_target(attempt, len(runners))
         requests = []
         for runner, parts in zip(runners, step_input.distribute(len(runners), attempt.number), strict=True):
             reads = [(channel, part.extent) for channel, part in parts]
+            hops = list_hops(len(runners), runner.replica_id.range_index)
+            peers = {index: addresses[index] for hop in hops for index in hop.receivers}
             lookups = {
                 name: item
                 for name, item in access.targets.items()

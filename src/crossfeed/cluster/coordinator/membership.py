@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.coordinator.placement import place_ranges
+from crossfeed.cluster.coordinator.placement import is_resize_useful, place_ranges
 from crossfeed.cluster.messages import (
     CaptureReport,
     CompactorHello,
@@ -20,11 +20,12 @@ from crossfeed.cluster.messages import (
     ViewReport,
     WorkerHello,
 )
-from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.addresses import Address
 from crossfeed.storage.records import ShardId
 
 _WORKER_ARRIVAL_TIMEOUT = 3.0
+_GROW_DELAY = 5.0
+_SIGNAL_INTERVAL_PER_RANGE = 0.0005
 _CAPTURE_ABSENCE_TIMEOUT = 10.0
 _QUARANTINE_DURATION = 20.0
 _FIRST_CONNECTION_TIMEOUT = 10.0
@@ -33,11 +34,17 @@ _logger = logging.getLogger(__name__)
 
 @dataclass(eq=False)
 class Worker:
-    """One connection from a worker. `replica_ids` are the replicas that it may hold."""
+    """One connection from a worker.
+
+    Attributes:
+        replica_ids: The replicas that it may hold.
+        last_run_ids: Those that had last run steps when it connected.
+    """
 
     connection: Connection
     address: Address
     replica_ids: set[ReplicaId] = field(default_factory=set)
+    last_run_ids: set[ReplicaId] = field(default_factory=set)
     quarantined_until: float = 0.0
 
     @property
@@ -53,35 +60,61 @@ class Membership:
     """Holds no durable state: a new coordinator rebuilds it as the nodes reconnect.
 
     Attributes:
-        placement: The primary and then the standbys of each of the `range_count` ranges.
+        range_count: The number of ranges that views should have. It follows the number of workers.
+        next_change: Is set, and then replaced, when a node or a replica has news.
         gateways: The objects that each gateway has pinned.
         looked_up_tables: The labels of the tables in which a worker has asked for a lookup.
     """
 
-    def __init__(self, range_count: int, standby_count: int) -> None:
+    def __init__(self, range_count: int, standby_count: int, shrink_delay: float) -> None:
         self.range_count = range_count
         self.workers: list[Worker] = []
-        self.placement: list[list[Worker]] = [[] for _ in range(range_count)]
         self.captures: dict[ShardId, CaptureReport] = {}
         self.gateways: dict[Connection, GatewayReport] = {}
         self.compactors: list[Connection] = []
         self.view_reports: dict[int, ViewReport] = {}
         self.looked_up_tables: set[str] = set()
         self._standby_count = standby_count
-        self._placed_workers: list[Worker] = []
+        self._shrink_delay = shrink_delay
+        self._usable_workers: list[Worker] | None = None
+        self._placements: dict[int, list[list[Worker]]] = {}
+        self._balanced_counts: set[int] = set()
         self.capture_connections: dict[ShardId, Connection] = {}
         self._capture_seen_at: dict[ShardId, float] = {}
         self._started_at = time.monotonic()
-        self._first_worker_at: float | None = None
-        self._change = asyncio.Event()
+        self._workers_changed_at: float | None = None
+        self._is_signal_pending = False
+        self.next_change = asyncio.Event()
+
+    @property
+    def placement(self) -> list[list[Worker]]:
+        return self.get_placement(self.range_count)
+
+    def get_placement(self, range_count: int) -> list[list[Worker]]:
+        """Return the primary and then the standbys of each of `range_count` ranges.
+
+        Until the workers have arrived, these are only the copies that exist.
+        """
+        placement = self._placements.get(range_count) or [[] for _ in range(range_count)]
+        if self._usable_workers is not None and range_count not in self._balanced_counts:
+            _logger.info("placing %d partition ranges on %d workers", range_count, len(self._usable_workers))
+            placement = place_ranges(
+                placement, self._usable_workers, self._standby_count, lambda worker: worker.address.host
+            )
+            self._balanced_counts.add(range_count)
+        self._placements[range_count] = placement
+        return placement
 
     def signal_change(self) -> None:
-        """Wake every task in `wait_for_change`."""
-        self._change.set()
-        self._change = asyncio.Event()
+        """Set `next_change`. A waiter's work grows with the ranges, so more ranges combine more signals."""
 
-    async def wait_for_change(self, timeout: float = 0.25) -> None:
-        await wait_for_event(self._change, timeout)
+        def set_event() -> None:
+            self.next_change.set()
+            self.next_change, self._is_signal_pending = asyncio.Event(), False
+
+        if not self._is_signal_pending:
+            self._is_signal_pending = True
+            asyncio.get_running_loop().call_later(_SIGNAL_INTERVAL_PER_RANGE * self.range_count, set_event)
 
     def handle_message(self, connection: Connection, message: Message) -> None:
         match message:
@@ -91,28 +124,35 @@ class Membership:
                 self.compactors.append(connection)
             case GatewayReport():
                 self.gateways[connection] = message
+                return
             case CaptureReport():
                 self._add_capture_report(connection, message)
         self.signal_change()
 
     def refresh(self) -> None:
-        """Forget disconnected nodes, and place the ranges on the current workers."""
+        """Forget disconnected nodes, and choose the number of ranges and the workers for them."""
         now = time.monotonic()
-        self.workers = [worker for worker in self.workers if worker.is_connected]
+        connected = [worker for worker in self.workers if worker.is_connected]
+        if connected != self.workers:
+            self.workers, self._workers_changed_at = connected, now
         self.compactors = [item for item in self.compactors if not item.closed.is_set()]
         self.gateways = {item: pins for item, pins in self.gateways.items() if not item.closed.is_set()}
         for shard_id, connection in self.capture_connections.items():
             if not connection.closed.is_set():
                 self._capture_seen_at[shard_id] = now
-        if self._first_worker_at is None:
+        if self._workers_changed_at is None:
             return
-        if len(self.workers) < self.range_count and now - self._first_worker_at < _WORKER_ARRIVAL_TIMEOUT:
+        worker_count, stable_seconds = len(self.workers), now - self._workers_changed_at
+        is_arriving = worker_count < self.range_count and stable_seconds < _WORKER_ARRIVAL_TIMEOUT
+        if self._usable_workers is None and is_arriving:
             return
-        usable = [worker for worker in self.workers if worker.quarantined_until < now] or self.workers
-        if usable != self._placed_workers:
-            _logger.info("placing %d partition ranges on %d workers", self.range_count, len(usable))
-            self.placement = place_ranges(self.placement, usable, self._standby_count)
-            self._placed_workers = usable
+        usable = [worker for worker in self.workers if worker.quarantined_until < now] or list(self.workers)
+        if usable != self._usable_workers:
+            self._usable_workers = usable
+            self._balanced_counts.clear()
+        delay = _GROW_DELAY if worker_count > self.range_count else self._shrink_delay
+        if stable_seconds >= delay and is_resize_useful(self.range_count, worker_count):
+            self.range_count = worker_count
 
     def is_isolated(self) -> bool:
         """Return whether no node is connected, although one has been or has had the time."""
@@ -120,7 +160,7 @@ class Membership:
         if self.workers or self.compactors or self.gateways or has_captures:
             return False
         has_timed_out = time.monotonic() - self._started_at > _FIRST_CONNECTION_TIMEOUT
-        return self._first_worker_at is not None or has_timed_out
+        return self._workers_changed_at is not None or has_timed_out
 
     def quarantine_worker(self, address: Address) -> None:
         """Move ranges away from a worker that another one cannot reach, although the coordinator can."""
@@ -157,13 +197,17 @@ class Membership:
                 earlier.connection.close()
         worker = Worker(connection, hello.address, {replica_id for replica_id, _ in hello.replicas})
         self.workers.append(worker)
-        self._first_worker_at = self._first_worker_at or time.monotonic()
+        self._workers_changed_at = time.monotonic()
+        self._balanced_counts.clear()
         # Prefer the copies that exist, in the roles that they had.
         for replica_id, has_run in hello.replicas:
-            if replica_id.range_count != self.range_count:
-                worker.release_replica(replica_id)
-            elif worker not in (holders := self.placement[replica_id.range_index]):
+            count = replica_id.range_count
+            holders = self._placements.setdefault(count, [[] for _ in range(count)])[replica_id.range_index]
+            if worker not in holders:
                 holders.insert(0 if has_run else len(holders), worker)
+            if has_run:
+                worker.last_run_ids.add(replica_id)
+                self.range_count = count if self._usable_workers is None else self.range_count
 
     def _add_capture_report(self, connection: Connection, report: CaptureReport) -> None:
         known = self.captures.get(report.shard_id)

@@ -3,10 +3,15 @@
 Takeover, rebalancing and the first load are one mechanism. Every placed replica follows the committed
 manifests in the background. A range runs on its primary if that is warm, and otherwise on any replica
 that is, so a worker that is still loading delays nothing.
+
+So is a change of the number of ranges. The primaries of the new ranges load and follow while the old ranges
+go on, and take over between two versions.
 """
 
 import asyncio
+import logging
 import time
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -18,7 +23,11 @@ from crossfeed.storage.records import ViewDefinition
 
 _MAX_WARM_DISTANCE = 2
 _MAX_WAIT_FOR_PRIMARY = 1.0
+_MAX_WAIT_FOR_RESIZE = 10.0
+_STANDBY_SYNC_INTERVAL = 1.0
+"""A standby applies several versions at once, which costs about as much as one."""
 _RETRY_DELAY = 1.0
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
@@ -27,6 +36,7 @@ class ReplicaState:
 
     Attributes:
         head: The manifest that it holds. None if it has not loaded one.
+        current_at: A monotonic time at which `head` was the newest manifest.
         pinned_sequence: The oldest manifest whose objects it may still read.
         was_announced: The worker already held it when it connected, so it may be warm.
         has_failed_step: It may be in the middle of a step, and must be synchronized.
@@ -38,19 +48,32 @@ class ReplicaState:
     pinned_sequence: int
     was_announced: bool
     head: ManifestRef | None = None
+    current_at: float = 0.0
     has_failed_step: bool = False
     sync_started_at: float | None = None
     sync_task: asyncio.Task[None] | None = None
 
+    def set_head(self, head: ManifestRef) -> None:
+        self.head, self.pinned_sequence, self.has_failed_step = head, head.sequence, False
+        self.current_at = self.sync_started_at or time.monotonic()
+
     def is_ready(self, head: ManifestRef) -> bool:
         return self.head == head and not self.has_failed_step and self.sync_started_at is None
 
-    def is_warm(self, head: ManifestRef) -> bool:
-        """Return whether the replica is ready, or is about to be."""
-        is_slow = time.monotonic() - (self.sync_started_at or time.monotonic()) > _MAX_WAIT_FOR_PRIMARY
-        return (
-            self.head is not None and head.sequence - self.head.sequence <= _MAX_WARM_DISTANCE and not is_slow
-        )
+    def is_warm(self, head: ManifestRef, committed_at: float, max_wait: float) -> bool:
+        """Return whether the replica is ready, or should be within `max_wait` seconds."""
+        now = time.monotonic()
+        if self.head is None or now - (self.sync_started_at or now) > max_wait:
+            return False
+        is_recent = committed_at - self.current_at <= _STANDBY_SYNC_INTERVAL + max_wait
+        return is_recent or head.sequence - self.head.sequence <= _MAX_WARM_DISTANCE
+
+
+_Ranges = list[dict[Worker, ReplicaState]]
+
+
+def _list_states(ranges: _Ranges) -> list[ReplicaState]:
+    return [state for states in ranges for state in states.values()]
 
 
 class ReplicaSet:
@@ -59,7 +82,12 @@ class ReplicaSet:
     def __init__(self, definition: ViewDefinition, membership: Membership) -> None:
         self._definition = definition
         self._membership = membership
-        self._states: list[dict[Worker, ReplicaState]] = [{} for _ in range(membership.range_count)]
+        self._ranges: _Ranges = []
+        self._next_ranges: _Ranges = []
+        self._known_workers: set[Worker] = set()
+        self._has_had_runners = False
+        self._head = ManifestRef()
+        self._committed_at = 0.0
         self.error: str | None = None
 
     def find_runners(self, head: ManifestRef) -> list[ReplicaState] | None:
@@ -68,48 +96,113 @@ class ReplicaSet:
         Must not be called while a step is running.
         """
         self._membership.refresh()
-        runners = [self._update_range(index, head) for index in range(len(self._states))]
+        if head != self._head:
+            self._head, self._committed_at = head, time.monotonic()
+        if not self._has_had_runners:
+            self._set_range_count(self._ranges, self._choose_first_range_count())
+        self._adopt_announced_replicas(head)
+        is_switching = self._update_next_ranges(head)
+        placement = self._membership.get_placement(len(self._ranges))
+        runners = [self._update_range(self._ranges, *item, head) for item in enumerate(placement)]
         ready = [runner for runner in runners if runner]
-        return ready if len(ready) == len(runners) else None
+        if is_switching or len(ready) < len(runners):
+            return None
+        self._has_had_runners = True
+        return ready
 
     def has_standbys(self) -> bool:
         """Return whether every range is loaded on more than one worker."""
-        return all(sum(state.head is not None for state in states.values()) > 1 for states in self._states)
+        return all(sum(state.head is not None for state in states.values()) > 1 for states in self._ranges)
 
     def get_pins(self) -> Iterator[int]:
-        return (state.pinned_sequence for states in self._states for state in states.values())
+        return (state.pinned_sequence for state in _list_states(self._ranges + self._next_ranges))
 
     def close(self) -> None:
-        for states in self._states:
-            for state in list(states.values()):
-                self._release_replica(state)
+        for state in _list_states(self._ranges + self._next_ranges):
+            self._release_replica(state)
 
-    def _update_range(self, range_index: int, head: ManifestRef) -> ReplicaState | None:
-        replica_id = ReplicaId(self._definition.build, len(self._states), range_index)
-        states, placed = self._states[range_index], self._membership.placement[range_index]
-        holders = [worker for worker in self._membership.workers if replica_id in worker.replica_ids]
-        for worker in (*placed, *holders):
+    def _choose_first_range_count(self) -> int:
+        """Go on with the ranges that an earlier coordinator used, if the workers still hold them."""
+        counts = Counter(
+            replica_id.range_count
+            for worker in self._membership.workers
+            for replica_id in worker.last_run_ids
+            if replica_id.build == self._definition.build
+        )
+        return max(counts, key=counts.__getitem__, default=self._membership.range_count)
+
+    def _set_range_count(self, ranges: _Ranges, range_count: int) -> None:
+        """Replace `ranges` by empty ones if their number differs, and release their replicas."""
+        if len(ranges) != range_count:
+            for state in _list_states(ranges):
+                self._release_replica(state)
+            ranges[:] = [{} for _ in range(range_count)]
+            self._known_workers.clear()
+
+    def _adopt_announced_replicas(self, head: ManifestRef) -> None:
+        """Track what new workers hold. Other ranges are released only once it is certain which are in use."""
+        for worker in set(self._membership.workers) - self._known_workers:
+            for replica_id in [item for item in worker.replica_ids if item.build == self._definition.build]:
+                if (states := self._find_states(replica_id)) is not None:
+                    states.setdefault(worker, ReplicaState(worker, replica_id, head.sequence, True))
+                elif self._has_had_runners:
+                    worker.release_replica(replica_id)
+        self._known_workers = set(self._membership.workers if self._has_had_runners else ())
+
+    def _update_next_ranges(self, head: ManifestRef) -> bool:
+        """Advance a change of the number of ranges. Return whether versions must wait for its last step."""
+        range_count = self._membership.range_count
+        self._set_range_count(self._next_ranges, 0 if range_count == len(self._ranges) else range_count)
+        if not self._next_ranges:
+            return False
+        runners = [
+            self._update_range(self._next_ranges, index, placed[:1], head)
+            for index, placed in enumerate(self._membership.get_placement(range_count))
+        ]
+        if all(runners):
+            _logger.info("view %r now has %d partition ranges", self._definition.name, range_count)
+            self._set_range_count(self._ranges, 0)
+            self._ranges, self._next_ranges, self._has_had_runners = self._next_ranges, [], True
+            return False
+        return all(
+            any(state.is_warm(head, self._committed_at, _MAX_WAIT_FOR_RESIZE) for state in states.values())
+            for states in self._next_ranges
+        )
+
+    def _update_range(
+        self, ranges: _Ranges, range_index: int, placed: list[Worker], head: ManifestRef
+    ) -> ReplicaState | None:
+        states = ranges[range_index]
+        for worker in placed:
             if worker not in states:
-                states[worker] = ReplicaState(worker, replica_id, head.sequence, worker in holders)
+                replica_id = ReplicaId(self._definition.build, len(ranges), range_index)
+                states[worker] = ReplicaState(worker, replica_id, head.sequence, False)
                 worker.replica_ids.add(replica_id)
 
-        primary = states[placed[0]] if placed else None
+        primary = states[placed[0]] if placed and placed[0].is_connected else None
+        is_primary_ready = primary is not None and primary.is_ready(head)
         for state in list(states.values()):
-            is_superseded = primary is not None and primary.is_ready(head) and state.worker not in placed
             is_cold = state.head is None and not state.was_announced
-            is_useless = is_cold and bool(placed) and state.worker not in placed
-            if is_superseded or is_useless or not state.worker.is_connected:
+            is_useless = state.worker not in placed and (is_primary_ready or (is_cold and bool(placed)))
+            is_due = not is_primary_ready or time.monotonic() - state.current_at >= _STANDBY_SYNC_INTERVAL
+            if is_useless or not state.worker.is_connected:
                 self._release_replica(state)
-            elif not state.is_ready(head) and state.sync_started_at is None:
+            elif is_due and not state.is_ready(head) and state.sync_started_at is None:
                 state.sync_started_at = time.monotonic()
                 state.sync_task = asyncio.create_task(self._synchronize_replica(state, head))
 
-        if primary and primary.worker.is_connected and primary.is_warm(head):
-            return primary if primary.is_ready(head) else None
+        if primary and primary.is_warm(head, self._committed_at, _MAX_WAIT_FOR_PRIMARY):
+            return primary if is_primary_ready else None
         return next((state for state in states.values() if state.is_ready(head)), None)
 
+    def _find_states(self, replica_id: ReplicaId) -> dict[Worker, ReplicaState] | None:
+        ranges = self._ranges if replica_id.range_count == len(self._ranges) else self._next_ranges
+        return ranges[replica_id.range_index] if replica_id.range_count == len(ranges) else None
+
     def _release_replica(self, state: ReplicaState) -> None:
-        del self._states[state.replica_id.range_index][state.worker]
+        states = self._find_states(state.replica_id)
+        assert states is not None
+        del states[state.worker]
         state.worker.release_replica(state.replica_id)
         if state.sync_task:
             state.sync_task.cancel()
@@ -119,9 +212,10 @@ class ReplicaSet:
             await state.worker.connection.request(
                 SynchronizeReplica(state.replica_id, self._definition.plan, head), Done
             )
-            state.head, state.has_failed_step, self.error = head, False, None
+            state.set_head(head)
+            self.error = None
         except CrossfeedError as error:
-            state.head, self.error = None, str(error)
+            state.head, state.pinned_sequence, self.error = None, head.sequence, str(error)
             await asyncio.sleep(_RETRY_DELAY)
-        state.pinned_sequence, state.sync_started_at = head.sequence, None
+        state.sync_started_at = None
         self._membership.signal_change()

@@ -1,7 +1,6 @@
 """The coordinator process. It waits as a standby until it holds the coordinator's lease."""
 
 import asyncio
-import functools
 import logging
 import time
 from collections.abc import Callable
@@ -12,9 +11,10 @@ from crossfeed.cluster.catalog import check_config, prune_catalog, reconcile_cat
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, HANDOVER_DELAY, Lease
-from crossfeed.cluster.messages import LookUpRows, Message
+from crossfeed.cluster.messages import CaptureReport, LeaseOverdue, LookUpRows, Message
 from crossfeed.cluster.node import Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.model.addresses import Address
@@ -29,20 +29,21 @@ from crossfeed.storage.records import (
     get_view_key,
     read_view_snapshot,
 )
-from crossfeed.storage.segments import read_segment
 
 _REPORT_INTERVAL = 0.25
+_LEASE_CHECK_INTERVAL = 0.5
 _RECONCILIATION_RETRY_DELAY = 3.0
 _DELETION_DELAY = 2.0
 """Lets gateways see that a build has left the catalog before its objects disappear."""
-_SEGMENT_CACHE_SIZE = 8192
 _logger = logging.getLogger(__name__)
 
 
 class _ActiveCoordinator:
     """Maintains all views until it is fenced. Construction fences its predecessors, and blocks."""
 
-    def __init__(self, node: Node, watcher: ConfigWatcher, lease: Lease, membership: Membership) -> None:
+    def __init__(
+        self, node: Node, watcher: ConfigWatcher, lease: Lease, membership: Membership, segments: SegmentCache
+    ) -> None:
         self._watcher = watcher
         self._config = watcher.config
         self._storage = node.storage
@@ -66,10 +67,7 @@ class _ActiveCoordinator:
         except TransientError:
             self._is_reconciled = False  # A new view's source is unreachable. The other views go on.
 
-        read_cached_segment = functools.lru_cache(_SEGMENT_CACHE_SIZE)(
-            functools.partial(read_segment, node.storage.objects)
-        )
-        self._builds = Builds(membership, read_cached_segment, lambda: self._config, node.storage.pipeline_id)
+        self._builds = Builds(membership, segments, lambda: self._config, node.storage.pipeline_id)
         self._running: dict[int, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -135,7 +133,7 @@ class _ActiveCoordinator:
 
         def open_store(definition: ViewDefinition) -> ViewStore:
             record = claim_view_record(self._storage, definition, self._lease.epoch)
-            return ViewStore(self._storage, record, self._membership)
+            return ViewStore(self._storage, record, definition.plan, self._membership)
 
         maintainers = self._builds.maintainers
         definitions = {item.build: item for item in self._catalog.value.definitions}
@@ -184,11 +182,12 @@ async def run_coordinator(
     range_count: int,
     attach_monitor: Callable[[Address, Callable[[], Membership | None]], None],
 ) -> None:
-    """Coordinate with `range_count` partition ranges per view."""
+    """Coordinate with `range_count` partition ranges per view, until the number of workers differs."""
     # A standby checks too, or it would take over with a configuration that cannot run.
     watcher.check_config = lambda config: check_config(config, node.storage)
     membership: Membership | None = None
     connections: set[Connection] = set()
+    segments = SegmentCache(node.storage.objects)
 
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> Message | None:
         if membership is None:
@@ -197,8 +196,18 @@ async def run_coordinator(
             return await membership.relay_lookup(message)
         else:
             connections.add(connection)
+            if isinstance(message, CaptureReport):
+                segments.add_headers(message.segments)
             membership.handle_message(connection, message)
         return None
+
+    async def report_overdue_lease(lease: Lease) -> None:
+        """Connected nodes do not poll the lease, and rely on this to look for a successor."""
+        while True:
+            await asyncio.sleep(_LEASE_CHECK_INTERVAL)
+            connections.difference_update([item for item in connections if item.closed.is_set()])
+            for connection in connections if lease.is_overdue() else ():
+                connection.notify(LeaseOverdue())
 
     address = await node.network.listen(node.listen_address, node.advertised_host, handle_message)
     attach_monitor(address, lambda: membership)
@@ -206,13 +215,19 @@ async def run_coordinator(
         lease = await asyncio.to_thread(Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address)
         # A standby's copy may predate views that its predecessor added, and would remove them.
         await asyncio.to_thread(watcher.read_file_again)
-        membership = Membership(range_count, node.config.standby_count)
+        membership = Membership(
+            range_count, node.config.standby_count, node.config.cluster.shrink_delay_seconds
+        )
+        lease_reporter = asyncio.create_task(report_overdue_lease(lease))
         try:
-            coordinator = await asyncio.to_thread(_ActiveCoordinator, node, watcher, lease, membership)
+            coordinator = await asyncio.to_thread(
+                _ActiveCoordinator, node, watcher, lease, membership, segments
+            )
             await coordinator.run()
         except* (FencedError, TransientError) as errors:
             _logger.warning("waiting as a standby: %s", _get_first_error(errors))
         membership = None
+        lease_reporter.cancel()
         lease.abandon()
         while connections:
             connections.pop().close()

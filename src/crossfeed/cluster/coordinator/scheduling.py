@@ -14,14 +14,14 @@ change reads another row, and that the view is not published before the replay h
 """
 
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.engine.routing import Channel
-from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.storage.records import (
@@ -33,16 +33,15 @@ from crossfeed.storage.records import (
     ViewRecord,
     list_shards,
 )
-from crossfeed.storage.segments import Segment, SegmentPart
+from crossfeed.storage.segments import SegmentPart
 
 Read = tuple[Channel, SegmentPart]
-SegmentReader = Callable[[str], Segment]
 
 STEP_SIZE_PER_RANGE = 32 << 20
 """The decoded bytes that a step should give each range."""
 _MAX_SEGMENTS_PER_VERSION = 500
 _PREFETCHED_SEGMENT_COUNT = 64
-_PREFETCH_THREAD_COUNT = 32
+_EXPECTED_CHUNK_SIZE = 4 << 20
 
 
 class _Limits(NamedTuple):
@@ -108,13 +107,13 @@ class Scheduler:
         self,
         definition: ViewDefinition,
         captures: Mapping[ShardId, CaptureRecord],
-        read_segment: SegmentReader,
+        segments: SegmentCache,
         history_starts: Mapping[ShardId, LogOffset | None] | None = None,
     ) -> None:
         self._history_starts = history_starts or {}
         self._definition = definition
         self._captures = captures
-        self._read_segment = read_segment
+        self._segments = segments
 
     def create_schedule(self, record: ViewRecord, step_size: int, is_netted: bool) -> Schedule:
         """Return the next commit. Its record equals `record` if there is nothing to do.
@@ -245,10 +244,14 @@ class Scheduler:
         loaded_counts, step, size = dict(record.loaded_chunk_counts), StepInput(), 0
         for mirror in self._definition.plan.mirrors:
             chunk_names, is_loaded = self._list_chunks(record, mirror)
+            pending = [
+                name for key, names in chunk_names.items() for name in names[loaded_counts.get(key, 0) :]
+            ]
+            self._segments.prefetch_headers(pending[: max(0, step_size - size) // _EXPECTED_CHUNK_SIZE])
             for key, names in chunk_names.items():
                 while (index := loaded_counts.get(key, 0)) < len(names) and size < step_size:
                     loaded_counts[key] = index + 1
-                    for part_name, part in self._read_segment(names[index]).parts.items():
+                    for part_name, part in self._segments.read_header(names[index]).parts.items():
                         shard = int(part_name if key == mirror.name else key.rpartition("/")[2])
                         step.groups.append([((mirror.name, shard), part)])
                         size += part.decoded_size
@@ -294,8 +297,10 @@ class Scheduler:
         steps: list[StepInput] = []
         cursors = []
         # One range reads all of a shard's share, so that share is also bounded on its own.
-        size_limit = min(step_size, max(step_size // len(record.cursors), 2 * STEP_SIZE_PER_RANGE))
-        limits = _NETTED_LIMITS if is_netted else _Limits(size_limit, _MAX_SEGMENTS_PER_VERSION)
+        group_size = _NETTED_LIMITS.size if is_netted else min(step_size, 2 * STEP_SIZE_PER_RANGE)
+        # Few shards use all of their share, so the shares may add up to more than a step.
+        share = min(group_size, 2 * step_size // max(1, len(self.find_unfinished_logs(record))))
+        limits = _NETTED_LIMITS if is_netted else _Limits(share, _MAX_SEGMENTS_PER_VERSION)
         self._prefetch_segments(record)
         for cursor in record.cursors:
             if cursor.shard_id.key in record.repair_causes:
@@ -306,7 +311,7 @@ class Scheduler:
                     cursor, starts, limits, self._find_lookup_offset(record, cursor)
                 )
             cursors.append(advanced)
-            for index, group in enumerate(_split_reads(reads, limits.size)):
+            for index, group in enumerate(_split_reads(reads, group_size)):
                 if index == len(steps):
                     steps.append(StepInput())
                 steps[index].groups.append(group)
@@ -322,7 +327,7 @@ class Scheduler:
         return checkpoint.position.log_offset if checkpoint and needs_lookups else None
 
     def _prefetch_segments(self, record: ViewRecord) -> None:
-        """Fill the cache of `read_segment` in parallel. One request at a time cannot follow many shards."""
+        """Read in parallel the headers that were reported to an earlier coordinator, or not at all."""
         names = [
             log.get_name(sequence)
             for cursor in record.cursors
@@ -330,8 +335,7 @@ class Scheduler:
             for log in [self._captures[cursor.shard_id].log]
             for sequence in range(cursor.sequence, log.next_sequence)[:_PREFETCHED_SEGMENT_COUNT]
         ]
-        if len(names) > 2:
-            list(map_in_threads(self._read_segment, names, _PREFETCH_THREAD_COUNT))
+        self._segments.prefetch_headers(names)
 
     def _read_repair(self, record: ViewRecord, cursor: Cursor, limits: _Limits) -> tuple[list[Read], Cursor]:
         shard_id, differences = cursor.shard_id, []
@@ -339,7 +343,8 @@ class Scheduler:
             backfill = self.find_backfill(record, mirror, shard_id)
             assert backfill is not None
             parts = (
-                self._read_segment(name).parts[mirror.table.name] for name in backfill.list_chunk_names()
+                self._segments.read_header(name).parts[mirror.table.name]
+                for name in backfill.list_chunk_names()
             )
             differences += [((mirror.name, shard_id.shard), part) for part in parts if part.row_count]
         starts = self._find_starts(record, shard_id)
@@ -364,7 +369,7 @@ class Scheduler:
         reads: list[Read] = []
         size = 0
         for sequence in range(cursor.sequence, capture.log.next_sequence):
-            segment = self._read_segment(capture.log.get_name(sequence))
+            segment = self._segments.read_header(capture.log.get_name(sequence))
             for mirror, first_sequence in first_sequences:
                 if sequence >= first_sequence and (part := segment.parts.get(mirror.table.name)):
                     reads.append(((mirror.name, shard_id.shard), part))

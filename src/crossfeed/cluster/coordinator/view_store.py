@@ -6,36 +6,44 @@ import logging
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.coordinator.garbage import GarbageTracker
 from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.messages import Attempt, LayersMerged, MergeLayers
+from crossfeed.cluster.coordinator.merging import run_merges, split_merge
+from crossfeed.cluster.messages import Attempt, MergeLayers
 from crossfeed.engine.layout import build_layouts
 from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
-from crossfeed.model.partitions import PartitionRange, split_partitions
+from crossfeed.model.partitions import ALL_PARTITIONS
+from crossfeed.model.plan import Plan
 from crossfeed.storage.compaction import choose_layers_to_merge
-from crossfeed.storage.layers import Layer, Piece
-from crossfeed.storage.manifest import Manifest, ManifestRef, read_manifest
+from crossfeed.storage.layers import Layer
+from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count, read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import PartialMirror, ViewDefinition, ViewRecord, get_view_key
 
 _GARBAGE_COLLECTION_INTERVAL = 3.0
+_LISTING_DELAYS = (2.0, 600.0)
+_MERGE_CHECK_INTERVAL = 0.5
+_MERGE_RETRY_DELAY = 2.0
+_MAX_MERGE_COUNT = 3
+_MAX_BACKGROUND_SHARE = 0.05
+"""The share of time that listings may take, and likewise the choice of merges."""
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
+@dataclass(eq=False)
 class _Merge:
-    """Durable pieces that can replace `layers[start:end]`, and the signal that they have."""
+    """A merge of `layers[start:end]`. `layer` is its durable result, once there is one."""
 
     start: int
     end: int
-    layer: Layer
-    is_committed: asyncio.Event
+    layer: Layer | None = None
+    is_committed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 def claim_view_record(
@@ -72,7 +80,7 @@ class ViewStore:
     """Construction reads the manifest, and blocks. One task calls the `commit_*` methods."""
 
     def __init__(
-        self, storage: PipelineStorage, record: OwnedRecord[ViewRecord], membership: Membership
+        self, storage: PipelineStorage, record: OwnedRecord[ViewRecord], plan: Plan, membership: Membership
     ) -> None:
         self._objects = storage.objects
         self._record = record
@@ -81,7 +89,10 @@ class ViewStore:
         self._manifest: Manifest = read_manifest(storage.objects, record.value.manifest)
         self._attempt_numbers = itertools.count(1)
         self._running_attempts: set[Attempt] = set()
-        self._merge: _Merge | None = None
+        self._merges: list[_Merge] = []
+        self._replicated_names = {name for name, item in build_layouts(plan).items() if item.is_replicated}
+        self._garbage = GarbageTracker(record.value.epoch)
+        self._listing_backoff = Backoff(*_LISTING_DELAYS)
         self._pins: list[int] = []
 
     @property
@@ -95,6 +106,9 @@ class ViewStore:
         self._running_attempts.add(attempt)
         try:
             yield attempt
+        except CrossfeedError:
+            self._listing_backoff.reset()
+            raise
         finally:
             self._running_attempts.discard(attempt)
 
@@ -107,86 +121,100 @@ class ViewStore:
         finally:
             self._pins.remove(manifest.sequence)
 
-    def get_target(self, attempt: Attempt) -> ManifestRef:
+    def get_target(self, attempt: Attempt, range_count: int) -> ManifestRef:
         """Return the manifest that `attempt` will commit if it succeeds."""
-        return ManifestRef(self._manifest.head.sequence + 1, attempt.get_object_name(self._build, "manifest"))
+        name = attempt.get_object_name(self._build, "manifest")
+        return ManifestRef(self._manifest.head.sequence + 1, name, choose_part_count(range_count))
 
     async def commit_record(self, record: ViewRecord) -> None:
         """Commit a version whose rows have not changed."""
         await asyncio.to_thread(self._record.write, record)
 
-    async def commit_layers(self, record: ViewRecord, attempt: Attempt, layers: Sequence[Layer]) -> None:
-        name = self.get_target(attempt).name
-        await self._commit_manifest(record, lambda: self._manifest.append_layers(self._objects, name, layers))
+    async def commit_layers(self, record: ViewRecord, target: ManifestRef, layers: Sequence[Layer]) -> None:
+        arguments = (self._objects, target.name, layers, target.part_count)
+        await self._commit_manifest(record, lambda: self._manifest.append_layers(*arguments))
 
     async def commit_finished_merge(self) -> None:
-        """Put the result of compaction, if there is one, in place of the layers that it merged."""
+        """Put a result of compaction, if there is one, in place of the layers that it merged."""
+        merge = next((item for item in self._merges if item.layer is not None), None)
         # Capture reads the manifest's objects for a repair, and holds no pin.
-        if (merge := self._merge) and not self.record.repair_causes:
-            with self.start_attempt() as attempt:
-                arguments = (
-                    self._objects,
-                    self.get_target(attempt).name,
-                    merge.start,
-                    merge.end,
-                    merge.layer,
-                )
-                await self._commit_manifest(self.record, lambda: self._manifest.replace_layers(*arguments))
-            self._merge = None
-            merge.is_committed.set()
+        if merge is None or merge.layer is None or self.record.repair_causes:
+            return
+        with self.start_attempt() as attempt:
+            target = self.get_target(attempt, self._membership.range_count)
+            arguments = (self._objects, target.name, merge.start, merge.end, merge.layer, target.part_count)
+            await self._commit_manifest(self.record, lambda: self._manifest.replace_layers(*arguments))
+        removed_count = merge.end - merge.start - 1
+        for later in self._merges[self._merges.index(merge) + 1 :]:
+            later.start, later.end = later.start - removed_count, later.end - removed_count
+        self._merges.remove(merge)
+        merge.is_committed.set()
 
     async def compact_continuously(self) -> None:
-        while True:
-            await asyncio.sleep(0.5)
-            if not self._membership.compactors or not (
-                bounds := choose_layers_to_merge(self._manifest.layers)
-            ):
-                continue
-            with self.start_attempt() as attempt:
-                try:
-                    layer = await self._merge_layers(attempt, *bounds)
-                except CrossfeedError as error:
-                    _logger.warning("compaction of view %r failed: %s", self.record.name, error)
-                    await asyncio.sleep(2.0)
+        """While one merge runs, another may start on the layers after it."""
+        checked_state, delay = None, 0.0
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(max(delay, _MERGE_CHECK_INTERVAL))
+                state, started_at = (self._manifest.head, len(self._merges)), time.thread_time()
+                if state == checked_state or not self._membership.compactors:
                     continue
-                self._merge = merge = _Merge(*bounds, layer, asyncio.Event())
-                await merge.is_committed.wait()
+                first_index = self._merges[-1].end if self._merges else 0
+                bounds = choose_layers_to_merge(self._manifest.layers[first_index:], first_index > 0)
+                if bounds and len(self._merges) < _MAX_MERGE_COUNT:
+                    self._merges.append(_Merge(first_index + bounds[0], first_index + bounds[1]))
+                    tasks.create_task(self._run_merge(self._merges[-1]))
+                checked_state = (self._manifest.head, len(self._merges))
+                delay = (time.thread_time() - started_at) / _MAX_BACKGROUND_SHARE
 
     async def collect_garbage_continuously(self, get_replica_pins: Callable[[], Iterable[int]]) -> None:
-        tracker = GarbageTracker(self.record.epoch)
         while True:
             await asyncio.sleep(_GARBAGE_COLLECTION_INTERVAL)
             try:
-                names = await asyncio.to_thread(self._objects.list_names, get_view_key(self._build))
+                if self._listing_backoff.is_due():
+                    await self._list_objects()
                 pins = [*self._pins, *get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
-                seeds = () if self.record.cursors else self.record.seeds.values()
-                attempts = self._running_attempts | {Attempt.parse_object_name(s.name_prefix) for s in seeds}
-                garbage = tracker.find_garbage(names, self._manifest, attempts, pins, time.monotonic())
-                await asyncio.to_thread(self._objects.delete, garbage)
+                if garbage := self._garbage.pop_garbage(pins, time.monotonic()):
+                    await asyncio.to_thread(self._objects.delete, garbage)
             except TransientError as error:
+                self._listing_backoff.reset()
                 _logger.warning("garbage collection of view %r failed: %s", self.record.name, error)
 
+    async def _list_objects(self) -> None:
+        started_at = time.monotonic()
+        names = await asyncio.to_thread(self._objects.list_names, get_view_key(self._build))
+        seeds = () if self.record.cursors else self.record.seeds.values()
+        attempts = self._running_attempts | {Attempt.parse_object_name(seed.name_prefix) for seed in seeds}
+        self._garbage.add_listing(names, self._manifest, attempts, time.monotonic())
+        self._listing_backoff.record_attempt((time.monotonic() - started_at) / _MAX_BACKGROUND_SHARE)
+
     async def _commit_manifest(self, record: ViewRecord, write_manifest: Callable[[], Manifest]) -> None:
-        manifest = await asyncio.to_thread(write_manifest)
-        await self.commit_record(replace(record, manifest=manifest.head))
-        self._manifest = manifest
+        def commit() -> tuple[Manifest, set[str]]:
+            previous, manifest = self._manifest, write_manifest()
+            self._write_record(replace(record, manifest=manifest.head))
+            if manifest.chain_names[:1] == previous.chain_names[:1]:
+                return manifest, set()  # Only a node with a snapshot removes objects.
+            return manifest, previous.get_object_names() - manifest.get_object_names()
 
-    async def _merge_layers(self, attempt: Attempt, start: int, end: int) -> Layer:
-        """Merge range by range, so that each worker later reads only its own pieces."""
-        layers = self._manifest.layers[start:end]
-        remaining = iter(split_partitions(self._membership.range_count))
+        self._manifest, dead_names = await asyncio.to_thread(commit)
+        self._garbage.add_dead_objects(dead_names, self._manifest.head.sequence, time.monotonic())
 
-        async def merge_ranges(compactor: Connection) -> list[Piece]:
-            pieces: list[Piece] = []
-            for partitions in remaining:
-                name_prefix = attempt.get_object_name(self._build, f"merged-{partitions.start}")
-                request = MergeLayers(_select_pieces(layers, partitions), partitions, name_prefix, start > 0)
-                pieces += (await compactor.request(request, LayersMerged)).pieces
-            return pieces
+    def _write_record(self, record: ViewRecord) -> None:
+        if self.record.seeds:
+            self._listing_backoff.reset()  # No manifest has a seed's objects, so only a listing finds them.
+        self._record.write(record)
 
-        results = await asyncio.gather(*map(merge_ranges, self._membership.compactors))
-        return tuple(piece for pieces in results for piece in pieces)
-
-
-def _select_pieces(layers: Sequence[Layer], partitions: PartitionRange) -> tuple[Layer, ...]:
-    return tuple(tuple(piece for piece in layer if piece.partitions.overlaps(partitions)) for layer in layers)
+    async def _run_merge(self, merge: _Merge) -> None:
+        try:
+            with self.start_attempt() as attempt:
+                layers = self._manifest.layers[merge.start : merge.end]
+                name_prefix = attempt.get_object_name(self._build, "merged")
+                whole = MergeLayers(layers, ALL_PARTITIONS, name_prefix, merge.start > 0)
+                range_count = self._membership.range_count
+                parts = await asyncio.to_thread(split_merge, whole, range_count, self._replicated_names)
+                merge.layer = await run_merges(parts, self._membership)
+                await merge.is_committed.wait()
+        except CrossfeedError as error:
+            _logger.warning("compaction of view %r failed: %s", self.record.name, error)
+            await asyncio.sleep(_MERGE_RETRY_DELAY)
+            self._merges.remove(merge)

@@ -1,8 +1,7 @@
-"""All-to-all exchange of tables between the workers that run one step."""
+"""Transport of the rounds of exchange between the workers that run one step."""
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Sequence
 
 import pyarrow as pa
 
@@ -10,7 +9,7 @@ from crossfeed.cluster.connection import Connection, PeerUnreachableError
 from crossfeed.cluster.messages import Attempt, Done, ExchangeData, ReplicaId, RunStep
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message
-from crossfeed.engine.dataflow import Message
+from crossfeed.engine.routing import Message, Round
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.encoding import deserialize_table, serialize_table
@@ -23,6 +22,7 @@ class _Inbox:
 
     def __init__(self) -> None:
         self.messages: dict[int, Message] = {}
+        self.sender_count: int | None = None
         self.is_complete = asyncio.Event()
 
 
@@ -36,21 +36,19 @@ class Exchange:
         self._connect_locks: dict[Address, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._inboxes: dict[ReplicaId, dict[_RoundId, _Inbox]] = defaultdict(lambda: defaultdict(_Inbox))
 
-    async def run_round(
-        self, request: RunStep, round_index: int, outgoing: Sequence[Message]
-    ) -> list[Message]:
-        """Send `outgoing[i]` to range `i`, and return the message from each range."""
+    async def run_round(self, request: RunStep, round_index: int, outgoing: Round) -> list[Message]:
         round_id = (request.attempt, request.step_index, round_index)
         inboxes = self._inboxes[request.replica_id]
         for abandoned_id in [item for item in inboxes if item < round_id]:
             del inboxes[abandoned_id]
         inbox = inboxes[round_id]
+        inbox.sender_count = outgoing.sender_count  # The range itself is a sender, so one is still missing.
         await asyncio.gather(
-            *(self._send_message(request, round_id, index, message) for index, message in enumerate(outgoing))
+            *(self._send_message(request, round_id, *item) for item in outgoing.messages.items())
         )
         await inbox.is_complete.wait()
         inboxes.pop(round_id, None)
-        return [inbox.messages[index] for index in range(len(outgoing))]
+        return [inbox.messages[index] for index in sorted(inbox.messages)]
 
     def receive_data(self, data: ExchangeData, payload: bytes) -> None:
         buffer, offset, message = pa.py_buffer(payload), 0, []
@@ -69,7 +67,7 @@ class Exchange:
     ) -> None:
         inbox = self._inboxes[replica_id][round_id]
         inbox.messages[sender_index] = message
-        if len(inbox.messages) == replica_id.range_count:
+        if len(inbox.messages) == inbox.sender_count:
             inbox.is_complete.set()
 
     async def _send_message(

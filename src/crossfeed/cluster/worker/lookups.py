@@ -13,7 +13,7 @@ from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import LookUpRows, LookupTarget, RowsFound
 from crossfeed.engine.dataflow import StepResult
 from crossfeed.engine.partial_mirror import Lookups
-from crossfeed.engine.routing import Message
+from crossfeed.engine.routing import Round
 from crossfeed.model.access import LookupTotals
 from crossfeed.storage.encoding import compress_table, decompress_table
 from crossfeed.storage.records import ShardId
@@ -27,7 +27,7 @@ class LookupBatch:
         return await asyncio.gather(*(coordinator.request(request, RowsFound) for request in self.requests))
 
 
-Request = list[Message] | LookupBatch
+Request = Round | LookupBatch
 """What a step needs from other nodes."""
 
 
@@ -40,7 +40,7 @@ class StepLookups:
         self.next_page_tokens: dict[str, dict[int, bytes]] = defaultdict(dict)
 
     def serve(
-        self, rounds: Generator[list[Message] | Lookups, Any, StepResult]
+        self, rounds: Generator[Round | Lookups, Any, StepResult]
     ) -> Generator[Request, Any, StepResult]:
         """Run `rounds`, and pass its exchanges through."""
         reply = None

@@ -5,6 +5,8 @@ from collections.abc import Generator, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
+from msgspec.structs import replace
+
 from crossfeed.cluster.messages import MirrorActivity, ReplicaId, RunStep, StepDone
 from crossfeed.cluster.worker.lookups import Request, StepLookups
 from crossfeed.engine.dataflow import Dataflow
@@ -40,6 +42,7 @@ class Replica:
         self._plan = plan
         self._store = store
         self._ranges = split_partitions(replica_id.range_count)
+        self._range = self._ranges[replica_id.range_index]
         self._columns = {
             mirror.name: [column.name for column in mirror.table.columns] for mirror in plan.mirrors
         }
@@ -77,7 +80,7 @@ class Replica:
         try:
             if self._head.sequence == 0 and head not in known:
                 raise ObjectNotFoundError("an empty replica starts from the last snapshot")
-            start, layers = read_added_layers(self._store, head, known)
+            start, layers = read_added_layers(self._store, head, known, self._range)
             if start == self._uncommitted_head:
                 self._dataflow.commit()
             else:
@@ -86,7 +89,7 @@ class Replica:
             if layers:
                 self._apply_layers(layers)
         except ObjectNotFoundError:
-            self._load_layers(read_manifest(self._store, head).layers)
+            self._load_layers(read_manifest(self._store, head, self._range).layers)
         self._head = head
 
     def _run_rounds(self, request: RunStep) -> Generator[Request, Any, StepDone]:
@@ -104,7 +107,7 @@ class Replica:
         result = yield from lookups.serve(self._dataflow.run_step(request.step, self._read_inputs(request)))
 
         name = request.attempt.get_object_name(self._id.build, f"{request.step_index}-{self._id.range_index}")
-        writer = LayerWriter(self._store, name, self._ranges[self._id.range_index])
+        writer = LayerWriter(self._store, name, self._range)
         for relation, delta in result.deltas.items():
             writer.add_tables(relation, PieceKind.DELETED, [delta.deleted])
             writer.add_tables(relation, PieceKind.INSERTED, [delta.inserted])
@@ -121,7 +124,8 @@ class Replica:
             for name in self._columns.keys() & {*result.deltas, *result.lookups}
             for delta in [result.deltas.get(name) or Delta.from_tables([], [])]
         }
-        done = StepDone(writer.finish(), result.next_row_id, mirrors)
+        pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in writer.finish()]
+        done = StepDone(tuple(pieces), result.next_row_id, mirrors)
         self._uncommitted_head, self.has_run_last_version = request.target, True
         return done
 

@@ -1,7 +1,6 @@
 """The four stores with generated data, their proxies, and a Crossfeed configuration that reads them."""
 
 import json
-import signal
 import tempfile
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
@@ -37,7 +36,7 @@ DEFAULT_LIMITS = {
     "tms": DOCUMENT_STORE_LIMITS,
     "crm": QueryLimits(max_connections=100),
 }
-_PROTOCOLS: dict[str, Protocol] = {"tms": "mongodb", "warehouse": "s3"}
+PROXY_PROTOCOLS: dict[str, Protocol] = {"tms": "mongodb", "warehouse": "s3"}
 _DEFAULT_SOURCE_SETTINGS = {"tms": {"max_queries_per_second": DOCUMENT_STORE_LIMITS.queries_per_second}}
 
 _CONFIG_TEMPLATE = """\
@@ -180,12 +179,12 @@ class FreightEnvironment:
             shards = range(self.shard_counts[source])
             self.servers[source] = [self._build_server(source, shard) for shard in shards]
             for server in self.servers[source]:
-                resources.callback(_discard_server, server)
+                resources.callback(server.discard)
                 server.launch()
         if "warehouse" in self._limits:
             self.servers["warehouse"] = [resources.enter_context(MinioServer(self.directory / "warehouse"))]
         for source, servers in self.servers.items():
-            protocol = _PROTOCOLS.get(source, "other")
+            protocol = PROXY_PROTOCOLS.get(source, "other")
             self.proxies[source] = [
                 resources.enter_context(Proxy(server.port, protocol=protocol)) for server in servers
             ]
@@ -261,15 +260,6 @@ def build_server(source: str, directory: Path, size: FreightSize, shard_count: i
         cache_gigabytes = min(8, max(0.5, size.shipments / 500_000 / shard_count))
         return MongoServer(directory, {"wiredTigerCacheSizeGB": f"{cache_gigabytes:.2f}"})
     return ValkeyServer(directory)
-
-
-def _discard_server(server: Server) -> None:
-    """Stop `server` without saving its data."""
-    if isinstance(server, PostgresServer):
-        server.stop_signal = signal.SIGQUIT  # Unlike SIGKILL, an immediate shutdown frees shared memory.
-        server.stop()
-    else:
-        server.kill()
 
 
 def _format_toml(value: object) -> str:

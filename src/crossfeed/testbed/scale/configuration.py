@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, format_sources_and_views
-from crossfeed.testbed.remote.sources import build_urls, build_warehouse_options
+from crossfeed.testbed.remote.sources import PIPELINE_PORT_OFFSET, build_urls, build_warehouse_options
 from crossfeed.testbed.scale.scenario import SOURCE_TABLES, Layout, Member
 from crossfeed.testbed.servers import MinioServer
 
@@ -14,12 +14,12 @@ ANALYST_NAME = ANALYST_PASSWORD = "analyst"
 
 def get_source_url(shard: Member) -> str:
     """The warehouse's shards are directories in the bucket of its first member."""
-    [url] = build_urls({shard.role: shard.address}, 0)[shard.role]
+    [url] = build_urls({shard.role: shard.address}, PIPELINE_PORT_OFFSET)[shard.role]
     return f"{url}-{shard.number}" if shard.role == "warehouse" else url
 
 
-def get_warehouse_options(layout: Layout) -> dict[str, str]:
-    return build_warehouse_options(layout.members["warehouse"][0].address, 0)
+def get_warehouse_options(layout: Layout, port_offset: int) -> dict[str, str]:
+    return build_warehouse_options(layout.members["warehouse"][0].address, port_offset)
 
 
 def format_config(layout: Layout, local_directory: Path) -> str:
@@ -52,7 +52,7 @@ def format_config(layout: Layout, local_directory: Path) -> str:
             *_format_keys(sections),
             format_sources_and_views(urls, {FREIGHT_VIEW_NAME: layout.scenario.view_sql}),
             "[sources.warehouse.storage_options]",
-            *_format_keys(get_warehouse_options(layout)),
+            *_format_keys(get_warehouse_options(layout, PIPELINE_PORT_OFFSET)),
         ]
     )
 

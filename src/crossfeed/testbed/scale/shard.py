@@ -19,20 +19,28 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from crossfeed.model.addresses import Address
 from crossfeed.testbed.benchmark.lag import Observation, compute_lag_seconds, find_seen_times, read_commits
 from crossfeed.testbed.freight.dataset import Dataset
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, build_server
+from crossfeed.testbed.freight.environment import (
+    DEFAULT_LIMITS,
+    FREIGHT_VIEW_NAME,
+    PROXY_PROTOCOLS,
+    build_server,
+)
 from crossfeed.testbed.freight.loader import load_dataset
 from crossfeed.testbed.freight.tables import RATES, SHIPMENTS, TIERS
+from crossfeed.testbed.limits import WAREHOUSE_LIMITS, QueryLimits
 from crossfeed.testbed.load.generator import LoadGenerator, TableLoad
 from crossfeed.testbed.oracle import Oracle, SourceShard
 from crossfeed.testbed.progress import ProgressPrinter
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.record import CommitRecord
+from crossfeed.testbed.remote.sources import LOAD_PORT_OFFSET
 from crossfeed.testbed.scale.configuration import get_source_url, get_warehouse_options
 from crossfeed.testbed.scale.context import HostContext
 from crossfeed.testbed.scale.scenario import SOURCE_TABLES, Member
-from crossfeed.testbed.scale.storage import start_bucket
+from crossfeed.testbed.servers import MinioServer, Server
 from crossfeed.testbed.servers.ports import get_bind_host
 
 _CACHE_DIVISOR = 4  # A small host also holds the shard's load generator, capture and oracle.
@@ -56,6 +64,10 @@ class ShardLag(msgspec.Struct, frozen=True):
     histogram: list[LagCount]
     unseen_commit_count: int
     fanout_seconds: list[float]
+
+
+def _get_bind_address(address: Address) -> Address:
+    return Address(get_bind_host(address.host), address.port)
 
 
 class SourceShardRunner:
@@ -103,27 +115,40 @@ class SourceShardRunner:
         publish(f"{member.name}/checksum", self._compute_checksum, dict[SourceShard, int])
 
     def _start_store(self) -> str:
-        """Return the URL for the load. The pipeline connects through a proxy, which counts its traffic."""
+        """Return the URL for the load. The pipeline connects through a proxy, which enforces the limits."""
         context, member = self._context, self._member
         if self._table is RATES:
             if member.number == 0:
-                start_bucket(context, member)
+                load_address = member.address._replace(port=member.address.port + LOAD_PORT_OFFSET)
+                bucket = MinioServer(self._directory)
+                self._start_server(bucket, WAREHOUSE_LIMITS)
+                context.resources.enter_context(Proxy(bucket.port, _get_bind_address(load_address)))
+                context.publish_value(member, "started", True)
             context.fetch_value(self._members[member.role][0], "started", bool)
-            os.environ.update(get_warehouse_options(context.layout))
+            os.environ.update(get_warehouse_options(context.layout, LOAD_PORT_OFFSET))
             return get_source_url(member)
         cache_divisor = _CACHE_DIVISOR * len(self._members[member.role])
         server = build_server(member.role, self._directory, self._scenario.size, cache_divisor)
-        context.resources.callback(server.discard)
-        server.start()
-        context.usage.process_ids[member.name] = server.pid
-        address = member.address._replace(host=get_bind_host(member.address.host))
-        proxy = context.resources.enter_context(Proxy(server.port, address))
-        context.usage.counters[member.name] = lambda: {"egress bytes": proxy.get_byte_counts().from_server}
+        self._start_server(server, DEFAULT_LIMITS[member.role])
         if member.role != "erp":
             return server.url
         with psycopg.connect(server.url, autocommit=True) as connection:
             connection.execute("CREATE DATABASE erp")
         return f"{server.url.rpartition('/')[0]}/erp"
+
+    def _start_server(self, server: Server, limits: QueryLimits) -> None:
+        context, member = self._context, self._member
+        context.resources.callback(server.discard)
+        server.start()
+        proxy = Proxy(
+            server.port, _get_bind_address(member.address), PROXY_PROTOCOLS.get(member.role, "other")
+        )
+        context.resources.enter_context(proxy).set_limits(limits)
+        context.usage.process_ids[member.name] = server.pid
+        context.usage.counters[member.name] = lambda: {
+            "egress bytes": proxy.get_byte_counts().from_server,
+            "refused requests": sum(proxy.get_request_counts().refusal_counts.values()),
+        }
 
     def _compute_lag(self, argument: tuple[list[Observation], float]) -> ShardLag:
         observations, end_time = argument

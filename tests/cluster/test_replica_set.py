@@ -1,0 +1,90 @@
+"""The coordinator's choice of runners while workers come and go, over real connections."""
+
+import asyncio
+from collections import Counter
+
+from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.replica_set import ReplicaSet
+from crossfeed.cluster.messages import ReleaseReplica, ReplicaId, WorkerHello
+from crossfeed.cluster.network import Network
+from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.model.addresses import Address
+from crossfeed.storage.manifest import ManifestRef
+from crossfeed.storage.records import ViewDefinition
+from tests.planner.catalog import plan_sql
+
+DEFINITION = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
+HEAD = ManifestRef(1, "head")
+
+
+class Cluster:
+    """Workers only record what they hold. They finish loading a replica while `may_load` is set."""
+
+    def __init__(self, range_count):
+        self.membership = Membership(range_count, standby_count=1, shrink_delay=0.2)
+        self.replicas = ReplicaSet(DEFINITION, self.membership)
+        self.may_load = asyncio.Event()
+        self.may_load.set()
+        self.held = {}
+        self._network = Network(ClusterConfig(), "pipeline")
+
+    async def add_worker(self, announced=()):
+        async def handle_hello(connection, message, payload):
+            self.membership.handle_message(connection, message)
+
+        async def handle_request(connection, message, payload):
+            if isinstance(message, ReleaseReplica):
+                self.held[connection].discard(message.replica_id)
+            elif message.replica_id not in self.held[connection]:
+                self.held[connection].add(message.replica_id)
+                await self.may_load.wait()
+
+        address = await self._network.listen(Address("127.0.0.1", 0), None, handle_hello)
+        connection = await self._network.connect(address, handle_request)
+        self.held[connection] = set(dict(announced))
+        connection.notify(WorkerHello(address, list(announced)))
+        return connection
+
+    def count_copies(self):
+        return Counter(replica_id.range_count for held in self.held.values() for replica_id in held)
+
+    async def wait_for_runners(self, runner_count, copy_counts):
+        async with asyncio.timeout(60):
+            while True:
+                runners = self.replicas.find_runners(HEAD) or []
+                if len(runners) == runner_count and self.count_copies() == copy_counts:
+                    return runners
+                await asyncio.sleep(0.01)
+
+
+def test_old_ranges_run_until_the_new_ones_are_loaded():
+    async def grow_and_shrink():
+        cluster = Cluster(range_count=2)
+        connections = [await cluster.add_worker() for _ in range(3)]
+        await cluster.wait_for_runners(2, {2: 4})
+        cluster.may_load.clear()
+        await cluster.wait_for_runners(2, {2: 4, 3: 3})
+        cluster.may_load.set()
+        runners = await cluster.wait_for_runners(3, {3: 6})
+        assert len({runner.worker for runner in runners}) == 3
+
+        connections[0].close()
+        del cluster.held[connections[0]]
+        await cluster.wait_for_runners(2, {2: 4})
+
+    asyncio.run(grow_and_shrink())
+
+
+def test_new_coordinator_runs_the_ranges_that_the_workers_hold():
+    async def take_over():
+        cluster = Cluster(range_count=8)
+        cluster.may_load.clear()
+        for index in range(2):
+            abandoned = (ReplicaId(1, 5, index), False)
+            await cluster.add_worker(
+                [(ReplicaId(1, 2, index), True), (ReplicaId(1, 2, 1 - index), False), abandoned]
+            )
+        runners = await cluster.wait_for_runners(2, {2: 4})
+        assert all(runner.replica_id in runner.worker.last_run_ids for runner in runners)
+
+    asyncio.run(take_over())

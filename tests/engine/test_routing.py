@@ -1,0 +1,40 @@
+import math
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from crossfeed.engine.routing import ALL_RANGES, Router, list_hops
+from crossfeed.model.partitions import split_partitions
+
+
+@pytest.mark.parametrize("range_count", [1, 2, 12, 13, 16, 23, 50])
+def test_every_row_reaches_its_owner_once(range_count):
+    ranges, indexes = split_partitions(range_count), np.arange(range_count)
+    runs = [
+        Router(ranges, sender).exchange_rows(
+            [
+                (("direct", 0), pa.table({"owner": 1000 * indexes[::-1] + sender}), indexes[::-1]),
+                (("broadcast", 0), pa.table({f"schema{sender % 2}": [sender]}), ALL_RANGES),
+            ]
+        )
+        for sender in range(range_count)
+    ]
+    inboxes = [None] * range_count
+    for _ in list_hops(range_count, 0):
+        rounds = [run.send(inbox) for run, inbox in zip(runs, inboxes, strict=True)]
+        inboxes = [[sent[index] for sent, _ in rounds if index in sent] for index in indexes]
+        assert list(map(len, inboxes)) == [item.sender_count for item in rounds]
+    for index, run in enumerate(runs):
+        with pytest.raises(StopIteration) as stop:
+            run.send(inboxes[index])
+        [direct], broadcast = stop.value.value["direct", 0], stop.value.value["broadcast", 0]
+        assert sorted(direct["owner"].to_pylist()) == list(1000 * index + indexes)
+        assert sorted(value for table in broadcast for value in table[0].to_pylist()) == list(indexes)
+
+
+@pytest.mark.parametrize("range_count", [64, 399, 1000])
+def test_peers_of_a_range_grow_with_the_square_root(range_count):
+    for hops in (list_hops(range_count, index) for index in range(range_count)):
+        assert sum(len(hop.receivers) for hop in hops) <= 2 * math.sqrt(range_count) + 2
+        assert sum(hop.sender_count for hop in hops) <= 3 * math.sqrt(range_count)
