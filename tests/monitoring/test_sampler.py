@@ -14,7 +14,7 @@ from crossfeed.storage.segments import Stream
 
 SHARD_ID = ShardId("erp", 0)
 TABLE = TableSchema("erp", "orders", (Column("id", "BIGINT"),), ("id",))
-RECORD = ViewRecord("ids", 1, 1, "view", TABLE.columns, 1)
+RECORD = ViewRecord("ids", 1, 1, "view", TABLE.columns, 1, ())
 
 
 def create_published_record(complete_at):

@@ -2,6 +2,7 @@
 
 import duckdb
 import msgspec
+import pyarrow as pa
 
 from crossfeed.model.predicates import Comparison
 
@@ -40,3 +41,25 @@ def list_comparisons(column, texts):
         *(Comparison(column, operator, tuple(texts[:2])) for operator in operators[:2]),
         *(Comparison(column, operator, (text,)) for text in texts for operator in operators),
     ]
+
+
+def assert_predicates_keep_passing_rows(table, rows, column, read_rows, further_constants=()):
+    """Compare `column` with each of its values. `read_rows(filtered_table)` must omit only rows that fail."""
+
+    def get_keys(part):
+        return {tuple(row.values()) for row in part.select(table.primary_key).to_pylist()}
+
+    texts = rows[column].drop_null().unique().cast(pa.string()).to_pylist()
+    comparisons = list_comparisons(column, [*texts, *further_constants])
+    if pa.types.is_integer(rows[column].type):
+        remainders = ["0", "1", "-1"][: 2 + pa.types.is_signed_integer(rows[column].type)]
+        comparisons += [
+            msgspec.structs.replace(item, modulus=3) for item in list_comparisons(column, remainders)
+        ]
+    omitted_count = 0
+    for comparison in comparisons:
+        filtered = with_predicate(table, comparison)
+        found = read_rows(filtered)
+        assert get_keys(select_passing_rows(filtered, rows)) <= get_keys(found), comparison
+        omitted_count += rows.num_rows - found.num_rows
+    assert omitted_count >= len(comparisons)

@@ -100,6 +100,9 @@ class Replica:
             token = page.next_token
         return pa.concat_tables(parts)
 
+    def handle_missing_row(self, table, key):
+        assert table.name in self.backfilling, f"partial update of missing key {key}"
+
     def _load_chunk(self, table, chunk):
         assert chunk.rows.schema == table.arrow_schema
         if self.checkpoint.position.log_offset < chunk.high_offset:
@@ -128,6 +131,6 @@ class Replica:
             if operation == Operation.DELETE:
                 continue
             if unchanged and stored is None:
-                assert table.name in self.backfilling, f"partial update of missing key {key}"
+                self.handle_missing_row(table, key)
                 continue
             rows[key] = row | {name: stored[name] for name in unchanged}

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pymongo
 
 from crossfeed.testbed.clickhouse import ClickHouseServer
-from crossfeed.testbed.servers import MongoServer, PostgresServer
+from crossfeed.testbed.servers import MinioServer, MongoServer, PostgresServer
 from tests.sources.clickhouse import database as clickhouse
 from tests.sources.delta.lake import Lake
 from tests.sources.mongodb import helpers as mongodb
@@ -81,10 +81,13 @@ class DeltaStore:
     _SCHEMA = pa.schema({"id": pa.int64(), "amount": pa.int64(), "note": pa.string()})
 
     def __init__(self, resources, directory):
-        self._lake = Lake(directory)
+        self._lake = self.create_lake(resources, directory)
         self._lake.create(self._SCHEMA.empty_table(), "items")
         self._table = self._lake.open_table("items")
         self.source = self._lake.create_source()
+
+    def create_lake(self, resources, directory):
+        return Lake(directory)
 
     def commit(self, writes):
         rows = [(key, *(row or (None, None))) for key, row in writes.items()]
@@ -96,6 +99,11 @@ class DeltaStore:
         )
         merger.when_matched_delete("s.amount IS NULL").when_matched_update_all()
         merger.when_not_matched_insert_all("s.amount IS NOT NULL").execute()
+
+
+class S3DeltaStore(DeltaStore):
+    def create_lake(self, resources, directory):
+        return Lake.on_server(resources.enter_context(MinioServer(directory)), "lake")
 
 
 class ClickHouseStore:
@@ -128,6 +136,6 @@ STORES = {
 def start_store(store_type, directory):
     """Yield the store, with the schema of its table as `table`."""
     with contextlib.ExitStack() as resources:
-        store = STORES[store_type](resources, directory)
+        store = (STORES | {"delta-s3": S3DeltaStore})[store_type](resources, directory)
         store.table = store.source.describe_table(["ITEMS"]).schema.select_columns(COLUMNS)
         yield store

@@ -42,6 +42,7 @@ import pyarrow as pa
 
 from crossfeed.config.sources import BaseSourceConfig
 from crossfeed.model.changes import Changes
+from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.checksums import TableChecksums
@@ -212,6 +213,15 @@ class SourceSession(ABC):
         """Close all connections. Never raises. Calls running in other threads may then fail."""
 
 
+def check_generation(label: str, position: Position, generation: int) -> None:
+    """Refuse a read as of a `position` that is not in the session's log `generation`."""
+    if position.generation != generation:
+        raise TransientError(
+            f"{label}: position {position.text} is in generation {position.generation}, "
+            f"whose history was replaced by that of generation {generation}"
+        )
+
+
 @dataclass(frozen=True)
 class ShardContext(Generic[ConfigT]):
     """One shard of a configured source.
@@ -219,7 +229,7 @@ class ShardContext(Generic[ConfigT]):
     Attributes:
         pipeline_id: 12 hex digits that are unique to the pipeline's storage. Use them in the names of
             objects created in the source.
-        rate_limiter: The query budget, which `send_request` and `charge_requests` keep.
+        rate_limiter: The query budget, which `send_request` and `charge_request` keep.
         meter: Has each request and the bytes of its reply. The caller of a method sets their cause.
     """
 
@@ -244,15 +254,15 @@ class ShardContext(Generic[ConfigT]):
         """Call `request` within the query budget, and again while it raises `ThrottledError`."""
 
         def send_once() -> ResultT:
-            self.charge_requests()
+            self.charge_request()
             return request()
 
         return retry_throttled(send_once)
 
-    def charge_requests(self, request_count: int = 1) -> None:
-        """Wait for the query budget, and count the requests."""
-        self.rate_limiter.acquire(request_count)
-        self.meter.add("log", query_count=request_count)
+    def charge_request(self) -> None:
+        """Wait for the query budget, and count the request."""
+        self.rate_limiter.acquire()
+        self.meter.add("log", query_count=1)
 
     def record_bytes(self, byte_count: int) -> None:
         """Count bytes from the source."""

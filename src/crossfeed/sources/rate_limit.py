@@ -35,12 +35,12 @@ class RateLimiter:
         self._next_start = 0.0
         self._lock = threading.Lock()
 
-    def acquire(self, request_count: int = 1) -> None:
-        """Block until `request_count` more requests may be sent."""
+    def acquire(self) -> None:
+        """Block until one more request may be sent."""
         with self._lock:
             now = time.monotonic()
             start = max(now, self._next_start)
-            self._next_start = start + self._interval * request_count
+            self._next_start = start + self._interval
         if start > now:
             time.sleep(start - now)
 

@@ -33,6 +33,11 @@ class Lake:
         self.storage_options = storage_options or {}
         self.declared_tables = {}
 
+    @staticmethod
+    def on_server(minio, prefix):
+        options = {key: value for key, value in minio.options.items() if key != "client_options"}
+        return Lake(f"{minio.url}/{prefix}", options | {"allow_http": "true"})
+
     def create(self, rows, name="rates", primary_key=("id",), properties=None, **options):
         self.declared_tables[name] = {"primary_key": list(primary_key)}
         self.write(

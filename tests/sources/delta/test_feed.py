@@ -177,13 +177,12 @@ def test_offset_rises_when_table_set_changes(lake):
         assert replica.checkpoint.position.offset == position.offset + 3
 
 
-def test_idle_poll_request_count_is_independent_of_log_length(lake, monkeypatch):
+def test_idle_poll_request_count_is_independent_of_log_length(lake):
     lake.create(build_rates([0]))
     with lake.follow() as replica:
         for version in range(1, 1001):
             lake.get_commit_path(version).write_text(f'{{"commitInfo": {{"timestamp": {version}}}}}')
         lake.assert_replicated(replica)
-        requests = []
-        monkeypatch.setattr(replica.source.context.rate_limiter, "acquire", lambda: requests.append(None))
-        replica.read_batch(0)
-        assert len(requests) == 3
+        with replica.source.context.meter.attribute_to("log") as traffic:
+            replica.read_batch(0)
+        assert traffic["query_count"] == 2

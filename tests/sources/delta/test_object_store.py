@@ -1,6 +1,7 @@
 import pytest
 
 from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.testbed.limits import WAREHOUSE_LIMITS
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import MinioServer
 from tests.sources.delta.lake import Lake, build_rates
@@ -14,8 +15,7 @@ def server(tmp_path_factory):
 
 @pytest.fixture
 def lake(server, tmp_path):
-    options = {key: value for key, value in server.options.items() if key != "client_options"}
-    lake = Lake(f"{server.url}/{tmp_path.name}", options | {"allow_http": "true"})
+    lake = Lake.on_server(server, tmp_path.name)
     lake.create(build_rates(range(20)), partition_by=["zone"])
     return lake
 
@@ -32,6 +32,16 @@ def test_network_failure_is_transient_and_capture_resumes(server, lake, mode):
             proxy.restore()
             replica.reopen()
             lake.assert_replicated(replica)
+
+
+def test_long_log_is_replayed_within_a_concurrency_limit(server, lake):
+    for key in range(20, 50):
+        lake.write(build_rates([key]))
+    with Proxy(server.port, protocol="s3") as proxy:
+        proxy.set_limits(WAREHOUSE_LIMITS)
+        lake.storage_options |= {"endpoint": proxy.rewrite_url(server.endpoint)}
+        with lake.follow(chunk_row_count=100) as replica:
+            assert len(replica.rows["rates"]) == 50
 
 
 def test_wrong_secret_is_reported_without_its_value(lake):

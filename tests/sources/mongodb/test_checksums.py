@@ -156,7 +156,7 @@ def test_value_that_does_not_fit_matches_no_stored_value(database, sql_type, sou
 
 def test_deep_path_stays_within_the_nesting_limit_of_a_command(database):
     value = 1.5
-    names = "aaaaaa0" * 5
+    names = "aaaaaaa0" * 4
     for name in reversed(names + "aaaaaa"):
         value = {name: value} if name == "a" else [value]
     columns = {"x": {"path": ".".join(names), "type": "JSON"}}

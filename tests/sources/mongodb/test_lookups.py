@@ -13,8 +13,9 @@ from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.positions import Position
 from crossfeed.model.predicates import Comparison
 from crossfeed.testbed.servers import MongoServer
+from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.mongodb.helpers import FAST_JOURNAL, build_replica, build_source, get_url
-from tests.sources.predicates import list_comparisons, select_passing_rows, with_predicate
+from tests.sources.predicates import assert_predicates_keep_passing_rows, with_predicate
 from tests.sources.replica import Replica
 
 OBJECT_ID = ObjectId("65a000000000000000000001")
@@ -150,29 +151,40 @@ def test_predicate_keeps_every_row_that_passes_in_duckdb(database, open_replica,
     insert_values(database, VALUES[sql_type], collation)
     replica, table = open_replica(database, {"value": {"path": "a.b", "type": sql_type}})
     rows = replica.read_pages(table)
-    texts = rows["value"].drop_null().unique().cast(pa.string()).to_pylist()
-    comparisons = list_comparisons("value", texts + FURTHER_CONSTANTS.get(sql_type, []))
-    if sql_type.endswith("BIGINT"):
-        comparisons += [
-            Comparison(c.column, c.operator, c.values, 3) for c in list_comparisons("value", ["0", "1"])
-        ]
-    omitted_count = 0
-    for comparison in comparisons:
-        filtered = with_predicate(table, comparison)
-        found = replica.read_pages(filtered)
-        assert set(list_keys(select_passing_rows(filtered, rows))) <= set(list_keys(found)), comparison
-        omitted_count += rows.num_rows - found.num_rows
-    assert omitted_count > 3 * len(comparisons)
+    assert_predicates_keep_passing_rows(
+        table, rows, "value", replica.read_pages, FURTHER_CONSTANTS.get(sql_type, [])
+    )
 
 
 def test_predicate_on_id_keeps_ids_of_every_type(database, open_replica):
     database.shipments.insert_many({"_id": key} for key in [None, "m", "z", 5, OBJECT_ID, {"a": 1}, True])
     replica, table = open_replica(database, {})
     rows = replica.read_pages(table)
-    for comparison in list_comparisons("_id", rows["_id"].to_pylist()):
-        filtered = with_predicate(table, comparison)
-        expected = select_passing_rows(filtered, rows)
-        assert set(list_keys(expected)) <= set(list_keys(replica.read_pages(filtered))), comparison
+    assert_predicates_keep_passing_rows(table, rows, "_id", replica.read_pages)
+
+
+def test_predicate_reaches_the_change_stream_and_the_checksums(database):
+    database.shipments.drop()
+    database.create_collection("shipments", collation=CASE_INSENSITIVE)
+    database.create_collection("others")
+    replica = build_replica(get_url(database), table_names=("shipments", "others"))
+    clauses = [Comparison("order_id", "IN", ("0",), modulus=10), Comparison("city", "NOT IN", ("a",))]
+    table = replica.tables["shipments"] = with_predicate(replica.tables["shipments"], *clauses)
+    documents = [{"_id": key, "order_id": key, "dest": {"city": "Aa"[key % 20 == 0]}} for key in range(200)]
+    with replica, database.client.start_session() as session:
+        replica.backfill()
+        database.others.insert_many(documents)
+        database.shipments.insert_one(documents[10])
+        session.with_transaction(lambda _: database.shipments.insert_many(documents[11:], session=session))
+        replica.catch_up()
+    assert len(replica.rows["others"]) == 200
+    rows = pa.Table.from_pylist(list(replica.rows["shipments"].values()), table.arrow_schema)
+    assert rows["order_id"].to_pylist() == list(range(10, 200, 20))
+    with replica.source.open_table_reader(
+        with_predicate(table, Comparison("order_id", "IN", ("10",), 20))
+    ) as reader:
+        assert count_selected_rows(reader, rows) == (0, 0)
+        assert count_selected_rows(reader, rows[:0]) == (0, 10)
 
 
 @pytest.mark.parametrize("document", [{"a": {"b": "12"}}, {"a": {"b": [1]}}, {"a": [{"b": 1}]}])

@@ -85,6 +85,17 @@ def assert_equals_snapshot(database, replica):
     )
 
 
+def assert_reads_equal_replica(replica):
+    table, stored = replica.tables["shipments"], replica.rows["shipments"]
+    keys = pa.table({"_id": sorted({key[0] for key in stored})})
+    for rows in (
+        replica.read_pages(table),
+        replica.session.look_up_rows(table, keys, replica.checkpoint.position),
+    ):
+        assert sorted(rows.to_pylist(), key=str) == sorted(stored.values(), key=str)
+    assert replica.source.profile_table(table).history_seconds == 300
+
+
 def assert_replicated(database, replica):
     replica.catch_up()
     assert_equals_snapshot(database, replica)
@@ -158,6 +169,7 @@ def test_every_position_equals_a_snapshot_under_transactions_and_migrations(data
             assert_equals_snapshot(database, replica)
             assert sum(row["balance"] for row in replica.rows["shipments"].values()) == 0
             if round_number % 10 == 9:
+                assert_reads_equal_replica(replica)
                 replica.reopen()
             if round_number >= 60 and migration_count >= 4:
                 break

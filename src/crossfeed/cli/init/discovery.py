@@ -201,9 +201,8 @@ def _infer_valkey_type(values: Sequence[bytes]) -> str:
 
 
 def _discover_delta(context: ShardContext[Any]) -> Iterator[DiscoveredTable]:
-    from deltalake.exceptions import TableNotFoundError
-
     from crossfeed.sources.delta.directory import TableDirectory
+    from crossfeed.sources.delta.replay import NoLogError, load_snapshot
 
     if "://" in context.url and re.search("[@?]", context.url):
         raise ConfigError(
@@ -219,10 +218,10 @@ def _discover_delta(context: ShardContext[Any]) -> Iterator[DiscoveredTable]:
         directory = TableDirectory(context, name)
         with directory.translate_errors():
             try:
-                fields = directory.load_table().schema().fields
-            except TableNotFoundError:
+                columns = load_snapshot(directory).columns
+            except NoLogError:
                 continue
-        yield DiscoveredTable((name,), _guess_primary_key(name, [field.name for field in fields]))
+        yield DiscoveredTable((name,), _guess_primary_key(name, list(columns)))
 
 
 def _discover_clickhouse(context: ShardContext[Any]) -> Iterator[DiscoveredTable]:

@@ -10,6 +10,7 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 import clickhouse_connect
 import pyarrow as pa
 from clickhouse_connect.driver.exceptions import ClickHouseError, ProgrammingError
+from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
 
 from crossfeed.config.sources import ClickHouseConfig
@@ -101,6 +102,10 @@ class Client:
         with tempfile.TemporaryFile(prefix="crossfeed-clickhouse-") as file:
             settings = {**_QUERY_SETTINGS, "wait_end_of_query": 1}
             body = self._send_request(lambda: self._client.raw_stream(query, None, settings, "Arrow"))
+            headers = cast(BaseHTTPResponse, body).headers.items()
+            self._context.record_bytes(
+                len("HTTP/1.1 200 OK\r\n\r\n" + "".join(f"{k}: {v}\r\n" for k, v in headers))
+            )
             with self._translate_errors(), body:
                 while data := cast(BinaryIO, body).read(1 << 20):
                     self._context.record_bytes(file.write(data))

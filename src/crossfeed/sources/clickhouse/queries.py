@@ -5,6 +5,9 @@ length prefixes, so different rows have different inputs. Hashing the columns di
 of any row with a NULL itself NULL, which `sum` skips.
 
 A row's slot is 16 bits of its key's hash. Its bucket is the slot modulo the poll's bucket count.
+
+Every query sees only the rows that pass the table's predicate. So a poll reports a row that begins to pass as
+an upsert and one that ceases to as a delete, also if it is the predicate that has changed.
 """
 
 import base64
@@ -19,6 +22,7 @@ from crossfeed.model.errors import DataError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.clickhouse.catalog import CatalogTable
 from crossfeed.sources.clickhouse.client import quote_name
+from crossfeed.sources.clickhouse.filters import build_condition
 
 SLOT_COUNT = 1 << 16
 # An alias would hide a source column of the same name, hence the prefix.
@@ -32,9 +36,10 @@ DIGEST_CHANGE = "_crossfeed_digest_change"
 class TableQueries:
     def __init__(self, catalog_table: CatalogTable, table: TableSchema) -> None:
         self.label = catalog_table.label
-        self._source = catalog_table.row_source
         self._mappings = {column.name: catalog_table.columns[column.name] for column in table.columns}
         self._aliases = {name: f"_crossfeed_{index}" for index, name in enumerate(self._mappings)}
+        self.condition = build_condition(table, self._build_value)
+        self._source = f"{catalog_table.row_source} AND {self.condition}"
         self._row_hash = self._build_hash(self._mappings)
         self._slot = f"toUInt16({self._build_hash(table.primary_key)} % {SLOT_COUNT})"
 

@@ -106,7 +106,7 @@ class ClickHouseSession(PollingSession):
         return self._read_slots(table, np.arange(chunk.start_slot, chunk.stop_slot))
 
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> PollChecksums | None:
-        if table not in self._tables:
+        if not any((other.name, other.columns) == (table.name, table.columns) for other in self._tables):
             return None  # The index's hashes cover more columns than `table` has.
         index = self._indexes[table.name]
         width = max(1, SLOT_COUNT * self._chunk_row_count // max(index.entries.num_rows, 1))

@@ -6,7 +6,7 @@ from contextlib import closing, contextmanager
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.positions import Position
-from crossfeed.model.schema import Column, TableDescription, TableSchema
+from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
 from crossfeed.sources.warehouse import resolve_primary_key
 
@@ -36,6 +36,17 @@ class ClickHouseSource(Source[ClickHouseConfig]):
         columns = tuple(Column(name, mapping.sql_type) for name, mapping in table.columns.items())
         schema = TableSchema(self.context.source_name, name, columns, key)
         return TableDescription(schema, row_count, table.unsupported_columns)
+
+    def profile_table(self, table: TableSchema) -> TableProfile:
+        """There are no lookups, because the server cannot read a table as of an earlier poll."""
+        if not table.predicate:
+            return TableProfile()
+        with closing(Client(self.context)) as client:
+            catalog_table = fetch_catalog_table(client, table.name)
+            catalog_table.check_columns(table, ConfigError)
+            share = f"(countIf({TableQueries(catalog_table, table).condition}) + 1) / (count() + 1)"
+            result = client.fetch_table(f"SELECT assumeNotNull({share}) FROM {catalog_table.row_source}")
+        return TableProfile(selectivity=result[0][0].as_py())
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         with closing(Client(self.context)) as client:

@@ -1,4 +1,6 @@
-"""The actions of a Delta commit file that determine its row changes."""
+"""The actions of a Delta commit file that determine its files and row changes."""
+
+from typing import Any
 
 import msgspec
 
@@ -14,35 +16,76 @@ class DeletionVector(msgspec.Struct, frozen=True, rename="camel"):
 
 
 class DataFile(msgspec.Struct, frozen=True, rename="camel"):
-    """An `add`, `remove` or `cdc` action. `path` is a URI, and `partition_values` uses physical names."""
+    """An action that names a file. `path` is a URI, and `partition_values` uses physical names."""
 
     path: str
     partition_values: dict[str, str | None] | None = None
     deletion_vector: DeletionVector | None = None
     data_change: bool = True
+    size: int | None = None
+    stats: str | None = None
 
 
-class _Action(msgspec.Struct):
+class FileStatistics(msgspec.Struct, frozen=True, rename="camel"):
+    """The decoded `DataFile.stats`. Its dictionaries are by physical column name."""
+
+    num_records: int | None = None
+    min_values: dict[str, Any] | None = None
+    max_values: dict[str, Any] | None = None
+    null_count: dict[str, Any] | None = None
+
+    @staticmethod
+    def parse(text: str | None) -> "FileStatistics":
+        try:
+            return msgspec.json.decode(text or "{}", type=FileStatistics)
+        except msgspec.DecodeError:  # Some writers emit NaN, which is not JSON.
+            return FileStatistics()
+
+
+class Metadata(msgspec.Struct, frozen=True, rename="camel"):
+    id: str
+    schema_string: str
+    partition_columns: list[str]
+    configuration: dict[str, str | None] | None = None
+
+
+class Protocol(msgspec.Struct, frozen=True, rename="camel"):
+    min_reader_version: int
+    reader_features: list[str] | None = None
+
+
+class Action(msgspec.Struct, rename="camel"):
+    """A line of a commit file, or a row of a checkpoint."""
+
     add: DataFile | None = None
     remove: DataFile | None = None
     cdc: DataFile | None = None
+    sidecar: DataFile | None = None
+    meta_data: Metadata | None = None
+    protocol: Protocol | None = None
 
 
-_ACTION_DECODER = msgspec.json.Decoder(_Action)
+decode_actions = msgspec.json.Decoder(Action).decode_lines
 
 
-def parse_changed_files(commit: bytes) -> list[tuple[DataFile, int | None]]:
-    """Return the files that hold the commit's row changes, each with the weight of its rows.
+class Commit:
+    """`metadata` and `protocol` are None unless the commit changes them."""
 
-    The weight is None for a change data file, whose `_change_type` column gives it per row. As the
-    protocol specifies, such files replace the commit's `add` and `remove` actions when there are any.
-    """
-    actions = _ACTION_DECODER.decode_lines(commit)
-    if any(action.cdc for action in actions):
-        return [(action.cdc, None) for action in actions if action.cdc]
-    return [
-        (file, weight)
-        for action in actions
-        for file, weight in ((action.remove, -1), (action.add, 1))
-        if file and file.data_change
-    ]
+    def __init__(self, version: int, actions: list[Action]) -> None:
+        self.version = version
+        self.added_files = [action.add for action in actions if action.add]
+        self.removed_files = [action.remove for action in actions if action.remove]
+        self.metadata = next((action.meta_data for action in actions if action.meta_data), None)
+        self.protocol = next((action.protocol for action in actions if action.protocol), None)
+        self._change_data_files = [action.cdc for action in actions if action.cdc]
+
+    def list_changed_files(self) -> list[tuple[DataFile, int | None]]:
+        """Return the files that hold the commit's row changes, each with the weight of its rows.
+
+        The weight is None for a change data file, whose `_change_type` column gives it per row. As the
+        protocol specifies, such files replace the commit's `add` and `remove` actions when there are any.
+        """
+        if self._change_data_files:
+            return [(file, None) for file in self._change_data_files]
+        weighted_files = ((self.removed_files, -1), (self.added_files, 1))
+        return [(file, weight) for files, weight in weighted_files for file in files if file.data_change]

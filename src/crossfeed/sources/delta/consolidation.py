@@ -12,17 +12,20 @@ refers to them.
 """
 
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import chain
 
 import duckdb
 import pyarrow as pa
 
 from crossfeed.model.changes import Changes
 from crossfeed.model.errors import DataError
-from crossfeed.model.schema import TableSchema
-from crossfeed.sources.delta.actions import parse_changed_files
-from crossfeed.sources.delta.data_files import DataFileReader
+from crossfeed.model.schema import Column, TableSchema
+from crossfeed.model.types import get_arrow_type
+from crossfeed.sources.delta.actions import Commit
+from crossfeed.sources.delta.data_files import DataFileReader, read_ahead
+from crossfeed.sources.delta.pruning import Condition
 from crossfeed.sources.delta.snapshot import Snapshot
 from crossfeed.sources.warehouse import (
     build_deletes,
@@ -30,10 +33,13 @@ from crossfeed.sources.warehouse import (
     coalesce_tables,
     connect_duckdb,
     join_identifiers,
+    open_cursor,
 )
 
 _MEMORY_LIMIT = "512MB"
 _FETCH_ROW_COUNT = 2048
+_MAX_PRUNING_KEY_COUNT = 100_000
+_SMALL_FEED_BYTE_COUNT = 8 << 20
 
 
 def check_snapshot_keys(snapshot: Snapshot, table: TableSchema) -> None:
@@ -42,8 +48,10 @@ def check_snapshot_keys(snapshot: Snapshot, table: TableSchema) -> None:
         _check_keys(connection, snapshot, table, None)
 
 
-def read_net_changes(snapshot: Snapshot, table: TableSchema, start_version: int) -> Iterator[Changes]:
-    """Yield the deletes, then the upserts, that turn the table at `start_version` into `snapshot`."""
+def read_net_changes(
+    snapshot: Snapshot, table: TableSchema, commits: Sequence[Commit], checks_keys: bool = True
+) -> Iterator[Changes]:
+    """Yield the net deletes, then the net upserts, of the `commits` that lead to `snapshot`."""
     # Positional names cannot collide with `weight`.
     aliases = {column.name: f"c{index}" for index, column in enumerate(table.columns)}
     columns = join_identifiers(aliases.values())
@@ -53,21 +61,23 @@ def read_net_changes(snapshot: Snapshot, table: TableSchema, start_version: int)
     float_aliases = [aliases[c.name] for c in table.columns if c.type in ("FLOAT", "DOUBLE")]
     groups = ", ".join([columns, *(f"signbit({alias})" for alias in float_aliases)])
     values = ", ".join(f"first({a}) AS {a}" if a in float_aliases else a for a in aliases.values())
-    feed = (
+    feed = coalesce_tables(
         rows.rename_columns(list(aliases.values())).append_column("weight", [weights])
-        for rows, weights in _read_feed(snapshot, table, start_version)
+        for rows, weights in _read_feed(snapshot, table, commits)
     )
-    with _connect_spilling() as connection:
-        if not _create_table(connection, "feed", feed, "SELECT * FROM batch"):
-            return
+    if (first_batch := next(feed, None)) is None:
+        return
+    # A batch this small is the last one. Starting a database would take longer than consolidating it.
+    with open_cursor() if first_batch.nbytes < _SMALL_FEED_BYTE_COUNT else _connect_spilling() as connection:
+        _create_table(connection, "feed", chain([first_batch], feed), "SELECT * FROM batch")
         connection.execute(
-            f"CREATE TABLE net_rows AS SELECT {values}, sum(weight)::BIGINT AS weight FROM feed "
+            f"CREATE TEMP TABLE net_rows AS SELECT {values}, sum(weight)::BIGINT AS weight FROM feed "
             f"GROUP BY {groups} HAVING sum(feed.weight) != 0; DROP TABLE feed; "
-            f"CREATE TABLE net_keys AS SELECT {keys}, sum(weight)::BIGINT AS weight FROM net_rows "
+            f"CREATE TEMP TABLE net_keys AS SELECT {keys}, sum(weight)::BIGINT AS weight FROM net_rows "
             f"GROUP BY {keys} HAVING sum(net_rows.weight) != 0; "
-            f"CREATE VIEW added_keys AS SELECT {named_keys} FROM net_keys WHERE net_keys.weight > 0"
+            f"CREATE TEMP VIEW added_keys AS SELECT {named_keys} FROM net_keys WHERE net_keys.weight > 0"
         )
-        if connection.execute("SELECT 1 FROM added_keys LIMIT 1").fetchone():
+        if checks_keys and connection.execute("SELECT 1 FROM added_keys LIMIT 1").fetchone():
             _check_keys(connection, snapshot, table, "added_keys")
         key_schema = pa.schema([table.arrow_schema.field(name) for name in table.primary_key])
         for rows in _fetch_tables(connection, f"SELECT {keys} FROM net_keys WHERE weight < 0", key_schema):
@@ -77,15 +87,19 @@ def read_net_changes(snapshot: Snapshot, table: TableSchema, start_version: int)
 
 
 def _read_feed(
-    snapshot: Snapshot, table: TableSchema, start_version: int
+    snapshot: Snapshot, table: TableSchema, commits: Sequence[Commit]
 ) -> Iterator[tuple[pa.Table, object]]:
     directory = snapshot.directory
     reader = DataFileReader(directory, table, snapshot.columns)
-    for version in range(start_version + 1, snapshot.version + 1):
-        for file, weight in parse_changed_files(directory.open_commit(version).read()):
+    reads = []
+    for commit in commits:
+        for file, weight in commit.list_changed_files():
             if file.partition_values is None and snapshot.partition_columns:
-                raise DataError(f"{directory.label}: version {version} omits the partition of {file.path}")
-            yield from reader.read_weighted_rows(file, weight)
+                raise DataError(
+                    f"{directory.label}: version {commit.version} omits the partition of {file.path}"
+                )
+            reads.append(reader.read_weighted_rows(file, weight))
+    return read_ahead(reads)
 
 
 def _check_keys(
@@ -94,19 +108,35 @@ def _check_keys(
     """Check the snapshot's keys that are in `key_relation`, or all of them if it is None."""
     label = f"{snapshot.directory.label} at version {snapshot.version}"
     key_table = table.select_columns(())
-    query, integer_ranges = "SELECT * FROM batch", {}
+    query, conditions = "SELECT * FROM batch", []
     if key_relation:
         check_unique_keys(connection, key_relation, table, label)
         query += f" SEMI JOIN {key_relation} USING ({join_identifiers(table.primary_key)})"
-        for field in key_table.arrow_schema:
-            if pa.types.is_integer(field.type):
-                column = join_identifiers([field.name])
-                bounds_query = f"SELECT min({column}), max({column}) FROM {key_relation}"
-                integer_ranges[field.name] = connection.execute(bounds_query).fetchall()[0]
-    reader = DataFileReader(snapshot.directory, key_table, snapshot.columns)
-    keys = (rows for file, _ in snapshot.list_files(integer_ranges) for rows in reader.read_rows(file))
-    if _create_table(connection, "stored_keys", keys, query):
+        conditions = [
+            [item]
+            for column in key_table.columns
+            for item in _describe_values(connection, key_relation, column)
+        ]
+    reader = DataFileReader(snapshot.directory, key_table, snapshot.columns, conditions)
+    if _create_table(connection, "stored_keys", reader.read_files(snapshot.list_files(conditions)), query):
         check_unique_keys(connection, "stored_keys", table, label)
+
+
+def _describe_values(
+    connection: duckdb.DuckDBPyConnection, relation_name: str, column: Column
+) -> list[Condition]:
+    """Return the set of the values in the relation's `column`, or their range if they are many."""
+    values = connection.sql(f"SELECT {join_identifiers([column.name])} AS value FROM {relation_name}")
+
+    def fetch_values(relation: duckdb.DuckDBPyRelation) -> pa.Array:
+        return relation.to_arrow_table()[0].combine_chunks().cast(get_arrow_type(column.type))
+
+    if len(listed := fetch_values(values.limit(_MAX_PRUNING_KEY_COUNT))) < _MAX_PRUNING_KEY_COUNT:
+        return [Condition(column, "IN", listed)]
+    return [
+        Condition(column, ">=", fetch_values(values.min("value"))),
+        Condition(column, "<=", fetch_values(values.max("value"))),
+    ]
 
 
 @contextmanager
@@ -124,7 +154,9 @@ def _create_table(
     is_created = False
     for batch in coalesce_tables(batches):
         connection.register("batch", batch)
-        connection.execute(f"INSERT INTO {name} {query}" if is_created else f"CREATE TABLE {name} AS {query}")
+        connection.execute(
+            f"INSERT INTO {name} {query}" if is_created else f"CREATE TEMP TABLE {name} AS {query}"
+        )
         connection.unregister("batch")
         is_created = True
     return is_created

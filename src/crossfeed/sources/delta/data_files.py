@@ -1,6 +1,8 @@
 """Decoding of Parquet data files. Backfill and the feed both use it, so their values are identical."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from itertools import chain, islice
 
 import numpy as np
 import pyarrow as pa
@@ -8,6 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from crossfeed.model.concurrency import ItemT, map_in_threads
 from crossfeed.model.errors import DataError
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
@@ -18,7 +21,8 @@ from crossfeed.sources.delta.deletion_vectors import (
     decode_vector_record,
     get_vector_path,
 )
-from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.directory import READ_THREAD_COUNT, TableDirectory
+from crossfeed.sources.delta.pruning import ColumnStatistics, Conditions, find_possible_matches
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.warehouse import format_as_text, open_cursor
 
@@ -30,7 +34,7 @@ _CHANGE_WEIGHTS = np.array([1, 1, -1, -1], np.int8)
 
 def open_parquet_file(directory: TableDirectory, file: DataFile) -> pq.ParquetFile:
     return pq.ParquetFile(
-        directory.open_file(file.path),
+        pa.PythonFile(directory.open_file(file.path), "r"),
         buffer_size=2 << 20,
         pre_buffer=False,
         coerce_int96_timestamp_unit="us",
@@ -45,15 +49,29 @@ def get_row_group_bounds(parquet_file: pq.ParquetFile) -> list[tuple[int, int]]:
     ]
 
 
+def read_ahead(reads: Iterable[Iterator[ItemT]]) -> Iterator[ItemT]:
+    """Chain lazy reads of files. Their first two batches are read concurrently, to hide latency."""
+    started_reads = map_in_threads(lambda read: chain(list(islice(read, 2)), read), reads, READ_THREAD_COUNT)
+    return chain.from_iterable(started_reads)
+
+
 class DataFileReader:
-    """Reads the columns of `table` from data files."""
+    """Reads the columns of `table` from data files, except the row groups that `conditions` exclude."""
 
     def __init__(
-        self, directory: TableDirectory, table: TableSchema, columns: Mapping[str, DeltaColumn]
+        self,
+        directory: TableDirectory,
+        table: TableSchema,
+        columns: Mapping[str, DeltaColumn],
+        conditions: Conditions = (),
     ) -> None:
+        self._conditions = conditions
         self._directory = directory
         self._schema = table.arrow_schema
         self._columns = [columns[name] for name in self._schema.names]
+
+    def read_files(self, files: Iterable[DataFile]) -> Iterator[pa.Table]:
+        return read_ahead(map(self.read_rows, files))
 
     def read_rows(self, file: DataFile, start: int = 0, stop: int | None = None) -> Iterator[pa.Table]:
         """Yield the rows with an index in `[start, stop)` that the file's deletion vector keeps."""
@@ -84,8 +102,13 @@ class DataFileReader:
             for column in self._columns
         ]
         selected_names = [name for name in stored_names if name is not None] + extra_names
+        may_match = find_possible_matches(
+            self._conditions,
+            parquet_file.num_row_groups,
+            lambda name: _list_statistics(parquet_file, stored_names[self._schema.get_field_index(name)]),
+        )
         for group_index, (offset, group_stop) in enumerate(get_row_group_bounds(parquet_file)):
-            if max(offset, start) >= min(group_stop, stop):
+            if max(offset, start) >= min(group_stop, stop) or not may_match[group_index]:
                 continue
             row_size = parquet_file.metadata.row_group(group_index).total_byte_size / (group_stop - offset)
             batch_size = max(1, min(32_768, int(_DECODED_BATCH_BYTE_COUNT / (row_size + 1))))
@@ -126,6 +149,20 @@ def _convert_values(values: pa.Array, column: DeltaColumn) -> pa.Array:
     if not pa.types.is_nested(column.logical_type):
         return values
     return format_as_text(values.view(column.logical_type), column.sql_type)
+
+
+def _list_statistics(parquet_file: pq.ParquetFile, stored_name: str | None) -> list[ColumnStatistics]:
+    """Return the statistics of a top-level column in each row group."""
+    schema, results = parquet_file.schema, [ColumnStatistics()] * parquet_file.num_row_groups
+    indexes = [i for i in range(len(schema)) if schema.column(i).path == schema.column(i).name == stored_name]
+    for group_index in range(len(results) if indexes else 0):
+        group = parquet_file.metadata.row_group(group_index)
+        if statistics := group.column(indexes[0]).statistics:
+            with suppress(ValueError, OverflowError):  # A bound is a cut UTF-8 sequence, or an extreme date.
+                results[group_index] = ColumnStatistics.from_values(
+                    statistics.min, statistics.max, statistics.null_count, group.num_rows
+                )
+    return results
 
 
 def _parse_partition_value(column: DeltaColumn, values: Mapping[str, str | None]) -> pa.Scalar:

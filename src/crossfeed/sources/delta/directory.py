@@ -1,19 +1,17 @@
 """Rate-limited access to the files of one Delta table, on a local disk or in an object store."""
 
-import hashlib
+import io
 import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
-from typing import Any
 from urllib.parse import unquote
 
 import duckdb
 import msgspec
 import pyarrow as pa
-from deltalake import DeltaTable
-from deltalake.exceptions import DeltaError, DeltaProtocolError, TableNotFoundError
+from deltalake.exceptions import DeltaError, TableNotFoundError
 from deltalake.fs import DeltaStorageHandler
 from pyarrow.fs import FileSelector, FileType
 
@@ -22,12 +20,16 @@ from crossfeed.model.errors import ConfigError, DataError, LogGapError, Transien
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.rate_limit import ResultT, ThrottledError
 
+READ_THREAD_COUNT = 4
+
 _DEFAULT_CLIENT_OPTIONS = {"connect_timeout": "5s", "read_timeout": "5s", "timeout": "5m", "max_retries": "1"}
-_FINGERPRINT_BYTE_COUNT = 512
+_TAIL_BYTE_COUNT = 64 << 10  # What the Parquet reader asks for first.
+_RESPONSE_HEADER_BYTE_COUNT = 590  # The library does not expose headers. MinIO's take 540 to 630 bytes.
+_LISTING_ENTRY_BYTE_COUNT = 240
+_LISTING_PAGE_SIZE = 1000
 _ACCESS_DENIED_PATTERN = re.compile(r"403 Forbidden|401 Unauthorized|Permission denied|necessary privileges")
 _THROTTLING_PATTERN = re.compile(r"503 Service Unavailable|429 Too Many Requests|<Code>SlowDown")
 _INVALID_OPTION_PATTERN = re.compile(r"Generic Config error|URL scheme is not allowed")
-_UNDECODABLE_LOG_PATTERN = re.compile(r"Kernel error: (Unsupported|Json error)")
 _ANSI_ESCAPE_PATTERN = re.compile(r"\x1b\[[\d;]*m")
 
 
@@ -41,6 +43,7 @@ class TableDirectory:
         self.url = f"{self.parent_url}/{name}"
         self.context = context
         self._configured_options = context.config.storage_options
+        self._is_remote = self.url.startswith(("s3://", "s3a://"))
         configured_keys = {key.lower().removeprefix("aws_") for key in self._configured_options}
         self._options = self._configured_options | {
             key: value for key, value in _DEFAULT_CLIENT_OPTIONS.items() if key not in configured_keys
@@ -60,6 +63,7 @@ class TableDirectory:
         """Call the library within the query budget, and again while the store throttles it."""
 
         def detect_throttling() -> ResultT:
+            self.context.record_bytes(_RESPONSE_HEADER_BYTE_COUNT * self._is_remote)
             try:
                 return request()
             except (OSError, DeltaError) as error:
@@ -75,11 +79,16 @@ class TableDirectory:
         entries = self.send_request(lambda: handler.get_file_info_selector(FileSelector("")))
         return sorted(entry.base_name for entry in entries if entry.type == FileType.Directory)
 
-    def load_table(self, version: int | None = None) -> DeltaTable:
-        """Load the table at `version`, or at its head."""
-        return self.send_request(lambda: DeltaTable(self.url, version, self._options))
+    def list_log(self) -> list[str]:
+        """Return the names in `_delta_log`."""
+        selector = FileSelector("_delta_log", allow_not_found=True)
+        entries = self.send_request(lambda: self._handler.get_file_info_selector(selector))
+        for _ in range(len(entries) // _LISTING_PAGE_SIZE):
+            self.context.charge_request()
+        self.context.record_bytes(len(entries) * _LISTING_ENTRY_BYTE_COUNT * self._is_remote)
+        return [entry.base_name for entry in entries]
 
-    def open_file(self, uri: str) -> pa.PythonFile:
+    def open_file(self, uri: str) -> "StoredFile":
         """Open a file that the log names by `uri`."""
         path = unquote(uri)
         if re.match(r"[a-z][a-z\d+.-]*:/|/", uri):
@@ -87,40 +96,7 @@ class TableDirectory:
                 f"{self.label} refers to the file {path} by an absolute path, as a shallow clone does",
                 "Capture the original table, or a deep clone of it.",
             )
-        file = self.send_request(lambda: self._handler.open_input_file(path))
-        return pa.PythonFile(_RateLimitedFile(file, self), "r")
-
-    def open_commit(self, version: int) -> pa.PythonFile:
-        return self.open_file(f"_delta_log/{version:020}.json")
-
-    def has_commit(self, version: int) -> bool:
-        try:
-            self.open_commit(version)
-        except FileNotFoundError:
-            return False
-        return True
-
-    def fetch_fingerprint(self, version: int) -> str | None:
-        """Return a hash that identifies the commit, or None if its file is missing.
-
-        A commit file starts with a timestamp, a table id or a unique file name.
-        """
-        try:
-            file = self.open_commit(version)
-            prefix = file.read(min(file.size(), _FINGERPRINT_BYTE_COUNT))
-        except FileNotFoundError:
-            return None
-        return f"{file.size()}:{hashlib.sha256(prefix).hexdigest()[:16]}"
-
-    def find_last_version(self, version: int) -> int:
-        """Return the last of the consecutive commits after `version`, by exponential search."""
-        step = 1
-        while self.has_commit(version + step):
-            version, step = version + step, step * 2
-        while step := step // 2:
-            if self.has_commit(version + step):
-                version += step
-        return version
+        return StoredFile(self.send_request(lambda: self._handler.open_input_file(path)), self)
 
     @contextmanager
     def translate_errors(self) -> Iterator[None]:
@@ -138,7 +114,6 @@ class TableDirectory:
             duckdb.DataError,
             duckdb.InvalidInputException,
             msgspec.DecodeError,
-            DeltaProtocolError,
         ) as error:
             raise DataError(f"{self.label} cannot be decoded: {self._format_error(error)}") from None
         except (OSError, DeltaError, duckdb.OperationalError) as error:
@@ -153,8 +128,6 @@ class TableDirectory:
                     f"{self.label}: storage_options is invalid: {text}",
                     'Correct the value. An http:// endpoint needs allow_http = "true".',
                 ) from None
-            if _UNDECODABLE_LOG_PATTERN.search(text):
-                raise DataError(f"{self.label} has a log that cannot be decoded: {text}") from None
             raise TransientError(f"{self.label} cannot be read: {text}") from None
 
     def _format_error(self, error: Exception) -> str:
@@ -165,19 +138,39 @@ class TableDirectory:
         return text[:500]
 
 
-class _RateLimitedFile:
-    """A file for `pyarrow.PythonFile` that counts each read as one request."""
+class StoredFile(io.RawIOBase):
+    """A file whose reads are requests. It keeps its last bytes, which are all of a small file."""
 
     def __init__(self, file: pa.PythonFile, directory: TableDirectory) -> None:
+        self.size: int = file.size()
         self._file = file
         self._directory = directory
+        self._position = 0
+        self._tail = b""
 
-    def read(self, byte_count: int | None = None) -> bytes:
-        data = self._directory.send_request(lambda: self._file.read(byte_count))
+    def fetch_range(self, offset: int, byte_count: int) -> bytes:
+        """Read from the store. Thread-safe."""
+        byte_count = min(byte_count, self.size - offset)
+        data = self._directory.send_request(lambda: self._file.read_at(byte_count, offset))
         self._directory.context.record_bytes(len(data))
         return data
 
-    def __getattr__(self, name: str) -> Any:
-        if name == "read_buffer":
-            raise AttributeError(name)
-        return getattr(self._file, name)
+    def read_at(self, byte_count: int, offset: int) -> bytes:
+        tail_offset = max(self.size - _TAIL_BYTE_COUNT, 0)
+        if offset < tail_offset and (not self._tail or offset + byte_count <= tail_offset):
+            return self.fetch_range(offset, byte_count)
+        self._tail = self._tail or self.fetch_range(tail_offset, _TAIL_BYTE_COUNT)
+        head = self.fetch_range(offset, tail_offset - offset) if offset < tail_offset else b""
+        return head + self._tail[max(offset - tail_offset, 0) : offset + byte_count - tail_offset]
+
+    def readable(self) -> bool:
+        return True
+
+    def read(self, byte_count: int = -1) -> bytes:
+        data = self.read_at(self.size if byte_count < 0 else byte_count, self._position)
+        self._position += len(data)
+        return data
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        self._position = offset + (0, self._position, self.size)[whence]
+        return self._position

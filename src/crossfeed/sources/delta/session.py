@@ -10,17 +10,20 @@ Every checkpoint is a version at which keys are unique, and backfill reads exact
 
 import threading
 import time
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
+from contextlib import contextmanager
 
 import msgspec
+import pyarrow as pa
 
 from crossfeed.config.sources import DeltaConfig
+from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext
+from crossfeed.sources.base import Chunk, LogBatch, Page, SessionRequest, ShardContext, check_generation
 from crossfeed.sources.delta.backfill import plan_chunks, read_chunk
 from crossfeed.sources.delta.directory import TableDirectory
-from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.delta.lookups import read_page, scan_rows
 from crossfeed.sources.delta.table_log import TableCursor, TableLog
 from crossfeed.sources.warehouse import PollingSession, group_changes
 
@@ -64,15 +67,42 @@ class DeltaSession(PollingSession):
         return self._refresh_heads()[1]
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
-        directory = self._logs[table.name].directory
-        with directory.translate_errors():
-            snapshot = Snapshot(directory, directory.load_table(_decode_cursors(start)[table.name].version))
-            return plan_chunks(snapshot, self._chunk_row_count, start.position.log_offset)
+        log = self._logs[table.name]
+        with log.directory.translate_errors():
+            snapshot = log.load_snapshot(_decode_cursors(start)[table.name].version)
+            return plan_chunks(snapshot, table, self._chunk_row_count, start.position.log_offset)
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         log = self._logs[table.name]
         with log.directory.translate_errors():
             return read_chunk(log.directory, table, log.columns, descriptor)
+
+    def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
+        """A version stays readable until VACUUM or log cleanup, which a reader cannot delay."""
+        return (self._generation, 0)
+
+    def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
+        with self._read_history(table, position) as (log, version):
+            parts = scan_rows(log.load_snapshot(version), table, keys)
+            return pa.concat_tables([table.arrow_schema.empty_table(), *parts])
+
+    def read_page(self, table: TableSchema, token: bytes, position: Position) -> Page:
+        with self._read_history(table, position) as (log, version):
+            return read_page(log, table, token, version, self._chunk_row_count)
+
+    @contextmanager
+    def _read_history(self, table: TableSchema, position: Position) -> Iterator[tuple[TableLog, int]]:
+        log = self._logs[table.name]
+        check_generation(log.directory.label, position, self._generation)
+        version = int(position.table_texts[table.name])
+        try:
+            with log.directory.translate_errors():
+                yield log, version
+        except LogGapError as error:
+            raise TransientError(
+                f"a lookup needs version {version}, which delta.deletedFileRetentionDuration and "
+                f"delta.logRetentionDuration must keep readable: {error.message}"
+            ) from None
 
     def _refresh_heads(self) -> tuple[dict[str, tuple[int, str | None]], LogOffset]:
         with self._head_lock:

@@ -1,26 +1,24 @@
 """The metadata and the file list of a Delta table at one version."""
 
-import json
-from collections.abc import Mapping
+from collections.abc import Sequence
+from itertools import compress
+from urllib.parse import quote, unquote
 
 import msgspec
-import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
-from deltalake import DeltaTable
 
-from crossfeed.model.errors import CrossfeedError
+from crossfeed.model.errors import CrossfeedError, DataError
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.delta.actions import DataFile, DeletionVector
+from crossfeed.sources.delta.actions import Commit, DataFile, FileStatistics, Metadata, Protocol
 from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.pruning import ColumnStatistics, Conditions, find_possible_matches
 from crossfeed.sources.delta.schema import (
     DeltaColumn,
     UnsupportedColumnError,
-    get_physical_name,
     parse_column,
 )
 from crossfeed.sources.warehouse import check_column_types
 
+_MAX_READER_VERSION = 3
 _SUPPORTED_READER_FEATURES = {
     "columnMapping",
     "deletionVectors",
@@ -37,23 +35,36 @@ _SUPPORTED_READER_FEATURES = {
 
 
 class Snapshot:
-    """Valid while `delta_table` stays at its version."""
+    """The immutable result of applying the non-empty `commits` to `base`, or to nothing."""
 
-    def __init__(self, directory: TableDirectory, delta_table: DeltaTable) -> None:
+    def __init__(
+        self, directory: TableDirectory, commits: Sequence[Commit], base: "Snapshot | None" = None
+    ) -> None:
         self.directory = directory
-        self.version = delta_table.version()
-        self._delta_table = delta_table
-        metadata = delta_table.metadata()
-        self.table_id = str(metadata.id)
+        self.version = commits[-1].version
+        self._files: dict[str, tuple[DataFile, FileStatistics]] = dict(base._files) if base else {}
+        metadata, protocol = (base._metadata, base._protocol) if base else (None, None)
+        for commit in commits:
+            metadata, protocol = commit.metadata or metadata, commit.protocol or protocol
+            self._apply_file_actions(commit)
+        if metadata is None or protocol is None:
+            raise DataError(
+                f"{directory.label} has no metaData or protocol action up to version {self.version}"
+            )
+        self._metadata: Metadata = metadata
+        self._protocol: Protocol = protocol
+        self.table_id = metadata.id
         self.partition_columns = metadata.partition_columns
-        self._properties = metadata.configuration
-        mapping_mode = self._properties.get("delta.columnMapping.mode", "none").lower()
+        self.properties = {name: value for name, value in (metadata.configuration or {}).items() if value}
+        # The property has no effect unless the protocol supports column mapping.
+        has_mapping = protocol.min_reader_version == 2 or "columnMapping" in (protocol.reader_features or ())
+        mapping_mode = (
+            self.properties.get("delta.columnMapping.mode", "none").lower() if has_mapping else "none"
+        )
         self.columns: dict[str, DeltaColumn] = {}
         self.unsupported_columns: dict[str, str] = {}
-        self._physical_names: dict[str, str] = {}
-        for field in json.loads(delta_table.schema().to_json())["fields"]:
+        for field in msgspec.json.decode(metadata.schema_string)["fields"]:
             name = field["name"]
-            self._physical_names[name] = get_physical_name(field, mapping_mode)
             try:
                 self.columns[name] = parse_column(field, mapping_mode, name in self.partition_columns)
             except UnsupportedColumnError as error:
@@ -62,12 +73,16 @@ class Snapshot:
     def check_feed(self, error_type: type[CrossfeedError]) -> None:
         """Raise `error_type` unless the table has a change data feed that this connector can read."""
         label, url = self.directory.label, self.directory.url
-        if features := set(self._delta_table.protocol().reader_features or ()) - _SUPPORTED_READER_FEATURES:
+        if self._protocol.min_reader_version > _MAX_READER_VERSION:
+            raise error_type(
+                f"{label} needs the unsupported reader version {self._protocol.min_reader_version}"
+            )
+        if features := set(self._protocol.reader_features or ()) - _SUPPORTED_READER_FEATURES:
             raise error_type(
                 f"{label} uses the unsupported reader features {', '.join(sorted(features))}",
                 "Remove them with ALTER TABLE ... DROP FEATURE.",
             )
-        if self._properties.get("delta.enableChangeDataFeed", "").lower() != "true":
+        if self.properties.get("delta.enableChangeDataFeed", "").lower() != "true":
             raise error_type(
                 f"{label} does not have the change data feed enabled at version {self.version}",
                 f"Run: ALTER TABLE delta.`{url}` SET TBLPROPERTIES (delta.enableChangeDataFeed = true)\n"
@@ -81,41 +96,46 @@ class Snapshot:
         check_column_types(label, table, {n: c.sql_type for n, c in self.columns.items()}, error_type)
 
     def estimate_row_count(self) -> int:
-        return self.directory.send_request(self._delta_table.count)
+        return sum(statistics.num_records or 0 for _, statistics in self._files.values())
 
-    def list_files(
-        self, integer_ranges: Mapping[str, tuple[int, int]] | None = None
-    ) -> list[tuple[DataFile, int | None]]:
-        """Return the data files, each with its row count if the log has it.
+    def get_row_count(self, file: DataFile) -> int | None:
+        """Return the rows of one of `list_files`, deleted ones included, if the log has their number."""
+        return self._files[file.path][1].num_records
 
-        A file is omitted if its statistics put a column outside that column's inclusive range in
-        `integer_ranges`. Only integer statistics are used, because writers truncate or round the others.
-        """
-        actions = pa.table(self.directory.send_request(self._delta_table.get_add_actions))
-        is_excluded = np.zeros(actions.num_rows, np.bool_)
-        for name, (low, high) in (integer_ranges or {}).items():
-            for statistic, compare, bound in (("min", pc.greater, high), ("max", pc.less, low)):
-                physical_name = self._physical_names[name]
-                if statistic in actions.column_names and physical_name in actions[statistic].type.names:
-                    values = pc.struct_field(actions[statistic], [physical_name])
-                    is_excluded |= compare(values, bound).fill_null(False).to_numpy()
-        actions = actions.filter(~is_excluded)
-        partition_texts = {
-            self._physical_names[name]: pc.struct_field(actions["partition"], [name])
-            .cast(pa.string())
-            .to_pylist()
-            for name in self.partition_columns
-            if name in self.columns and actions.num_rows
-        }
-        names = [name for name in ("path", "num_records", "deletion_vector") if name in actions.column_names]
-        return [
-            (
-                DataFile(
-                    action["path"],
-                    {name: texts[index] for name, texts in partition_texts.items()},
-                    msgspec.convert(action.get("deletion_vector"), DeletionVector | None),
-                ),
-                action["num_records"],
+    def list_files(self, conditions: Conditions = ()) -> list[DataFile]:
+        """Return the data files that may have a row which satisfies `conditions`, in order of path."""
+        entries = list(self._files.values())
+        may_match = find_possible_matches(
+            conditions,
+            len(entries),
+            lambda name: [_get_statistics(self.columns[name], *item) for item in entries],
+        )
+        return sorted((file for file, _ in compress(entries, may_match)), key=lambda file: file.path)
+
+    def _apply_file_actions(self, commit: Commit) -> None:
+        """A commit that changes a deletion vector removes and adds the same path."""
+        for file in commit.removed_files:
+            self._files.pop(_normalize_path(file.path), None)
+        for file in commit.added_files:
+            path = _normalize_path(file.path)
+            self._files[path] = (
+                msgspec.structs.replace(file, path=path, stats=None),
+                FileStatistics.parse(file.stats),
             )
-            for index, action in enumerate(actions.select(names).to_pylist())
-        ]
+
+
+def _normalize_path(uri: str) -> str:
+    """Writers differ in the characters that they escape."""
+    return quote(unquote(uri), "/:" if ":/" in uri else "/")
+
+
+def _get_statistics(column: DeltaColumn, file: DataFile, statistics: FileStatistics) -> ColumnStatistics:
+    name = column.physical_name
+    if file.partition_values and name in file.partition_values:
+        text = file.partition_values[name] or None
+        return ColumnStatistics(text, text, text is None, text is not None)
+    minimum, maximum, null_count = (
+        (values or {}).get(name)
+        for values in (statistics.min_values, statistics.max_values, statistics.null_count)
+    )
+    return ColumnStatistics.from_values(minimum, maximum, null_count, statistics.num_records)

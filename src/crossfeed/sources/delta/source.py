@@ -11,10 +11,12 @@ from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError
 from crossfeed.model.names import match_name
 from crossfeed.model.positions import Position
-from crossfeed.model.schema import Column, TableDescription, TableSchema
+from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
-from crossfeed.sources.delta.data_files import DataFileReader
 from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.lookups import scan_rows
+from crossfeed.sources.delta.profile import profile_snapshot
+from crossfeed.sources.delta.replay import NoLogError, load_snapshot
 from crossfeed.sources.delta.session import DeltaSession
 from crossfeed.sources.delta.snapshot import Snapshot
 from crossfeed.sources.warehouse import resolve_primary_key
@@ -41,6 +43,12 @@ class DeltaSource(Source[DeltaConfig]):
         schema = TableSchema(self.context.source_name, name, columns, key)
         return TableDescription(schema, row_count, snapshot.unsupported_columns)
 
+    def profile_table(self, table: TableSchema) -> TableProfile:
+        snapshot = self._load_snapshot(TableDirectory(self.context, table.name))
+        snapshot.check_columns(table, ConfigError)
+        with snapshot.directory.translate_errors():
+            return profile_snapshot(snapshot, table)
+
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         for table in tables:
             snapshot = self._load_snapshot(self._find_directory(table.name))
@@ -53,10 +61,10 @@ class DeltaSource(Source[DeltaConfig]):
     @contextmanager
     def open_table_reader(self, table: TableSchema) -> Iterator[Iterator[pa.Table]]:
         snapshot = self._load_snapshot(TableDirectory(self.context, table.name))
+        snapshot.check_feed(DataError)
         snapshot.check_columns(table, DataError)
         with snapshot.directory.translate_errors():
-            reader = DataFileReader(snapshot.directory, table, snapshot.columns)
-            yield (rows for file, _ in snapshot.list_files() for rows in reader.read_rows(file, 0, None))
+            yield scan_rows(snapshot, table)
 
     def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
         head = self._load_snapshot(TableDirectory(self.context, table.name)).version
@@ -88,8 +96,8 @@ class DeltaSource(Source[DeltaConfig]):
     def _load_snapshot(self, directory: TableDirectory) -> Snapshot:
         with directory.translate_errors():
             try:
-                return Snapshot(directory, directory.load_table())
-            except TableNotFoundError:
+                return load_snapshot(directory)
+            except NoLogError:
                 raise ConfigError(
                     f"{directory.label}: {directory.url} is not a Delta table, because it has no commit in "
                     "_delta_log",

@@ -1,18 +1,22 @@
 """The log of one Delta table, and the checks that it continues from a stored cursor."""
 
+from collections import deque
 from collections.abc import Iterator
-from functools import partial
+from functools import lru_cache
 
 import msgspec
-from deltalake import DeltaTable
 
 from crossfeed.model.changes import Changes
 from crossfeed.model.errors import LogGapError
 from crossfeed.model.schema import TableSchema
+from crossfeed.sources.delta.commit_files import CommitFiles
 from crossfeed.sources.delta.consolidation import check_snapshot_keys, read_net_changes
 from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.replay import load_snapshot
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.delta.snapshot import Snapshot
+
+_RECENT_SNAPSHOT_COUNT = 8
 
 
 class TableCursor(msgspec.Struct, frozen=True):
@@ -39,66 +43,74 @@ class TableLog:
         self.cursor = cursor
         self.columns: dict[str, DeltaColumn] = {}
         self._head = (cursor.version, cursor.fingerprint) if cursor else (-1, None)
-        self._delta_table: DeltaTable | None = None
+        self.commit_files = CommitFiles(directory)
+        self._snapshot: Snapshot | None = None
+        self._recent_snapshots: deque[Snapshot] = deque(maxlen=_RECENT_SNAPSHOT_COUNT)
+        self.load_snapshot = lru_cache(_RECENT_SNAPSHOT_COUNT)(self._find_snapshot)
 
     def refresh_head(self) -> tuple[int, str | None]:
-        """Return the latest version and its fingerprint. An idle table costs three small requests."""
+        """Return the latest version and its fingerprint. An idle table costs two small requests."""
         version, fingerprint = self._head
         with self.directory.translate_errors():
-            head = self.directory.find_last_version(version) if fingerprint else version
-            head_fingerprint = self.directory.fetch_fingerprint(head) if head > version else fingerprint
+            head = self.commit_files.find_last_version(version) if fingerprint else version
+            head_fingerprint = self.commit_files.read_fingerprint(head) if head > version else fingerprint
             # Log cleanup deletes the oldest files first. So if the previous head's file is still there
             # after the search, the search did not stop at a deleted file.
             if not self._confirm_commit(version, fingerprint):
-                head = self.directory.load_table().version()
-                head_fingerprint = self.directory.fetch_fingerprint(head)
-                self._check_head(head)
+                head = self._find_head_by_replay()
+                head_fingerprint = self.commit_files.fetch_fingerprint(head)
         self._head = (head, head_fingerprint)
         return self._head
 
     def read_changes(self, version: int, fingerprint: str | None) -> Iterator[Changes]:
         """Yield the net changes up to a result of `refresh_head`, then move `cursor` there."""
-        if self._delta_table and self.cursor and self.cursor.version == version:
+        if self._snapshot and self._snapshot.version == version:
             return
         with self.directory.translate_errors():
-            snapshot = self._load_snapshot(version)
-            identities = {c.name: snapshot.columns[c.name].identity for c in self.table.columns}
-            self._check_identities(identities)
+            snapshot = self._snapshot or self._find_snapshot(version)
             if self.cursor is None or self.cursor.primary_key != self.table.primary_key:
                 check_snapshot_keys(snapshot, self.table)
             else:
-                yield from read_net_changes(snapshot, self.table, self.cursor.version)
+                commits = self.commit_files.read_commits(self.cursor.version, version)
+                if snapshot.version < version:
+                    snapshot = self._check_snapshot(Snapshot(self.directory, commits, snapshot))
+                yield from read_net_changes(snapshot, self.table, commits)
             # The table may have been replaced while its files were read.
             self._confirm_commit(version, fingerprint)
-        self.columns = snapshot.columns
+        self._snapshot, self.columns = snapshot, snapshot.columns
+        self._recent_snapshots.append(snapshot)
+        identities = self._list_identities(snapshot)
         self.cursor = TableCursor(snapshot.table_id, version, fingerprint, self.table.primary_key, identities)
 
-    def _load_snapshot(self, version: int) -> Snapshot:
-        if self._delta_table is None:
-            self._delta_table = self.directory.load_table(version)
-        else:
-            self.directory.send_request(partial(self._delta_table.load_as_version, version))
-        snapshot = Snapshot(self.directory, self._delta_table)
+    def _find_snapshot(self, version: int) -> Snapshot:
+        """Return the table at `version`. Thread-safe."""
+        recent = [snapshot for snapshot in self._recent_snapshots.copy() if snapshot.version == version]
+        return recent[0] if recent else self._check_snapshot(load_snapshot(self.directory, version))
+
+    def _check_snapshot(self, snapshot: Snapshot) -> Snapshot:
         if self.cursor and snapshot.table_id != self.cursor.table_id:
             raise self._build_replaced_error(f"its id is {snapshot.table_id}, not {self.cursor.table_id}")
         snapshot.check_feed(LogGapError)
         snapshot.check_columns(self.table, LogGapError)
+        self._check_identities(self._list_identities(snapshot))
         return snapshot
+
+    def _list_identities(self, snapshot: Snapshot) -> dict[str, str]:
+        return {column.name: snapshot.columns[column.name].identity for column in self.table.columns}
 
     def _confirm_commit(self, version: int, fingerprint: str | None) -> bool:
         """Return whether the commit file still exists. Raise `LogGapError` if it is another commit's."""
-        actual = self.directory.fetch_fingerprint(version) if fingerprint else None
+        actual = self.commit_files.fetch_fingerprint(version) if fingerprint else None
         if actual not in (None, fingerprint):
             raise self._build_replaced_error(f"version {version} is now a different commit")
         return actual is not None
 
-    def _check_head(self, head: int) -> None:
-        if head < self._head[0]:
-            raise self._build_replaced_error(f"its latest version is {head}, below {self._head[0]}")
-        if self.cursor:
-            table_id = str(self.directory.load_table(head).metadata().id)
-            if table_id != self.cursor.table_id:
-                raise self._build_replaced_error(f"its id is {table_id}, not {self.cursor.table_id}")
+    def _find_head_by_replay(self) -> int:
+        head = load_snapshot(self.directory)
+        if head.version < self._head[0]:
+            raise self._build_replaced_error(f"its latest version is {head.version}, below {self._head[0]}")
+        self._recent_snapshots.append(self._check_snapshot(head))
+        return head.version
 
     def _check_identities(self, identities: dict[str, str]) -> None:
         for name, identity in identities.items():

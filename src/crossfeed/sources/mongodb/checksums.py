@@ -95,13 +95,14 @@ class MongoChecksums(TableChecksums):
         expected_sum = {"$arrayElemAt": [{"$literal": (sums & np.uint64(_SUM_MASK)).tolist()}, "$_id"]}
         # An empty bucket has no group, so the server lists those that are not equal.
         pipeline = [
-            {"$match": {"$expr": {"$and": in_range}}},
+            {"$match": {"$expr": {"$and": in_range}} | self._layout.filter},
             {"$group": {"_id": bucket, "sum": {"$sum": self._row_hash}}},
             {"$match": {"$expr": {"$eq": [{"$mod": ["$sum", 1 << SUM_BITS]}, expected_sum]}}},
             {"$group": {"_id": None, "equal": {"$push": "$_id"}}},
             {"$project": {"differing": {"$setDifference": [{"$range": [0, len(sums)]}, "$equal"]}}},
         ]
         command = {"aggregate": self._layout.table.name, "pipeline": pipeline, "allowDiskUse": True}
+        command |= self._layout.query_options
         differs = np.ones(len(sums), np.bool_)
         for batch in self._client.read_batches(command | {"cursor": {}, "readConcern": read_concern}):
             if len(batch):
@@ -123,8 +124,7 @@ class MongoChecksums(TableChecksums):
         key_type = statistics.mode([convert_key(bound)[1] for bound in bounds] or [KeyType.JSON])
         if key_type in (KeyType.JSON, KeyType.DECIMAL):
             return key_type, []
-        collection = self._client.list_collections([name]).get(name)
-        if key_type == KeyType.STRING and collection and "collation" in collection["options"]:
+        if key_type == KeyType.STRING and self._layout.collation:
             return key_type, []
         return key_type, [bound for bound in bounds if convert_key(bound)[1] == key_type]
 

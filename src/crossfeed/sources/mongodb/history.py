@@ -13,6 +13,7 @@ An unknown process must prove its history: its oplog must have that last event, 
 checkpoint. If it cannot, because there is no such event or it is too old, that counts as a gap.
 """
 
+import hashlib
 from collections.abc import Mapping
 from typing import Any
 
@@ -41,6 +42,7 @@ class ResumeToken(msgspec.Struct, frozen=True):
     collections: dict[str, CollectionState]
     last_event_time: int | None
     process_ids: list[bytes] = []
+    tables_digest: bytes = b""
 
 
 class History:
@@ -80,13 +82,16 @@ class History:
         self.replay_time: int | None = None
         if request.checkpoint:
             self._check_server(stored, head)
-        # A backfill reads writes from before `head` that had no captured event.
-        self._min_event_time = head if request.backfilling_tables else 0
-        self._last_event_time = None if request.backfilling_tables else stored.last_event_time
+        self._tables_digest = hashlib.sha256(msgspec.msgpack.encode(request.tables)).digest()[:8]
+        # A backfill reads writes from before `head` that had no captured event. So may a lookup, if the
+        # tables or their predicates have changed.
+        reads_earlier_writes = request.backfilling_tables or self._tables_digest != stored.tables_digest
+        self._min_event_time = head if reads_earlier_writes else 0
+        self._last_event_time = None if reads_earlier_writes else stored.last_event_time
 
     def encode_resume_token(self) -> bytes:
         return msgspec.msgpack.encode(
-            ResumeToken(1, self.collections, self._last_event_time, self._process_ids)
+            ResumeToken(1, self.collections, self._last_event_time, self._process_ids, self._tables_digest)
         )
 
     def record_event(self, cluster_time: int) -> None:

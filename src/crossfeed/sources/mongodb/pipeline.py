@@ -23,6 +23,7 @@ from typing import Any
 
 from bson.binary import UUID_SUBTYPE, Binary
 
+from crossfeed.sources.mongodb.filters import Filter, build_filter
 from crossfeed.sources.mongodb.layout import CollectionLayout, PathNode, ShardKey
 from crossfeed.sources.mongodb.raw_bson import is_array_index, list_prefixes
 
@@ -65,7 +66,15 @@ def build_pipeline(layouts: Sequence[CollectionLayout], database_name: str) -> l
     is_row_event = {"$in": ["$operationType", ["update", "insert", "delete", "replace"]]}
     event = {"$cond": [is_row_event, {"$switch": {"branches": branches}}, header | {"e": description}]}
     has_effect = [{"u": {"$ne": {}}}, {"n": {"$exists": True}}]
-    return [{"$match": {"$or": is_captured}}, {"$replaceWith": event}, {"$match": {"$or": has_effect}}]
+    matches = [{"$or": is_captured}, *filter(None, map(_match_needed_inserts, layouts))]
+    return [{"$match": {"$and": matches}}, {"$replaceWith": event}, {"$match": {"$or": has_effect}}]
+
+
+def _match_needed_inserts(layout: CollectionLayout) -> Filter:
+    """Drop inserts that fail the predicate. No other event shows that its document failed it before."""
+    passes = build_filter(layout.table.predicate, layout.query_fields, False, "fullDocument.")
+    is_other = [{"operationType": {"$ne": "insert"}}, {"ns.coll": {"$ne": layout.table.name}}]
+    return passes and {"$or": [*is_other, passes]}
 
 
 def _build_table_event(layout: CollectionLayout, header: dict[str, Any], table_index: int) -> Expression:

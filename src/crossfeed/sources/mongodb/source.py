@@ -20,6 +20,7 @@ from crossfeed.sources.base import (
     ShardContext,
     Source,
     SourceSession,
+    check_generation,
 )
 from crossfeed.sources.mongodb.backfill import estimate_document_count, plan_chunks, read_chunk_rows
 from crossfeed.sources.mongodb.checksums import MongoChecksums
@@ -186,11 +187,7 @@ class MongoSession(SourceSession):
         return self._derived_layouts[table]
 
     def _get_cluster_time(self, position: Position) -> int:
-        if position.generation != self._generation:
-            raise TransientError(
-                f"{self._context.label}: position {position.text} is in generation {position.generation}, "
-                f"whose history was replaced by that of generation {self._generation}"
-            )
+        check_generation(self._context.label, position, self._generation)
         return position.offset
 
 

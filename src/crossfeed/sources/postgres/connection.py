@@ -149,7 +149,7 @@ class Connection(psycopg.Connection[tuple[Any, ...]]):
             self.record_received_bytes()
 
     def _charge_request(self) -> None:
-        self.context.charge_requests()
+        self.context.charge_request()
         self.last_request_time = time.monotonic()
 
     def _enforce_timeout(self, operation: PQGen[Any]) -> PQGen[Any]:

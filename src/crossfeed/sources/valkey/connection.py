@@ -116,7 +116,7 @@ class Connection:
 
     def execute_pipeline(self, requests: Sequence[Request]) -> list[Any]:
         """Return the replies to `requests`, error replies included, in one round trip."""
-        self._context.charge_requests()
+        self._context.charge_request()
         replies: list[Any] = []
         try:
             self.send(requests)
