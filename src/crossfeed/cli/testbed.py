@@ -2,7 +2,8 @@
 
 import contextlib
 import re
-from typing import Annotated
+import tomllib
+from typing import Annotated, Any
 
 import typer
 
@@ -50,7 +51,29 @@ def run_benchmark(
     fanout_interval: Annotated[
         float, typer.Option(min=0, help="Seconds between tier changes of the largest customer. 0 means none.")
     ] = 60,
+    rate_card_interval: Annotated[
+        float, typer.Option(min=0, help="Seconds between changes of all rates. 0 means none.")
+    ] = 0,
+    burst: Annotated[
+        float, typer.Option(min=1, help="Multiplies the rates in the middle third of the load.")
+    ] = 1,
     duration: Annotated[float, typer.Option(min=1, help="Seconds of load.")] = 300,
+    sql: Annotated[str | None, typer.Option(help="The view's SQL, in place of the four-table join.")] = None,
+    views: Annotated[int, typer.Option(min=1, help="Copies of the view. The first is measured.")] = 1,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--set",
+            metavar="SECTION.KEY=VALUE",
+            help="A setting of a source or section, such as tms.access=lookup.",
+        ),
+    ] = None,
+    mongodb_history: Annotated[
+        int | None, typer.Option(min=0, help="Seconds of history that MongoDB keeps.")
+    ] = None,
+    index_shipments: Annotated[
+        bool, typer.Option(help="Index shipments.order_id, which lookups need.")
+    ] = False,
     load_during_backfill: Annotated[bool, typer.Option(help="Also apply load during the backfill.")] = False,
     workers: Annotated[int, typer.Option(min=1, help="Worker processes.")] = 4,
     postgres_shards: ShardCount = 1,
@@ -80,6 +103,7 @@ def run_benchmark(
 
     from crossfeed.testbed.benchmark.report import BenchmarkSettings, print_report
     from crossfeed.testbed.benchmark.runner import measure_pipeline
+    from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
     from crossfeed.testbed.freight.tables import FreightSize
     from crossfeed.testbed.interrupts import create_command_directory
     from crossfeed.testbed.load.generator import LoadRates
@@ -87,7 +111,15 @@ def run_benchmark(
 
     settings = BenchmarkSettings(
         size=FreightSize(orders, shipments),
-        rates=LoadRates(order_rate, shipment_rate, tier_change_rate, rate_change_rate, fanout_interval),
+        rates=LoadRates(
+            order_rate,
+            shipment_rate,
+            tier_change_rate,
+            rate_change_rate,
+            fanout_interval,
+            rate_card_interval_seconds=rate_card_interval,
+            burst_factor=burst,
+        ),
         duration_seconds=duration,
         worker_count=workers,
         shard_counts={
@@ -103,6 +135,11 @@ def run_benchmark(
         load_during_backfill=load_during_backfill,
         backfill_timeout_seconds=backfill_timeout,
         catch_up_timeout_seconds=catch_up_timeout,
+        view_sql=sql or FREIGHT_VIEW_SQL,
+        view_count=views,
+        config_settings=parse_assignments(assignments or []),
+        mongo_history_seconds=mongodb_history,
+        has_order_id_index=index_shipments,
     )
     with create_command_directory() as directory:
         report = measure_pipeline(settings, directory, ProgressPrinter(interval_seconds=10).print_message)
@@ -112,6 +149,19 @@ def run_benchmark(
         print_report(report)
     if not report.verdict.is_passed:
         raise typer.Exit(1)
+
+
+def parse_assignments(assignments: list[str]) -> dict[str, dict[str, Any]]:
+    """Return the values by section and key. A value that is not TOML is a string."""
+    sections: dict[str, dict[str, Any]] = {}
+    for text in assignments:
+        if not (match := re.fullmatch(r"(\w+)\.(\w+)=(.*)", text)):
+            raise typer.BadParameter(f"{text!r} is not SECTION.KEY=VALUE.", param_hint="--set")
+        section, key, value = match.groups()
+        with contextlib.suppress(tomllib.TOMLDecodeError):
+            value = tomllib.loads(f"value = {value}")["value"]
+        sections.setdefault(section, {})[key] = value
+    return sections
 
 
 def parse_cpu_list(text: str) -> frozenset[int]:

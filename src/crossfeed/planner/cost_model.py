@@ -1,11 +1,13 @@
 """The cost of each access path of one mirror, and the choice among them. See journal/access-paths.md.
 
-Costs are dollars: egress, plus the source's CPU time. The log is left out, since every path reads it.
+Costs are dollars: traffic in both directions, plus the source's CPU time.
+The log is left out, since every path reads it.
 `max_mirror_bytes`, the query budget and the source's history are constraints, not costs.
 """
 
 from dataclasses import dataclass
 
+from crossfeed.columnar.arrays import is_variable_width
 from crossfeed.config.sources import BaseSourceConfig
 from crossfeed.model.access import AccessEstimate, AccessPath, LookupTotals
 from crossfeed.model.plan import Mirror
@@ -16,6 +18,8 @@ _SECONDS_PER_QUERY = 500e-6
 _SECONDS_PER_KEY = 8e-6
 _SECONDS_PER_ROW = 3e-6
 _BYTES_PER_QUERY = 250
+_REQUEST_BYTES_PER_KEY = 6
+_STORED_TEXT_SIZE = 24
 _KEYS_PER_QUERY = 10_000
 _MIN_PARTIAL_ROW_COUNT = 50_000
 """A smaller table costs less to scan than a few minutes of lookups do."""
@@ -69,7 +73,7 @@ class CostModel:
         if forced := self._find_forced_path():
             return forced
         paths = [path for path in self._list_paths() if not self._find_obstacle(path)]
-        budget, row_size = self.config.max_mirror_bytes, self.estimate.profile.row_size
+        budget, row_size = self.config.max_mirror_bytes, self._estimate_stored_row_size()
         fitting = [p for p in paths if budget is None or self.estimate.count_rows(p) * row_size <= budget]
         widest = fitting[0] if fitting else paths[-1]
         best = min(fitting or [widest], key=self.estimate_load_cost)
@@ -100,7 +104,11 @@ class CostModel:
         if index == 0:
             return None
         wider = paths[index - 1]
-        row_size = max(observed.byte_count / max(observed.row_count, 1), self.estimate.profile.row_size)
+        row_size = (
+            observed.byte_count / observed.row_count
+            if observed.row_count
+            else self._estimate_stored_row_size()
+        )
         wider_size = max(self.estimate.count_rows(wider), observed.peak_row_count) * row_size
         if budget is not None and wider_size > _MAX_BUDGET_SHARE * budget:
             return None
@@ -132,9 +140,13 @@ class CostModel:
             + totals.key_count * _SECONDS_PER_KEY
             + totals.row_count * _SECONDS_PER_ROW
         )
-        return (
-            totals.source_byte_count / 1e9 * self.config.egress_cost_per_gb + seconds * _CPU_COST_PER_SECOND
-        )
+        byte_count = totals.source_byte_count + totals.key_count * _REQUEST_BYTES_PER_KEY
+        return byte_count / 1e9 * self.config.egress_cost_per_gb + seconds * _CPU_COST_PER_SECOND
+
+    def _estimate_stored_row_size(self) -> float:
+        types = self.mirror.table.arrow_schema.types
+        size = sum(_STORED_TEXT_SIZE if is_variable_width(item) else item.bit_width / 8 for item in types)
+        return max(size, self.estimate.profile.row_size)
 
     def _list_paths(self) -> list[AccessPath]:
         """Return the paths that the plan allows, widest first. A filtered log cannot feed a full mirror."""

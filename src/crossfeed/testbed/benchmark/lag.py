@@ -11,6 +11,9 @@ from crossfeed.testbed.freight.tables import TABLES, FreightTable
 from crossfeed.testbed.oracle import SourceShard
 from crossfeed.testbed.record import CommitRecord
 
+_FANOUT_MARGINS = (2.0, 10.0)
+"""The seconds before a fan-out's commit, and after it is seen, in which it may delay other commits."""
+
 
 class Observation(NamedTuple):
     """A position, and the Unix time at which a client first saw it."""
@@ -37,11 +40,15 @@ class Latencies(msgspec.Struct, frozen=True):
 
 
 class SourceLag(msgspec.Struct, frozen=True):
-    """The lag of a source's commits. `commits` includes the fan-outs and the unseen commits."""
+    """The lag of a source's commits. `commits` includes the fan-outs and the unseen commits.
+
+    `max_seconds_by_fanout` is the maximum around each source's fan-outs, and under `none` at other times.
+    """
 
     commits: Latencies
     unseen_commit_count: int
     fanout_seconds: list[float]
+    max_seconds_by_fanout: dict[str, float]
 
 
 def summarize_latencies(seconds: Sequence[float] | np.ndarray) -> Latencies:
@@ -83,15 +90,28 @@ def compute_lags(
     end_time: float,
 ) -> dict[str, SourceLag]:
     """Return, by source, the lag of the commits since `start_time`. Unseen ones lag until `end_time`."""
-    lags = {}
     with record.connect() as connection:
-        for table in TABLES.values():
-            commits = read_commits(connection, table, start_time)
-            seen_times = find_seen_times(commits, observations)
-            seconds = compute_lag_seconds(commits, seen_times, end_time)
-            lags[table.source] = SourceLag(
-                summarize_latencies(seconds),
-                int(np.isinf(seen_times).sum()),
-                seconds[commits.is_fanout].tolist(),
-            )
+        all_commits = [read_commits(connection, table, start_time) for table in TABLES.values()]
+    seen_times = {commits.source: find_seen_times(commits, observations) for commits in all_commits}
+    lags = {}
+    for commits in all_commits:
+        seconds = compute_lag_seconds(commits, seen_times[commits.source], end_time)
+        masks = {
+            other.source: _find_commits_near_fanouts(commits, other, seen_times[other.source])
+            for other in all_commits
+            if other.is_fanout.any()
+        }
+        masks["none"] = ~np.any([np.zeros(len(seconds), np.bool_), *masks.values()], axis=0)
+        lags[commits.source] = SourceLag(
+            summarize_latencies(seconds),
+            int(np.isinf(seen_times[commits.source]).sum()),
+            seconds[commits.is_fanout].tolist(),
+            {name: float(seconds[mask].max(initial=0)) for name, mask in masks.items()},
+        )
     return lags
+
+
+def _find_commits_near_fanouts(commits: Commits, other: Commits, seen_times: np.ndarray) -> np.ndarray:
+    starts = other.times[other.is_fanout] - _FANOUT_MARGINS[0]
+    ends = np.sort(seen_times[other.is_fanout]) + _FANOUT_MARGINS[1]
+    return np.searchsorted(starts, commits.times) > np.searchsorted(ends, commits.times)

@@ -1,12 +1,18 @@
 """The benchmark's settings and results, and their text form."""
 
+from typing import Any
+
 import msgspec
 from rich import box
 from rich.console import Console
 from rich.table import Table
 
+from crossfeed.monitoring.report import PipelineStatus
 from crossfeed.testbed.benchmark.lag import Latencies, SourceLag
+from crossfeed.testbed.benchmark.resources import SizeSample
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
+from crossfeed.testbed.limits import RequestCounts
 from crossfeed.testbed.load.generator import LoadRates, TableLoad
 
 
@@ -17,22 +23,28 @@ class BenchmarkSettings(msgspec.Struct, frozen=True):
     rates: LoadRates
     duration_seconds: float
     worker_count: int
-    shard_counts: dict[str, int]
     sample_count: int
     analyst_count: int
     seed: int
-    pipeline_cpus: frozenset[int] | None
-    load_during_backfill: bool
-    backfill_timeout_seconds: float
-    catch_up_timeout_seconds: float
+    shard_counts: dict[str, int] = {}
+    pipeline_cpus: frozenset[int] | None = None
+    load_during_backfill: bool = False
+    backfill_timeout_seconds: float = 3600
+    catch_up_timeout_seconds: float = 300
+    view_sql: str = FREIGHT_VIEW_SQL
+    view_count: int = 1
+    config_settings: dict[str, dict[str, Any]] = {}
+    mongo_history_seconds: int | None = None
+    has_order_id_index: bool = False
 
 
 class Usage(msgspec.Struct, frozen=True):
-    """What one phase used: CPU-seconds by role, and bytes sent by each networked source."""
+    """What one phase used: CPU-seconds by role, and bytes sent by and to each networked source."""
 
     seconds: float
     cpu_seconds: dict[str, float]
     egress_bytes: dict[str, int]
+    request_bytes: dict[str, int]
 
 
 class Verdict(msgspec.Struct, frozen=True):
@@ -56,6 +68,8 @@ class BenchmarkReport(msgspec.Struct, frozen=True):
         steady_state: From the start of the load until its last commit is served.
         changes_per_cpu_second: By role, and under `pipeline` for `MAINTENANCE_ROLES` together.
         peak_memory_bytes: The largest sampled sum of a role's resident set sizes, mapped files included.
+        request_counts: What the proxy of each shard has counted and refused, by source.
+        status: The pipeline's own account at the end of the load.
     """
 
     settings: BenchmarkSettings
@@ -71,6 +85,9 @@ class BenchmarkReport(msgspec.Struct, frozen=True):
     changes_per_cpu_second: dict[str, float]
     peak_memory_bytes: dict[str, int]
     storage_bytes: int
+    size_samples: list[SizeSample]
+    request_counts: dict[str, list[RequestCounts]]
+    status: PipelineStatus
     analyst_queries: Latencies
     client_error_count: int
     first_client_error: str | None
@@ -109,13 +126,16 @@ def _build_load_table(report: BenchmarkReport) -> Table:
 
 
 def _build_egress_table(report: BenchmarkReport) -> Table:
-    table = _create_table("egress", "backfill (MB)", "steady state (MB)", "bytes per change")
+    table = _create_table(
+        "egress", "backfill (MB)", "steady state (MB)", "bytes per change", "refused requests"
+    )
     for source, steady_bytes in report.steady_state.egress_bytes.items():
         table.add_row(
             source,
             f"{report.backfill.egress_bytes[source] / 1e6:,.2f}",
             f"{steady_bytes / 1e6:,.2f}",
             f"{report.egress_bytes_per_change[source]:,.1f}",
+            f"{sum(sum(shard.refusal_counts.values()) for shard in report.request_counts[source]):,}",
         )
     return table
 
@@ -149,6 +169,15 @@ def _format_details(report: BenchmarkReport) -> list[str]:
         f"Analysts: {report.settings.analyst_count}, with {report.analyst_queries.count:,} queries: "
         + _format_latencies(report.analyst_queries),
     ]
+    lines += [
+        f"Access to {item.table}: {item.path} ({item.reason})" for item in report.status.views[0].access
+    ]
+    lines.append(
+        f"MongoDB: at most {max(item.peak_requests_per_second for item in report.request_counts['tms']):,} queries/s"
+    )
+    for source, lag in report.lag.items():
+        maxima = ", ".join(f"{name} {seconds:.2f} s" for name, seconds in lag.max_seconds_by_fanout.items())
+        lines.append(f"Maximum lag of {source}, by the source that fans out: {maxima}")
     if report.client_error_count:
         lines.append(f"SQL errors: {report.client_error_count:,}. The first: {report.first_client_error}")
     return lines

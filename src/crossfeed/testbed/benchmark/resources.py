@@ -3,8 +3,10 @@
 import contextlib
 import os
 import threading
+import time
 from collections import defaultdict
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 
@@ -14,6 +16,15 @@ MAINTENANCE_ROLES = ("capture", "worker", "compactor", "coordinator")
 """The roles that keep the view fresh. The gateway's work also depends on the queries that it gets."""
 
 _SAMPLE_INTERVAL_SECONDS = 0.5
+_SIZE_SAMPLE_INTERVAL_SECONDS = 10
+
+
+class SizeSample(NamedTuple):
+    """The resident memory of each role, and the size of the storage directory with its caches."""
+
+    seconds: float
+    memory_bytes: dict[str, int]
+    storage_bytes: int
 
 
 class ResourceMonitor:
@@ -24,6 +35,8 @@ class ResourceMonitor:
 
     def __init__(self, pipeline: Pipeline, pinned_cpus: frozenset[int] | None) -> None:
         self.peak_memory_bytes: dict[str, int] = defaultdict(int)
+        self.size_samples: list[SizeSample] = []
+        self._memory_bytes: dict[str, int] = {}
         self._pipeline = pipeline
         self._pinned_cpus = pinned_cpus
         self._cpu_seconds: dict[str, dict[psutil.Process, float]] = defaultdict(dict)
@@ -32,6 +45,14 @@ class ResourceMonitor:
     def run_sampling(self, stop_event: threading.Event) -> None:
         while not stop_event.wait(_SAMPLE_INTERVAL_SECONDS):
             self.sample_processes()
+
+    def run_size_sampling(self, directory: Path, stop_event: threading.Event) -> None:
+        start_time = time.monotonic()
+        while not stop_event.wait(_SIZE_SAMPLE_INTERVAL_SECONDS):
+            seconds = round(time.monotonic() - start_time)
+            self.size_samples.append(
+                SizeSample(seconds, dict(self._memory_bytes), measure_directory_bytes(directory))
+            )
 
     def sample_processes(self) -> dict[str, float]:
         """Take a sample, and return the CPU-seconds of each role so far."""
@@ -46,15 +67,16 @@ class ResourceMonitor:
                         if self._pinned_cpus and role in MAINTENANCE_ROLES:
                             for thread in process.threads():
                                 os.sched_setaffinity(thread.id, self._pinned_cpus)
+                self._memory_bytes[role] = memory_bytes
                 self.peak_memory_bytes[role] = max(self.peak_memory_bytes[role], memory_bytes)
             return {role: sum(seconds.values()) for role, seconds in self._cpu_seconds.items()}
 
 
 def measure_directory_bytes(directory: Path) -> int:
-    """Return the size of the files under `directory`, which may be deleted meanwhile."""
+    """Return the disk space of the files under `directory`, which may be deleted meanwhile."""
     total_bytes = 0
     for parent, _, names in os.walk(directory):
         for name in names:
             with contextlib.suppress(FileNotFoundError):
-                total_bytes += Path(parent, name).stat().st_size
+                total_bytes += Path(parent, name).stat().st_blocks * 512
     return total_bytes

@@ -1,5 +1,7 @@
 """Runs the benchmark: load the sources, backfill, apply load, catch up, and check the sampled versions."""
 
+import functools
+import json
 import os
 import threading
 import time
@@ -8,7 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
+from crossfeed.config.loader import load_config
 from crossfeed.model.errors import ConfigError
+from crossfeed.monitoring.report import STATUS_KEY, PipelineStatus, decode_status
+from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.benchmark.clients import Analyst, PositionPoller, VersionSampler
 from crossfeed.testbed.benchmark.lag import compute_lags, summarize_latencies
 from crossfeed.testbed.benchmark.report import BenchmarkReport, BenchmarkSettings, Usage, Verdict
@@ -38,7 +43,20 @@ def measure_pipeline(
         seed=settings.seed,
         parent_directory=directory,
         report_progress=report_progress,
+        extra_views={
+            f"{FREIGHT_VIEW_NAME}{number or ''}": settings.view_sql for number in range(settings.view_count)
+        },
+        source_settings=settings.config_settings,
+        mongo_history_seconds=settings.mongo_history_seconds,
+        has_order_id_index=settings.has_order_id_index,
     ) as environment:
+        environment.write_config(
+            "".join(
+                f"[{section}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in values.items())
+                for section, values in settings.config_settings.items()
+                if section not in environment.source_settings
+            )
+        )
         return _BenchmarkRun(settings, environment, report_progress).measure_phases(len(available_cpus))
 
 
@@ -74,7 +92,8 @@ class _BenchmarkRun:
 
     def measure_phases(self, core_count: int) -> BenchmarkReport:
         settings = self._settings
-        with self._pipeline, _run_in_threads([self._monitor.run_sampling]):
+        sample_sizes = functools.partial(self._monitor.run_size_sampling, self._environment.storage_directory)
+        with self._pipeline, _run_in_threads([self._monitor.run_sampling, sample_sizes]):
             backfill = self._measure_backfill()
             with _run_in_threads([self._poller.run_requests]):
                 self._wait_until_caught_up()
@@ -82,6 +101,7 @@ class _BenchmarkRun:
                 loads, sampler, analysts = self._apply_load()
                 self._wait_until_caught_up()
                 end_time, steady_state = time.time(), self._measure_usage(start_counters)
+            status = self._read_status()
             with self._pipeline.connect() as connection:
                 final_sample = read_sample(connection, FREIGHT_VIEW_NAME, self._fetch_rows)
             storage_bytes = measure_directory_bytes(self._environment.storage_directory)
@@ -110,6 +130,11 @@ class _BenchmarkRun:
             },
             peak_memory_bytes=dict(self._monitor.peak_memory_bytes),
             storage_bytes=storage_bytes,
+            size_samples=self._monitor.size_samples,
+            request_counts={
+                name: self._environment.get_request_counts(name) for name in self._environment.proxies
+            },
+            status=status,
             analyst_queries=summarize_latencies(
                 [s for analyst in analysts for s in analyst.latencies_seconds]
             ),
@@ -125,7 +150,7 @@ class _BenchmarkRun:
 
     def _measure_backfill(self) -> Usage:
         settings = self._settings
-        start_counters = Usage(time.monotonic(), {}, {})
+        start_counters = Usage(time.monotonic(), {}, {}, {})
         with (
             self._environment.create_load(settings.rates) if settings.load_during_backfill else nullcontext()
         ):
@@ -174,11 +199,21 @@ class _BenchmarkRun:
             time.sleep(0.05)
 
     def _read_counters(self) -> Usage:
-        egress_bytes = {
-            source: sum(proxy.get_byte_counts().from_server for proxy in proxies)
-            for source, proxies in self._environment.proxies.items()
+        counts = {
+            name: [p.get_byte_counts() for p in proxies]
+            for name, proxies in self._environment.proxies.items()
         }
-        return Usage(time.monotonic(), self._monitor.sample_processes(), egress_bytes)
+        return Usage(
+            time.monotonic(),
+            self._monitor.sample_processes(),
+            {source: sum(shard.from_server for shard in shards) for source, shards in counts.items()},
+            {source: sum(shard.to_server for shard in shards) for source, shards in counts.items()},
+        )
+
+    def _read_status(self) -> PipelineStatus:
+        entry = open_storage(load_config(self._environment.config_path)).metadata.get(STATUS_KEY)
+        assert entry is not None
+        return decode_status(entry.value)
 
     def _measure_usage(self, start: Usage) -> Usage:
         end = self._read_counters()
@@ -186,6 +221,7 @@ class _BenchmarkRun:
             end.seconds - start.seconds,
             {role: value - start.cpu_seconds.get(role, 0) for role, value in end.cpu_seconds.items()},
             {source: value - start.egress_bytes.get(source, 0) for source, value in end.egress_bytes.items()},
+            {name: value - start.request_bytes.get(name, 0) for name, value in end.request_bytes.items()},
         )
 
     def _find_mismatches(self, samples: Sequence[ViewSample]) -> list[str]:

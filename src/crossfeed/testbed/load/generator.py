@@ -34,6 +34,7 @@ class LoadRates:
 
     The large customer's tier changes every `fanout_interval_seconds`, first after half that time.
     Likewise, all rates change at once every `rate_card_interval_seconds`.
+    In the middle third of a run with a duration, all rates are multiplied by `burst_factor`.
     `writer_multiplier` gives orders and shipments more writers, to hide the round trip to a remote store.
     """
 
@@ -44,6 +45,7 @@ class LoadRates:
     fanout_interval_seconds: float | None = 4
     writer_multiplier: float = 1
     rate_card_interval_seconds: float | None = None
+    burst_factor: float = 1
 
     def __post_init__(self) -> None:
         for name, value in asdict(self).items():
@@ -172,7 +174,9 @@ class LoadGenerator:
         }
         for name in self._dataset.tables:
             rate = self._get_rate(name)
-            local_writer_count = rate / _CHANGES_PER_WRITER_SECOND.get(name, math.inf)
+            local_writer_count = (
+                rate * self._rates.burst_factor / _CHANGES_PER_WRITER_SECOND.get(name, math.inf)
+            )
             writer_count = max(1, math.ceil(local_writer_count * self._rates.writer_multiplier))
             specs += [
                 WriterSpec(
@@ -186,6 +190,7 @@ class LoadGenerator:
                     new_orders_per_second=new_key_share * self._rates.orders,
                     fanout_interval_seconds=fanout_intervals.get(name),
                     duration_seconds=self._duration_seconds,
+                    burst_factor=self._rates.burst_factor,
                     planning_interval_seconds=_PLANNING_INTERVAL_SECONDS * self._rates.writer_multiplier,
                 )
                 for writer_index in range(writer_count)

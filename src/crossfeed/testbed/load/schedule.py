@@ -42,6 +42,7 @@ class WriterSpec(msgspec.Struct, frozen=True):
     fanout_interval_seconds: float | None
     duration_seconds: float | None
     planning_interval_seconds: float
+    burst_factor: float = 1
 
 
 class RowImage(NamedTuple):
@@ -105,7 +106,9 @@ class WriterSchedule:
                 continue
             planned = [transaction for transaction in self._plan_changes() if transaction.statements]
             change_count = max(1, sum(transaction.change_count for transaction in planned))
-            self._due_seconds += change_count * self._spec.writer_count / self._spec.changes_per_second
+            is_burst = 1 <= 3 * self._due_seconds / (self._spec.duration_seconds or math.inf) < 2
+            rate = self._spec.changes_per_second * (self._spec.burst_factor if is_burst else 1)
+            self._due_seconds += change_count * self._spec.writer_count / rate
             transactions += planned
         return transactions
 

@@ -1,0 +1,86 @@
+"""Compares the cost model with each fixed access mode, by the bytes that the sources' proxies count.
+
+python benchmarks/access_paths.py --help
+"""
+
+from typing import Annotated
+
+import typer
+
+from crossfeed.testbed.benchmark.report import BenchmarkReport, BenchmarkSettings
+from crossfeed.testbed.benchmark.runner import measure_pipeline
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
+from crossfeed.testbed.freight.tables import FreightSize
+from crossfeed.testbed.interrupts import create_command_directory
+from crossfeed.testbed.load.generator import LoadRates
+
+SIZE = FreightSize(1_000_000, 300_000)
+MODES = ["auto", "mirror", "lookup", "prefilter", "per-row"]
+# By name: the view's condition, the burst factor, and the mirror budget for shipments.
+SCENARIOS = {
+    "full": ("true", 1, None),
+    "selective": ("o.item_count < 4", 1, None),
+    "budget": ("o.item_count < 60", 1, 12_000_000),
+    "hot-keys": (f"o.status = 'new' AND o.order_id >= {SIZE.orders}", 1, None),
+    "burst": ("o.item_count < 4", 8, None),
+    # Every new order is in the view from about the start of the burst.
+    "shift": (f"o.item_count < 4 OR o.order_id >= {SIZE.orders + 8_000}", 8, None),
+}
+
+
+def measure_scenario(name: str, mode: str, duration: float, seed: int) -> BenchmarkReport:
+    condition, burst_factor, budget = SCENARIOS[name]
+    shared = {"access": "lookup" if mode == "per-row" else mode, "egress_cost_per_gb": 0.09}
+    limits = {"max_mirror_bytes": budget, "max_keys_per_query": 1 if mode == "per-row" else None}
+    settings = BenchmarkSettings(
+        SIZE,
+        LoadRates(2_000, 500, 2, 0.2, None, burst_factor=burst_factor),
+        duration,
+        worker_count=2,
+        sample_count=8,
+        analyst_count=0,
+        seed=seed,
+        view_sql=f"{FREIGHT_VIEW_SQL} WHERE {condition}",
+        config_settings={"erp": shared, "tms": shared | limits},
+        mongo_history_seconds=1200,
+        has_order_id_index=True,
+    )
+    with create_command_directory() as directory:
+        return measure_pipeline(settings, directory, lambda message: None)
+
+
+def format_row(report: BenchmarkReport) -> list[str]:
+    phases = (report.backfill, report.steady_state)
+    traffic = [sum(p.egress_bytes[name] + p.request_bytes[name] for p in phases) for name in ("erp", "tms")]
+    access = {item.table: item for item in report.status.views[0].access}
+    [requests] = report.request_counts["tms"]
+    return [
+        f"{access['erp.orders'].path}, {access['tms.shipments'].path}",
+        *(f"{size / 1e6:.2f}" for size in (*traffic, sum(traffic), access["tms.shipments"].byte_count)),
+        f"{requests.request_count:,}",
+        f"{sum(requests.refusal_counts.values())}",
+        f"{report.backfill.seconds:.0f}",
+        f"{max(lag.commits.max_seconds for lag in report.lag.values()):.1f}",
+        "exact" if report.verdict.is_passed else "FAILED",
+    ]
+
+
+def compare_modes(
+    scenarios: Annotated[list[str] | None, typer.Argument(help=f"Any of: {', '.join(SCENARIOS)}.")] = None,
+    modes: Annotated[list[str], typer.Option("--mode")] = MODES,
+    duration: float = 45,
+    seed: int = 5,
+) -> None:
+    """Print a table row for each scenario and mode."""
+    print(
+        "| Scenario | Mode | Paths | erp MB | tms MB | Total MB | tms mirror MB | tms queries | Refused "
+        "| Backfill s | Maximum lag s | Oracle |"
+    )
+    for name in scenarios or SCENARIOS:
+        for mode in modes:
+            cells = [name, mode, *format_row(measure_scenario(name, mode, duration, seed))]
+            print(f"| {' | '.join(cells)} |", flush=True)
+
+
+if __name__ == "__main__":
+    typer.run(compare_modes)
