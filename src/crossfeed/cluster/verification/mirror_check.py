@@ -121,10 +121,10 @@ class MirrorCheck:
         self._database.execute(f"CREATE OR REPLACE TABLE writes ({', '.join(columns)})")
         insert_rows(self._database, "writes", coalesce_tables(self._list_writes(log)))
         written = ", ".join(f"bool_or(w{index}) AS w{index}" for index in self._indexes)
-        # A row that the log makes needed is looked up in a later version.
+        # A write to one of these columns can make a whole row needed, or no longer needed.
         deciding = [f"w{self._names.index(name)}" for name in self._needed_rows.column_names]
-        has_entered = f"kind = 'missing' AND ({' OR '.join(deciding) or 'false'})"
-        remaining = ", ".join(f"d{i} AND (w{i} OR {has_entered}) IS NOT TRUE AS d{i}" for i in self._indexes)
+        has_crossed = f"kind IN ('missing', 'extra') AND ({' OR '.join(deciding) or 'false'})"
+        remaining = ", ".join(f"d{i} AND (w{i} OR {has_crossed}) IS NOT TRUE AS d{i}" for i in self._indexes)
         self._database.execute(
             f"""
             CREATE OR REPLACE TABLE suspects AS SELECT * FROM (

@@ -172,9 +172,8 @@ def _format_details(report: BenchmarkReport) -> list[str]:
     lines += [
         f"Access to {item.table}: {item.path} ({item.reason})" for item in report.status.views[0].access
     ]
-    lines.append(
-        f"MongoDB: at most {max(item.peak_requests_per_second for item in report.request_counts['tms']):,} queries/s"
-    )
+    peak_rate = max(shard.peak_requests_per_second for shard in report.request_counts["tms"])
+    lines.append(f"MongoDB: at most {peak_rate:,} queries/s")
     for source, lag in report.lag.items():
         maxima = ", ".join(f"{name} {seconds:.2f} s" for name, seconds in lag.max_seconds_by_fanout.items())
         lines.append(f"Maximum lag of {source}, by the source that fans out: {maxima}")
