@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from crossfeed.config.sources import BaseSourceConfig
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.plan import Mirror, Plan, Semijoin
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.planner.cost_model import CostModel
 from crossfeed.planner.reductions import ReductionFinder
 from crossfeed.planner.sandbox import Sandbox
@@ -36,7 +37,8 @@ def add_reductions(plan: Plan, estimate_table: Callable[[Mirror], AccessEstimate
         while driver not in mirrors:
             driver = inputs[driver][0]
         key_count = estimates[driver].count_rows("lookup")
-        is_unique = set(mirrors[name].table.primary_key) <= set(semijoin.columns)
+        key = {item for item in mirrors[name].table.primary_key if not item.startswith(HIDDEN_COLUMN_PREFIX)}
+        is_unique = bool(key) and key <= set(semijoin.columns)
         total = estimates[name if is_unique else driver].row_count
         return replace(
             estimates[name], key_count=key_count, matched_share=min(key_count / total, 1) if total else 1
