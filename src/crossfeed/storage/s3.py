@@ -116,6 +116,8 @@ class S3ObjectStore(ObjectStore):
         errors: list[Exception] = []
         hedge_delay = _FIRST_HEDGE_DELAY + size / _EXPECTED_BYTES_PER_SECOND
         first_index, attempt_count = self._preferred_index, 0
+        # Concurrent writes of one name contend for its lock, which also blocks the object's readers.
+        max_pending_count = 2 if action == "write" else _ATTEMPT_COUNT
         started_at = next_attempt_at = time.monotonic()
         while len(errors) < _ATTEMPT_COUNT:
             now = time.monotonic()
@@ -128,7 +130,9 @@ class S3ObjectStore(ObjectStore):
             if attempt_count == _ATTEMPT_COUNT and _is_missing(errors) and now >= next_attempt_at:
                 break  # The remaining attempts went to an endpoint that does not answer.
             is_due = now >= next_attempt_at and attempt_count < _ATTEMPT_COUNT
-            if is_due and (not pending or self._hedge_budget.try_acquire()):
+            if is_due and (
+                not pending or (len(pending) < max_pending_count and self._hedge_budget.try_acquire())
+            ):
                 client = self._clients[(first_index + attempt_count) % len(self._clients)]
                 pending[self._executor.submit(send, client)] = attempt_count
                 next_attempt_at = now + hedge_delay * 2**attempt_count
