@@ -25,6 +25,7 @@ class FaultLag(msgspec.Struct, frozen=True):
 
     name: str
     duration_seconds: float
+    recovery_seconds: float
     max_seconds: float
     limit_seconds: float | None
 
@@ -65,7 +66,13 @@ def measure_lags(
                     message = f"{period.name}: {view_name} trailed {source} by {excess:.1f} s"
                     violations.append(Violation("freshness", message))
     return [
-        FaultLag(period.name, period.ended_at - period.started_at, maximum, period.max_lag_seconds)
+        FaultLag(
+            period.name,
+            period.ended_at - period.started_at,
+            period.recovery_seconds,
+            maximum,
+            period.max_lag_seconds,
+        )
         for period, maximum in zip(periods, maxima, strict=True)
     ], violations
 

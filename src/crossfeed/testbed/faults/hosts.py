@@ -64,6 +64,8 @@ class ErasureCodedMinioServer(MinioServer):
         "MINIO_CI_CD": "1",  # Allows drives on the root disk.
         # With the default, large writes through every node hang for as long as one node is partitioned.
         "MINIO_CONN_USER_TIMEOUT": "3s",
+        # The kernel of a paused node accepts whatever fits its buffer, and the timeout above never starts.
+        "MINIO_RECV_BUF_SIZE": "32768",
     }
     peers: Sequence[MinioServer] = ()
 

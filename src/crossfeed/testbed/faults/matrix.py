@@ -3,8 +3,10 @@
 import random
 from typing import NamedTuple, Self
 
+from msgspec.structs import replace
+
 from crossfeed.model.errors import ConfigError
-from crossfeed.testbed.faults.history import MAX_LAG_SECONDS, Fault
+from crossfeed.testbed.faults.history import Fault
 
 SOURCES = ("erp", "tms", "crm")
 """The sources that are reached over the network."""
@@ -66,18 +68,25 @@ class FaultSpec(NamedTuple):
         """A log's delay is `duration_seconds`, and is held for longer so that late changes arrive."""
         return self.duration_seconds * (1 + _DELAYED_DELIVERY_SHARE * (self.kind == "delay-log"))
 
-    def build_fault(self, started_at: float, ended_at: float, recovery_seconds: float) -> Fault:
-        """Return the entry for the history, with what is promised during this fault."""
+    def build_faults(self, started_at: float, ended_at: float, recovered_at: float) -> list[Fault]:
+        """Return the entries for the history, with what is promised during this fault.
+
+        A source's backlog has no limit but the timeout of the recovery, since its size has none.
+        """
         name = f"{self.kind}:{self.target}"
         if self.kind == "delay-log":
-            return Fault(name, started_at, ended_at, _DELAYED_LOG_MAX_LAG_SECONDS, delayed_source=self.target)
+            return [
+                Fault(name, started_at, ended_at, _DELAYED_LOG_MAX_LAG_SECONDS, delayed_source=self.target),
+                Fault(f"catch-up after {name}", ended_at, recovered_at, delayed_source=self.target),
+            ]
+        fault = Fault(name, started_at, ended_at, recovery_seconds=recovered_at - ended_at)
         if self.kind in SOURCE_KINDS:
-            return Fault(name, started_at, ended_at, unreachable_source=self.target)
+            return [replace(fault, unreachable_source=self.target)]
         if self.target == "all-minio":
-            return Fault(name, started_at, ended_at, None, stops_all_views=True)
-        is_one_node_lost = self.target in NODE_TARGETS and self.kind != "slow"
-        limit = _ONE_NODE_MAX_LAG_SECONDS if is_one_node_lost else MAX_LAG_SECONDS
-        return Fault(name, started_at, ended_at, limit, recovery_seconds=recovery_seconds)
+            return [replace(fault, max_lag_seconds=None, stops_all_views=True)]
+        if self.target in NODE_TARGETS and self.kind != "slow":
+            return [replace(fault, max_lag_seconds=_ONE_NODE_MAX_LAG_SECONDS)]
+        return [fault]
 
 
 def build_matrix(duration_seconds: float, seed: int) -> list[FaultSpec]:

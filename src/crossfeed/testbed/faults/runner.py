@@ -100,7 +100,9 @@ def run_fault_test(
             for name in ("postgres", "mongod", "valkey-server", "etcd", "minio"):
                 get_executable(name)  # Installs it while the package registry is reachable.
             packet_filter = resources.enter_context(enter_private_network())
-        needs_second_view = any(spec.target in ("tms", "all-minio") for spec in settings.faults)
+        needs_second_view = any(
+            spec.target in ("tms", "all-minio") and spec.kind != "delay-log" for spec in settings.faults
+        )
         environment = FreightEnvironment(
             settings.size,
             extra_views=_VIEW_WITHOUT_MONGODB if needs_second_view else None,
@@ -197,11 +199,9 @@ class _FaultTestRun:
                 ended_at = time.time()
             for host in hosts:
                 host.wait_until_ready()
-            has_recovered = self._wait_for_recovery(f"{spec.kind}:{spec.target}")
+            has_recovered = self._wait_for_recovery(f"{spec.kind}:{spec.target}", spec.duration_seconds)
             self._monitor_cluster(settings.settle_seconds)
-            self._recorder.history.faults.append(
-                spec.build_fault(started_at, ended_at, time.time() - ended_at)
-            )
+            self._recorder.history.faults += spec.build_faults(started_at, ended_at, time.time())
             self._hosts_with_bad_disk = ()
             if not has_recovered:
                 return False
@@ -221,8 +221,8 @@ class _FaultTestRun:
             time.sleep(0.05)
         raise CrossfeedError("The backfill has not started.")
 
-    def _wait_for_recovery(self, cause: str) -> bool:
-        deadline = time.monotonic() + self._settings.recovery_timeout_seconds
+    def _wait_for_recovery(self, cause: str, backlog_seconds: float = 0) -> bool:
+        deadline = time.monotonic() + max(self._settings.recovery_timeout_seconds, backlog_seconds)
         while not self._recorder.wait_until_fresh(timeout_seconds=5):
             self._inspect_cluster()
             if time.monotonic() > deadline or len(self._violations) > _MAX_RESTART_COUNT:
