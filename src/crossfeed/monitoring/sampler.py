@@ -141,6 +141,7 @@ class StatusSampler:
                 counters.written_byte_count,
                 round(byte_rate, 1),
                 counters.written_byte_count / _BYTES_PER_GB * (source.egress_cost_per_gb if source else 0.0),
+                counters.egress,
             )
 
 
