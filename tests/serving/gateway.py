@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import itertools
+import socket
 import threading
 import time
 
@@ -11,8 +13,9 @@ import pyarrow as pa
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.schema import Column
-from crossfeed.model.status import ShardStatus, ViewStatus
+from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus
 from crossfeed.model.types import get_carried_type, quote_identifier
+from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.database import QueryDatabase, TableDelta
 from crossfeed.serving.server import serve_clients
 from crossfeed.serving.tables import TableLayout
@@ -24,11 +27,13 @@ FREIGHT_SQL = """
     FROM range(1000) t(i)
 """
 ENDLESS_SQL = "SELECT count(*) FROM freight, range(1000000000000) t(i) WHERE hash(i + order_id) = 0"
+_SEQUENCES = itertools.count(1)
 
 
 def build_status(name="freight", version=1, message="", shard_message="", **shard_fields):
     fields = {"position": f"0/{version or 0:X}", "complete_at": time.time(), "status": "fresh"} | shard_fields
-    return ViewStatus(name, version, (ShardStatus("erp", 0, 1, message=shard_message, **fields),), message)
+    shards = (ShardStatus("erp", 0, 1, message=shard_message, **fields),)
+    return ViewStatus(name, version, shards, message, SnapshotId(1, next(_SEQUENCES)))
 
 
 def wait_until(predicate):
@@ -56,8 +61,8 @@ def apply_delta(database, status, deleted_keys, batches, patches=()):
     database.apply_deltas(status, [TableDelta(deleted_keys, batches, patches)])
 
 
-def load_view(database, name, sql, version=1):
-    """Load the result of the DuckDB query `sql` as a view, with the keys (row number, 0)."""
+def compute_view_rows(sql):
+    """Return the columns of the DuckDB query `sql`, and its rows with the keys (row number, 0)."""
     with duckdb.connect() as connection:
         connection.execute("SET TimeZone = 'UTC'")
         relation = connection.sql(sql)
@@ -66,6 +71,11 @@ def load_view(database, name, sql, version=1):
         rows = relation.select(
             ", ".join(["row_number() OVER () - 1", "0::BIGINT", *carried])
         ).to_arrow_table()
+    return columns, rows
+
+
+def load_view(database, name, sql, version=1):
+    columns, rows = compute_view_rows(sql)
     replace_view(database, build_status(name, version), columns, 2, [rows])
 
 
@@ -79,11 +89,15 @@ class Gateway:
         self.port = self._reservation.port
         self.url = f"postgresql://crossfeed@127.0.0.1:{self.port}/crossfeed"
         self._loop = asyncio.new_event_loop()
-        server = serve_clients(
-            self.database, self.config, "127.0.0.1", self.port, lambda: self.confirm_version()
-        )
-        self._task = self._loop.create_task(server)
+        self.egress_rows = []
+        self._task = self._loop.create_task(self.serve_clients())
         self._thread = threading.Thread(target=self._run_server)
+
+    async def serve_clients(self, query_nodes=None):
+        context = ReaderContext(
+            self.config, self.database, lambda: self.egress_rows, lambda: self.confirm_version(), query_nodes
+        )
+        await serve_clients(context, "127.0.0.1", self.port)
 
     async def confirm_version(self):
         pass
@@ -93,8 +107,7 @@ class Gateway:
 
     def __enter__(self):
         self._thread.start()
-        # The server's first step binds the port, and this coroutine is scheduled after it.
-        asyncio.run_coroutine_threadsafe(asyncio.sleep(0), self._loop).result(timeout=30)
+        wait_until(self._is_listening)
         return self
 
     def __exit__(self, *_):
@@ -102,6 +115,11 @@ class Gateway:
         self._thread.join()
         self._loop.close()
         self.database.close()
+
+    def _is_listening(self):
+        assert self._thread.is_alive()
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", self.port)) == 0
 
     def _run_server(self):
         with contextlib.suppress(asyncio.CancelledError):

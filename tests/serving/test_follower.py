@@ -67,14 +67,16 @@ def storage(tmp_path):
 
 
 def follow(gateway, storage, is_only_gateway, scenario):
-    follower = Follower(gateway.database, storage, is_only_gateway)
+    follower = Follower(gateway.database, storage.objects, is_only_gateway)
 
     async def wait_for_state(name, predicate):
         while not ((state := gateway.database.get_latest_views().get(name)) and predicate(state.status)):
             await asyncio.sleep(0.01)
 
     async def run():
-        task = asyncio.create_task(follower.run())
+        task = asyncio.gather(
+            follower.run(), follower.poll_committed_records(storage.metadata), return_exceptions=True
+        )
         await scenario(follower, wait_for_state)
         task.cancel()
 
@@ -99,7 +101,7 @@ def test_view_that_cannot_be_applied_holds_back_no_other(gateway, storage, is_on
         assert gateway.database.get_latest_views()["a"].is_published == is_only_gateway
         healthy.commit_values("[2]")
         if not is_only_gateway:
-            await follower.wait_for_committed_versions()
+            await follower.wait_for_committed_versions(storage.metadata)
             assert fetch_rows(gateway, "b") == [([2],)]
         broken.commit_values("[3]")
         await wait_for_state("a", lambda status: status.version == 3)

@@ -7,6 +7,7 @@ import trustme
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError
+from crossfeed.serving.egress import EgressRow
 from crossfeed.serving.server import check_listen_address
 from tests.serving.gateway import FREIGHT_SQL, Gateway, load_view
 
@@ -118,6 +119,15 @@ def test_layer_4_only_listed_tables_and_functions_are_readable(secured_gateway, 
     ):
         connection.execute(sql.format(cache=secured_gateway.database.cache_directory))
     assert raised.value.sqlstate == sqlstate
+
+
+def test_egress_lists_only_the_sources_of_readable_views(secured_gateway):
+    rows = [("erp", 0, "log", 3, 2**40, 500, 0.25), ("payroll", 1, "backfill", 1, 2, 3, 0.0)]
+    secured_gateway.egress_rows = [EgressRow(*row) for row in rows]
+    sql = "SELECT source, shard, cause, queries, source_bytes, forwarded_bytes, cost FROM crossfeed.egress"
+    for user, expected in (("mo", rows), ("intern", rows[:1])):
+        with secured_gateway.connect(user=user, password=USERS[user]["password"]) as connection:
+            assert connection.execute(sql).fetchall() == expected
 
 
 def test_view_without_access_is_absent_from_every_listing(secured_gateway):

@@ -35,12 +35,13 @@ from crossfeed.storage.records import (
     get_view_key,
     read_view_snapshot,
 )
+from crossfeed.storage.serving_records import SERVING_PREFIX
 
 _LEASE_PREFIX = "leases/"
 # Another pipeline's metadata.prefix may be below this one's, so only these keys are deleted.
-_KEY_PREFIXES = ("views/", CAPTURE_RECORD_PREFIX, EXPORT_RECORD_PREFIX, _LEASE_PREFIX)
-_LOCAL_FILE_PATTERN = re.compile(r"metadata\.sqlite3(-wal|-shm)?|(run|gateway(-\d+)?)\.lock")
-_CACHE_DIRECTORY_PATTERN = re.compile(r"gateway(-\d+)?")
+_KEY_PREFIXES = ("views/", SERVING_PREFIX, CAPTURE_RECORD_PREFIX, EXPORT_RECORD_PREFIX, _LEASE_PREFIX)
+_LOCAL_FILE_PATTERN = re.compile(r"metadata\.sqlite3(-wal|-shm)?|(run|gateway(-\d+)?|query-\d+)\.lock")
+_CACHE_DIRECTORY_PATTERN = re.compile(r"gateway(-\d+)?|query-\d+")
 
 
 def drop_stored_state(

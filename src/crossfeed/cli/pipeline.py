@@ -32,6 +32,7 @@ class Role(StrEnum):
     COMPACTOR = "compactor"
     GATEWAY = "gateway"
     EXPORTER = "exporter"
+    QUERY = "query"
 
 
 def run_pipeline(
@@ -40,6 +41,9 @@ def run_pipeline(
     listen: Annotated[str, typer.Option(metavar="HOST:PORT", help="The address for SQL clients.")] = (
         DEFAULT_GATEWAY_ADDRESS
     ),
+    query_nodes: Annotated[
+        int, typer.Option(min=0, max=4096, help="Shard the views' rows over this many query nodes.")
+    ] = 0,
 ) -> None:
     """Run every role on this machine, and resume from storage. SIGHUP reloads the sources and views."""
     # Until the nodes run, the file has only just been read.
@@ -72,7 +76,7 @@ def run_pipeline(
         return edited
 
     def list_nodes(running: "Config") -> list[list[str]]:
-        return list_node_arguments(config_path, running, workers, address)
+        return list_node_arguments(config_path, running, workers, address, query_nodes)
 
     _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
     raise typer.Exit(supervise(config, list_nodes, load_next_config))
@@ -86,7 +90,8 @@ def run_node(
         typer.Option(
             metavar="HOST:PORT",
             help=f"For a gateway, the address for SQL clients (default {DEFAULT_GATEWAY_ADDRESS}). For a"
-            " worker or coordinator, the address for other nodes (default: any free port on loopback).",
+            " worker, query node or coordinator, the address for other nodes (default: any free port on"
+            " loopback).",
         ),
     ] = None,
     advertise: Annotated[
@@ -95,6 +100,10 @@ def run_node(
     source: Annotated[str, typer.Option(help="For capture, the source's name.")] = "",
     shard: Annotated[int, typer.Option(help="For capture, the index into the source's urls.")] = 0,
     workers: WorkerCount = 2,
+    shard_count: Annotated[
+        int, typer.Option(min=0, max=4096, help="For a gateway or query node, overrides gateway.shard_count.")
+    ] = 0,
+    index: Annotated[int, typer.Option(hidden=True, help="Tells apart the children of `run`.")] = 0,
 ) -> None:
     """Run one role of a cluster."""
     # A node has no shutdown work: its recovery path is the same after any exit.
@@ -115,11 +124,18 @@ def run_node(
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
     storage = asyncio.run(retry_transient_errors(lambda: asyncio.to_thread(open_storage, config)))
     node = Node(config, storage, Network(config.cluster, storage.pipeline_id), address, advertise)
-    asyncio.run(_exit_on_error(_start_role(role, node, watcher, source, shard, workers)))
+    shard_count = shard_count or config.gateway.shard_count
+    asyncio.run(_exit_on_error(_start_role(role, node, watcher, source, shard, workers, shard_count)))
 
 
 def _start_role(
-    role: Role, node: "Node", watcher: "ConfigWatcher", source: str, shard: int, range_count: int
+    role: Role,
+    node: "Node",
+    watcher: "ConfigWatcher",
+    source: str,
+    shard: int,
+    range_count: int,
+    shard_count: int,
 ) -> Awaitable[None]:
     match role:
         case Role.CAPTURE:
@@ -146,7 +162,11 @@ def _start_role(
         case Role.GATEWAY:
             from crossfeed.serving.role import run_gateway
 
-            return run_gateway(node)
+            return run_gateway(node, shard_count > 0)
+        case Role.QUERY:
+            from crossfeed.serving.role import run_query_node
+
+            return run_query_node(node, shard_count)
 
 
 def _exit_on_thread_error(failure: threading.ExceptHookArgs) -> NoReturn:

@@ -1,6 +1,6 @@
 """The messages between nodes. Each is MessagePack, optionally followed by Arrow data."""
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -12,12 +12,13 @@ from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.model.status import EgressTotal
+from crossfeed.model.status import EgressTotal, SnapshotId
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewRecord, get_view_key
 from crossfeed.storage.segments import Segment
+from crossfeed.storage.serving_records import QueryShard
 
 
 class ReplicaId(NamedTuple):
@@ -140,6 +141,85 @@ class ViewReport(_Message, frozen=True):
     message: str
     is_stopped: bool
     access: tuple[AccessReport, ...] = ()
+
+
+class QueryNodeReport(_Message, frozen=True):
+    """A query node's state, which it sends whenever that changes. The dictionaries are by build.
+
+    Attributes:
+        shard_index: None while the node holds no shard.
+        served_sequences: The sequence number of the newest manifest that the node can answer at.
+        pins: As in `GatewayReport`.
+    """
+
+    address: Address
+    shard_count: int
+    shard_index: int | None = None
+    served_sequences: dict[int, int] = {}
+    pins: dict[int, int] = {}
+    errors: dict[int, str] = {}
+
+    @property
+    def shard(self) -> QueryShard | None:
+        return None if self.shard_index is None else QueryShard(self.shard_index, self.shard_count)
+
+
+class ShardAssignment(_Message, frozen=True):
+    """All that a query node follows. Until the next one, each new target comes as a `ViewReport`.
+
+    Attributes:
+        view_names: The catalog's builds.
+        targets: By build, the record to apply.
+    """
+
+    shard: QueryShard
+    view_names: dict[int, str]
+    next_build: int
+    targets: dict[int, ViewRecord]
+    served_ids: list[SnapshotId]
+
+
+class RetainSnapshots(_Message, frozen=True):
+    """Renews a gateway's leases. It fails unless the query node holds `shard`."""
+
+    shard: QueryShard
+    snapshot_ids: set[SnapshotId]
+
+
+class RunFragment(_Message, frozen=True):
+    """Run `sql`, which reads one view, on a query node's shard of it."""
+
+    view_name: str
+    snapshot_id: SnapshotId
+    sql: str
+    time_zone: str
+    shard: QueryShard = QueryShard(0, 1)
+    attempt_id: int = 0
+
+
+class CancelFragment(_Message, frozen=True):
+    attempt_id: int
+
+
+class FragmentRows(_Message, frozen=True):
+    """A compressed table with part of a fragment's result. `byte_count` is its uncompressed size."""
+
+    attempt_id: int
+    data: bytes
+    byte_count: int
+
+
+class FragmentDone(_Message, frozen=True):
+    """The reply to `RunFragment`.
+
+    Attributes:
+        outcome: `unavailable` if the node has yet to reach the snapshot, and `lost` if it is past it.
+        error: The SQLSTATE, message and hint of a query that has `failed`.
+    """
+
+    outcome: Literal["complete", "failed", "unavailable", "lost"]
+    last_rows: FragmentRows | None = None
+    error: tuple[str, str, str | None] | None = None
 
 
 class SynchronizeReplica(_Message, frozen=True):
@@ -272,6 +352,13 @@ Message = (
     | RowsFound
     | GatewayReport
     | ViewReport
+    | QueryNodeReport
+    | ShardAssignment
+    | RetainSnapshots
+    | RunFragment
+    | CancelFragment
+    | FragmentRows
+    | FragmentDone
     | SynchronizeReplica
     | ReleaseReplica
     | RunStep

@@ -25,10 +25,12 @@ _logger = logging.getLogger(__name__)
 
 
 def list_node_arguments(
-    config_path: Path, config: Config, worker_count: int, listen: Address
+    config_path: Path, config: Config, worker_count: int, listen: Address, query_node_count: int = 0
 ) -> list[list[str]]:
     """Return the arguments of `crossfeed node` for each process."""
     path = str(config_path.absolute())
+    shard_count = config.gateway.shard_count or query_node_count
+    sharding = ["--shard-count", str(shard_count)] if shard_count else []
     return [
         ["coordinator", path, "--workers", str(worker_count)],
         *(
@@ -37,7 +39,11 @@ def list_node_arguments(
             for shard in range(len(source.urls))
         ),
         *(["worker", path] for _ in range(worker_count)),
-        ["gateway", path, "--listen", str(listen)],
+        *(
+            ["query", path, *sharding, "--index", str(index)]
+            for index in range(max(query_node_count, shard_count))
+        ),
+        ["gateway", path, "--listen", str(listen), *sharding],
         ["compactor", path],
         *([["exporter", path]] if config.exports else []),
     ]

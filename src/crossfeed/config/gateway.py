@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Self
 
-from pydantic import Field, SecretStr, model_validator
+from pydantic import ByteSize, Field, SecretStr, model_validator
 
 from crossfeed.config.base import Section
 
@@ -16,9 +16,11 @@ class UserConfig(Section):
 
 
 class GatewayConfig(Section):
-    """Settings of the PostgreSQL endpoint.
+    """Settings of the PostgreSQL endpoint. Limits on threads, memory and queries apply to query nodes too.
 
     Attributes:
+        shard_count: The number of shards that query nodes hold. With 0, each gateway holds all rows itself.
+        max_gathered_bytes: The uncompressed size of the rows that one query may get from the query nodes.
         threads: DuckDB's thread count. Defaults to the number of cores.
         memory_limit: DuckDB's memory limit, as a size or as a share of the machine's memory.
         max_concurrent_queries: Further queries of views wait in a queue. Defaults to half of `threads`,
@@ -31,6 +33,8 @@ class GatewayConfig(Section):
     users: dict[str, UserConfig] = {}
     tls_certificate_file: Path | None = None
     tls_key_file: Path | None = None
+    shard_count: int = Field(default=0, ge=0, le=4096)
+    max_gathered_bytes: ByteSize = ByteSize(8 * 2**30)
     threads: int | None = Field(default=None, ge=1)
     memory_limit: str = Field(default="40%", pattern=r"^\d+(\.\d+)? ?(%|[MGT]i?B)$")
     max_connections: int = Field(default=500, ge=1)

@@ -1,6 +1,6 @@
 """What readers are told about a view."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -44,6 +44,13 @@ class EgressTotal(msgspec.Struct, frozen=True):
     forwarded_byte_count: int = 0
 
 
+class SnapshotId(NamedTuple):
+    """Identifies a view's rows: its build, and the sequence number of a committed manifest."""
+
+    build: int
+    sequence: int
+
+
 class ViewStatus(msgspec.Struct, frozen=True):
     """A view's version and the state of its sources.
 
@@ -56,3 +63,4 @@ class ViewStatus(msgspec.Struct, frozen=True):
     version: int | None
     shards: tuple[ShardStatus, ...] = ()
     message: str = ""
+    snapshot_id: SnapshotId | None = None

@@ -176,4 +176,11 @@ def list_nodes(membership: Membership) -> Iterator[NodeStatus]:
         yield NodeStatus("worker", str(worker.address), detail)
     for connection, report in membership.gateways.items():
         yield NodeStatus("exporter" if report.is_exporter else "gateway", connection.peer_name)
+    published = {
+        r.record.name: build for build, r in sorted(membership.view_reports.items()) if r.record.version
+    }
+    for report in membership.query_nodes.values():
+        loading = set(published.values()) & report.pins.keys() - report.served_sequences.keys()
+        state = "ready" if report.served_sequences and not loading else "loading"
+        yield NodeStatus("query", str(report.address), f"{report.shard or 'no shard'}, {state}")
     yield from (NodeStatus("compactor", connection.peer_name) for connection in membership.compactors)

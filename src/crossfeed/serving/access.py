@@ -14,6 +14,7 @@ import duckdb
 
 from crossfeed.serving.commands import build_read_only_error
 from crossfeed.serving.errors import SqlError, SqlState, build_sql_error
+from crossfeed.serving.functions import VALUE_KEYWORDS
 from crossfeed.serving.instance import CATALOG_SCHEMA, STATUS_SCHEMA, SystemCatalog
 from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.tables import VIEW_SCHEMA
@@ -38,11 +39,16 @@ class QueryReferences:
     Attributes:
         column_names: PostgreSQL's name for each result column, or None where DuckDB's is kept. Empty if
             the select list has a star.
+        is_deterministic: The result depends only on the views' rows and the time zone.
+        tree_text: The query's syntax tree, as JSON.
     """
 
     view_names: set[str] = field(default_factory=set)
     reads_status: bool = False
+    reads_egress: bool = False
     calls_wait_for: bool = False
+    is_deterministic: bool = True
+    tree_text: str = ""
     column_names: list[str | None] = field(default_factory=list)
 
     @property
@@ -70,6 +76,7 @@ def check_query(
         checker.visit(root, frozenset())
     except RecursionError:
         raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "the query is nested too deeply") from None
+    checker.references.tree_text = tree_text
     select_list = root.get("select_list", [])
     if all(expression["class"] != "STAR" for expression in select_list):
         checker.references.column_names = [_get_column_name(expression) for expression in select_list]
@@ -111,6 +118,8 @@ class _Checker:
             raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for DuckDB's catalog")
         elif "function_name" in node:
             self._check_function(fold_case(node["function_name"]), node["qualified_name"]["path"])
+        is_keyword = node_type == "COLUMN_REF" and fold_case(node["column_names"][-1]) in VALUE_KEYWORDS
+        self.references.is_deterministic &= not (is_keyword or node.get("sample"))
 
         for key, value in node.items():
             # A recursive CTE is in scope in its own second branch only.
@@ -133,15 +142,18 @@ class _Checker:
             self.references.view_names.add(self._view_names[name])
         elif (schema if qualifiers else CATALOG_SCHEMA, name) in self._catalog.tables:
             self.references.reads_status |= schema == STATUS_SCHEMA
+            self.references.reads_egress |= (schema, name) == (STATUS_SCHEMA, "egress")
+            self.references.is_deterministic = False
         else:
             raise build_undefined_table_error(".".join(path).replace("postgres_catalog.", "pg_catalog."))
 
     def _check_function(self, name: str, path: list[str]) -> None:
         # A qualifier would reach DuckDB's own function behind the catalog's macro of that name.
-        is_shadowed = len(path) > 1 and name in self._catalog.macro_names
+        is_shadowed = len(path) > 1 and name in self._catalog.functions.catalog_macros
         if name in _DENIED_FUNCTIONS or is_shadowed:
             raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for function {name}")
         self.references.calls_wait_for |= name == "wait_for"
+        self.references.is_deterministic &= name not in self._catalog.functions.unstable
 
 
 def check_column_count(column_count: int) -> None:

@@ -1,21 +1,32 @@
 """Limits on running statements: how many at once, for how long, and how to cancel one."""
 
+import asyncio
+import concurrent.futures
 import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
+from typing import TypeVar
 
+from crossfeed.model.errors import TransientError
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
 
 POLL_INTERVAL_SECONDS = 0.05
+LONG_QUERY_SECONDS = 1.0
+
+ResultT = TypeVar("ResultT")
 
 
 class Cancellation:
-    """Stops a session's current statement, on request or at its deadline. Thread-safe."""
+    """Stops a session's current statement, on request or at its deadline. Thread-safe.
+
+    `admitted_at` is when the statement got the slot that it holds, or infinity.
+    """
 
     def __init__(self) -> None:
+        self.admitted_at = math.inf
         self._lock = threading.Lock()
         self._error: SqlError | None = None
         self._deadline = math.inf
@@ -63,6 +74,20 @@ class Cancellation:
                 self._interrupt = None
             self.raise_if_canceled()
 
+    def wait_for_coroutine(
+        self, coroutine: Coroutine[None, None, ResultT], loop: asyncio.AbstractEventLoop
+    ) -> ResultT:
+        """Run `coroutine` in another thread's `loop`, until it ends or the statement is canceled."""
+        future = asyncio.run_coroutine_threadsafe(coroutine, loop)
+        try:
+            while not concurrent.futures.wait([future], POLL_INTERVAL_SECONDS).done:
+                self.raise_if_canceled()
+            return future.result()
+        except TransientError as error:
+            raise SqlError(SqlState.CANNOT_CONNECT_NOW, error.message, error.hint) from None
+        finally:
+            future.cancel()
+
     def _get_error(self) -> SqlError | None:
         if self._error is None and time.monotonic() > self._deadline:
             return SqlError(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout")
@@ -70,33 +95,43 @@ class Cancellation:
 
 
 class AdmissionQueue:
-    """A first-in, first-out semaphore with `slot_count` slots, whose waiters can be canceled."""
+    """A first-in, first-out semaphore with `slot_count` slots, whose waiters can be canceled.
+
+    A query that has run for `LONG_QUERY_SECONDS` moves to one of `slot_count` further slots, if one is free.
+    So short queries wait behind long ones only when those have taken both sets.
+    """
 
     def __init__(self, slot_count: int) -> None:
         self._lock = threading.Lock()
-        self._free_slot_count = slot_count
+        self._slot_count = slot_count
         self._waiters: deque[threading.Event] = deque()
+        self._granted_at: dict[threading.Event, float] = {}
 
     @contextmanager
-    def hold_slot(self, cancellation: Cancellation, is_continuation: bool) -> Iterator[None]:
+    def hold_slot(self, cancellation: Cancellation, is_continuation: bool = False) -> Iterator[None]:
         """Wait for a slot. A query that has already returned rows (`is_continuation`) goes first."""
         granted = threading.Event()
         with self._lock:
             self._waiters.insert(0 if is_continuation else len(self._waiters), granted)
-            self._grant_slots()
         try:
+            self._grant_slots()
             while not granted.wait(4 * POLL_INTERVAL_SECONDS):
                 cancellation.raise_if_canceled()
+                self._grant_slots()
+            cancellation.admitted_at = time.monotonic()
             yield
         finally:
+            cancellation.admitted_at = math.inf
             with self._lock:
-                if granted.is_set():
-                    self._free_slot_count += 1
-                    self._grant_slots()
-                else:
+                if self._granted_at.pop(granted, None) is None:
                     self._waiters.remove(granted)
+            self._grant_slots()
 
     def _grant_slots(self) -> None:
-        while self._free_slot_count and self._waiters:
-            self._free_slot_count -= 1
-            self._waiters.popleft().set()
+        with self._lock:
+            now = time.monotonic()
+            long_count = sum(now - start >= LONG_QUERY_SECONDS for start in self._granted_at.values())
+            capacity = self._slot_count + min(long_count, self._slot_count)
+            while self._waiters and len(self._granted_at) < capacity:
+                self._granted_at[self._waiters[0]] = now
+                self._waiters.popleft().set()

@@ -1,7 +1,7 @@
 -- The system catalog that clients see: the crossfeed schema, pg_catalog and information_schema.
 --
--- Whatever depends on the session comes from three DuckDB variables, each holding JSON, that reader.py sets
--- before a query: `settings`, `relations` and `status`. They contain only the views that the user may read.
+-- Whatever depends on the session comes from four DuckDB variables, each holding JSON, that reader.py sets
+-- before a query: `settings`, `relations`, `status` and `egress`. They contain only what the user may read.
 -- Views appear as ordinary tables (relkind 'r') without keys, indexes or defaults. Catalogs of objects that
 -- cannot exist here are empty tables with the columns that clients select.
 
@@ -33,6 +33,11 @@ SELECT v.name AS view_name, if(v.is_published, v.version, NULL) AS version,
         AS message
 FROM (SELECT v, [s.status FOR s IN v.shards] AS statuses
     FROM (SELECT unnest(postgres_catalog.get_view_statuses()) AS v));
+
+CREATE VIEW crossfeed.egress AS SELECT unnest(from_json(coalesce(getvariable('egress'), '[]'), '[{
+    "source": "VARCHAR", "shard": "INTEGER", "cause": "VARCHAR", "queries": "BIGINT",
+    "source_bytes": "BIGINT", "forwarded_bytes": "BIGINT", "cost": "DOUBLE"
+}]'), recursive := true);
 
 -- Returns its arguments. reader.py does the waiting.
 CREATE MACRO crossfeed.wait_for(source, "position" := NULL, shard := NULL, view_name := NULL) AS {

@@ -27,7 +27,7 @@ import pyarrow as pa
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError, DataError, TransientError
-from crossfeed.model.status import ViewStatus
+from crossfeed.model.status import SnapshotId, ViewStatus
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.compaction import Compaction, needs_compaction
 from crossfeed.serving.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
@@ -56,6 +56,10 @@ class ViewState:
 
 
 ViewStates = Mapping[str, ViewState]
+
+
+def list_snapshot_ids(views: ViewStates) -> list[SnapshotId]:
+    return [state.status.snapshot_id for state in views.values() if state.status.snapshot_id]
 
 
 @dataclass(frozen=True)
@@ -194,6 +198,16 @@ class QueryDatabase:
         """Return a new DuckDB connection. Thread-safe."""
         return open_cursor(self._instance)
 
+    def open_query_cursor(self) -> duckdb.DuckDBPyConnection:
+        """Return a new connection for analysts' queries. Thread-safe."""
+        cursor, memory_bytes = self.open_cursor(), self.query_limits.memory_bytes
+        cursor.execute(f"SET errors_as_json = true; SET operator_memory_limit = '{memory_bytes}B'")
+        return cursor
+
+    def open_parser(self) -> duckdb.DuckDBPyConnection:
+        """Return a new connection for `check_query`. Thread-safe."""
+        return self._instance.cursor()
+
     def get_latest_views(self) -> ViewStates:
         """Return the views' current states, for uses that read no rows. Thread-safe."""
         while (views := self._views_by_epoch.get(self._epoch)) is None:
@@ -204,7 +218,6 @@ class QueryDatabase:
         """Begin a read-only transaction on `cursor`, and return the views' states in it. Thread-safe."""
         while True:
             cursor.execute("BEGIN TRANSACTION READ ONLY")
-            # DuckDB takes the snapshot at the first table read, not at BEGIN.
             [(epoch,)] = cursor.execute(f"FROM {_EPOCH_TABLE}").fetchall()
             if (views := self._views_by_epoch.get(epoch)) is not None:
                 return views

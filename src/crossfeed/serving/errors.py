@@ -2,8 +2,13 @@
 
 import json
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 from enum import StrEnum
 from typing import Any
+
+import duckdb
+import pyarrow as pa
 
 from crossfeed.model.errors import CrossfeedError
 
@@ -45,6 +50,7 @@ class SqlState(StrEnum):
     UNDEFINED_PARAMETER = "42P02"
     DUPLICATE_CURSOR = "42P03"
     DUPLICATE_PREPARED_STATEMENT = "42P05"
+    DISK_FULL = "53100"
     OUT_OF_MEMORY = "53200"
     TOO_MANY_CONNECTIONS = "53300"
     PROGRAM_LIMIT_EXCEEDED = "54000"
@@ -117,3 +123,11 @@ def translate_duckdb_error(error: Exception) -> SqlError:
     except ValueError:
         return build_sql_error(text.partition(" Error: ")[0], text)
     return build_sql_error(fields["exception_type"], fields["exception_message"])
+
+
+@contextmanager
+def translate_query_errors() -> Iterator[None]:
+    try:
+        yield
+    except (duckdb.Error, OSError, pa.ArrowException) as error:
+        raise translate_duckdb_error(error) from error

@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from crossfeed.serving import pg_types
 from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.chunks import RowFormat, expand_format_flags
 from crossfeed.serving.commands import (
     Command,
     Control,
@@ -25,7 +26,7 @@ from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.lexer import Token
 from crossfeed.serving.pg_types import PgType, ResultColumn
 from crossfeed.serving.protocol import ClientSocket, encode_string
-from crossfeed.serving.reader import RowFormat, SnapshotReader, expand_format_flags
+from crossfeed.serving.reader import SnapshotReader
 from crossfeed.serving.results import RowStream
 from crossfeed.serving.settings import REPORTED_NAMES, SessionSettings, SettingsState
 

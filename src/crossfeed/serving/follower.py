@@ -1,15 +1,15 @@
-"""Keeps the gateway's database at the newest committed version of every view in the catalog.
+"""Keeps a node's database at the newest version of every view that it has been told of.
 
 Committed records arrive from the coordinator and from the metadata store, in any order. Each build keeps
 its newest, and a build stops writing once a later one of the same view is known to be published, so what
 is served never goes back. A restarted gateway reads the metadata store before it serves, and so starts at
-or past everything that it served before.
+or past everything that it served before. A query node is told only the coordinator's targets.
 """
 
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -18,15 +18,18 @@ from msgspec.structs import replace
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.errors import TransientError
+from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.status import ViewStatus
 from crossfeed.serving.build_follower import BuildFollower
 from crossfeed.serving.database import QueryDatabase
-from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewSnapshot, read_view_snapshot
+from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.object_store import ObjectStore
+from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
 
 ResultT = TypeVar("ResultT")
 
 _CATALOG_POLL_INTERVAL = 0.5
+_BUILD_POLL_INTERVAL = 0.1
 _STATUS_INTERVAL = 0.5
 _RETRY_DELAY = 0.5
 _CONFIRMATION_TIMEOUT = 30.0
@@ -37,12 +40,28 @@ _logger = logging.getLogger(__name__)
 
 
 class Follower:
-    """Runs one task per build. A view's lock is held for each change that its readers can see."""
+    """Runs one task per build. A view's lock is held for each change that its readers can see.
 
-    def __init__(self, database: QueryDatabase, storage: PipelineStorage, is_only_gateway: bool) -> None:
+    Attributes:
+        is_stopping: Makes `run` remove all views and return.
+    """
+
+    def __init__(
+        self,
+        database: QueryDatabase,
+        objects: ObjectStore,
+        is_only_gateway: bool,
+        partitions: PartitionRange = ALL_PARTITIONS,
+        publish_version: Callable[[str], Awaitable[None]] | None = None,
+    ) -> None:
+        """With `publish_version`, every reported version is served, and then that is called with its view."""
+        self.is_stopping = False
         self._is_only_gateway = is_only_gateway
         self._database = database
-        self._storage = storage
+        self._objects = objects
+        self._partitions = partitions
+        self._publish_version = publish_version
+        self._view_names: dict[int, str] = {}
         self._builds: dict[int, BuildFollower] = {}
         self._removed_builds: set[int] = set()
         self._has_news: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
@@ -53,35 +72,59 @@ class Follower:
     def get_pins(self) -> dict[int, int]:
         return {build: follower.pinned_sequence for build, follower in self._builds.items()}
 
+    def get_served_sequences(self) -> dict[int, int]:
+        return {build: item.served.manifest.sequence for build, item in self._builds.items() if item.served}
+
+    def get_errors(self) -> dict[int, str]:
+        return {build: item.errors.message for build, item in self._builds.items() if item.errors.message}
+
     def receive_report(self, report: ViewReport) -> None:
         if follower := self._builds.get(report.record.build):
+            if self._publish_version and follower.served:
+                follower.backlog.append(report.record)
             follower.receive_report(report)
             self._has_news[report.record.build].set()
 
-    async def read_committed_records(self) -> ViewSnapshot:
-        """Learn the builds and their newest records from the metadata store."""
-        snapshot = await asyncio.to_thread(read_view_snapshot, self._storage.metadata)
-        definitions = {definition.build: definition for definition in snapshot.catalog.definitions}
-        # A build never returns to the catalog, so this holds even if a later snapshot has been handled.
-        self._removed_builds |= {b for b in range(snapshot.catalog.next_build) if b not in definitions}
-        for build in definitions.keys() - self._removed_builds:
-            name, record = definitions[build].name, snapshot.records.get(build)
+    def receive_catalog(
+        self, view_names: Mapping[int, str], next_build: int, records: Mapping[int, ViewRecord]
+    ) -> None:
+        """Learn the builds in the catalog, and their records."""
+        # A build never returns to the catalog, so this holds even if a later catalog has been handled.
+        self._removed_builds |= {build for build in range(next_build) if build not in view_names}
+        later_names = {build: name for build, name in self._view_names.items() if build >= next_build}
+        self._view_names = {**view_names, **later_names}
+        for build in view_names.keys() - self._removed_builds:
+            name, record = view_names[build], records.get(build)
             if name not in self._database.get_latest_views():
                 self._database.set_status(ViewStatus(name, None, (), "starting"))
             if record and build not in self._builds:
                 self._builds[build] = BuildFollower(
-                    self._database, self._storage.objects, record, self._is_only_gateway
+                    self._database, self._objects, record, self._is_only_gateway, self._partitions
                 )
             elif record and self._builds[build].receive_record(record):
                 self._has_news[build].set()
+
+    async def read_committed_records(self, metadata: MetadataStore) -> ViewSnapshot:
+        """Learn the builds and their newest records from the metadata store."""
+        snapshot = await asyncio.to_thread(read_view_snapshot, metadata)
+        view_names = {definition.build: definition.name for definition in snapshot.catalog.definitions}
+        self.receive_catalog(view_names, snapshot.catalog.next_build, snapshot.records)
         return snapshot
 
-    async def wait_for_committed_versions(self) -> None:
+    async def poll_committed_records(self, metadata: MetadataStore) -> None:
+        while True:
+            await asyncio.sleep(_CATALOG_POLL_INTERVAL)
+            try:
+                await self.read_committed_records(metadata)
+            except TransientError as error:
+                _logger.debug("cannot read the catalog: %s", error)
+
+    async def wait_for_committed_versions(self, metadata: MetadataStore) -> None:
         """Return once every exposed view is at or past the version that was committed at the call.
 
         No gateway serves more than is committed, so a query that follows sees all that any has served.
         """
-        records = (await self.read_committed_records()).records.values()
+        records = (await self.read_committed_records(metadata)).records.values()
         ranks = [(record.name, (record.build, record.version)) for record in records if record.version]
         try:
             async with asyncio.timeout(_CONFIRMATION_TIMEOUT), self._served_changed:
@@ -96,18 +139,17 @@ class Follower:
     async def run(self) -> None:
         started_builds: set[int] = set()
         async with asyncio.TaskGroup() as tasks:
-            while True:
+            while not self.is_stopping:
                 for build in self._builds.keys() - started_builds:
                     started_builds.add(build)
                     tasks.create_task(self._follow_build(build, self._builds[build]))
-                await asyncio.sleep(_CATALOG_POLL_INTERVAL)
-                try:
-                    await self._remove_dropped_views(await self.read_committed_records())
-                except TransientError as error:
-                    _logger.debug("cannot read the catalog: %s", error)
+                await asyncio.sleep(_BUILD_POLL_INTERVAL)
+                await self._remove_dropped_views()
+        for name in self._database.get_latest_views():
+            await asyncio.to_thread(self._database.remove_view, name)
 
-    async def _remove_dropped_views(self, snapshot: ViewSnapshot) -> None:
-        for name in self._database.get_latest_views().keys() - {d.name for d in snapshot.catalog.definitions}:
+    async def _remove_dropped_views(self) -> None:
+        for name in self._database.get_latest_views().keys() - self._view_names.values():
             async with self._view_locks[name]:
                 if not any(follower.report.record.name == name for follower in self._builds.values()):
                     await asyncio.to_thread(self._database.remove_view, name)
@@ -115,8 +157,10 @@ class Follower:
 
     def _is_superseded(self, build: int, name: str) -> bool:
         records = (follower.report.record for follower in self._builds.values())
-        return build in self._removed_builds or any(
-            r.name == name and r.build > build and r.version for r in records
+        return (
+            self.is_stopping
+            or build in self._removed_builds
+            or any(r.name == name and r.build > build and r.version for r in records)
         )
 
     async def _follow_build(self, build: int, follower: BuildFollower) -> None:
@@ -134,6 +178,8 @@ class Follower:
                     self._served_ranks.pop(name, None)
                 elif follower.served:
                     self._served_ranks[name] = (build, follower.served.version or 0)
+                if self._publish_version:
+                    await self._publish_version(name)
             async with self._served_changed:
                 self._served_changed.notify_all()
             return result
@@ -152,7 +198,7 @@ class Follower:
                 if self._served_ranks.get(name) == _NO_VERSION:
                     del self._served_ranks[name]
             await asyncio.sleep(_RETRY_DELAY if follower.errors.message else 0)
-            await wait_for_event(self._has_news[build], _STATUS_INTERVAL)
+            await wait_for_event(self._has_news[build], 0 if follower.backlog else _STATUS_INTERVAL)
         self._removed_builds.add(build)
         await call(follower.drop_hidden_table)
         del self._builds[build], self._has_news[build]
@@ -160,7 +206,7 @@ class Follower:
 
     def _declare_pending_view(self, follower: BuildFollower) -> None:
         """Say why the view cannot be queried yet, or why the rows of a build that has ended are stale."""
-        pending = follower.build_pending_status()
+        pending = follower.build_pending_status(follower.errors.message)
         rank = self._served_ranks.get(pending.name)
         has_ended = rank is not None and rank[0] in self._removed_builds and not follower.is_ready_to_expose
         if rank is None or (has_ended and not self._is_only_gateway):

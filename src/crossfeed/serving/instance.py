@@ -1,6 +1,6 @@
 """Starts the DuckDB instance and locks its configuration.
 
-Analysts' SQL runs inside the gateway's process, behind four layers:
+Analysts' SQL runs inside gateways and query nodes, behind four layers:
 
 1. This module disables file access, extensions and Python replacement scans, and locks the settings.
 2. `reader` runs every query in a read-only transaction.
@@ -16,6 +16,7 @@ import duckdb
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.schema import Column
+from crossfeed.serving.functions import FunctionClasses, read_function_classes
 from crossfeed.serving.lexer import quote_literal
 from crossfeed.serving.pg_types import build_type_table
 from crossfeed.serving.tables import STORAGE_SCHEMA, VIEW_SCHEMA
@@ -31,12 +32,11 @@ class SystemCatalog:
 
     Attributes:
         tables: `(schema, name)` pairs.
-        macro_names: The functions that replace DuckDB's own, or add to them.
         status_columns: The columns of each table in `STATUS_SCHEMA`.
     """
 
     tables: frozenset[tuple[str, str]]
-    macro_names: frozenset[str]
+    functions: FunctionClasses
     status_columns: dict[str, tuple[Column, ...]]
 
 
@@ -73,6 +73,7 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
     instance.execute(f"""
         SET GLOBAL python_enable_replacements = false;
         SET GLOBAL memory_limit = {quote_literal(config.memory_limit)};
+        SET GLOBAL immediate_transaction_mode = true;
         SET GLOBAL TimeZone = 'UTC';
         SET GLOBAL default_transaction_invalidation_policy = 'SYNTACTIC_ERRORS_DO_NOT_INVALIDATE';
         PRAGMA disable_checkpoint_on_shutdown;
@@ -99,12 +100,9 @@ def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
         SELECT schema_name, table_name, list((column_name, data_type) ORDER BY column_index)
         FROM duckdb_columns() WHERE database_name = 'cache' GROUP BY ALL
     """).fetchall()
-    macros = instance.execute(
-        "SELECT function_name FROM duckdb_functions() WHERE schema_name = $1", [CATALOG_SCHEMA]
-    ).fetchall()
     return SystemCatalog(
         frozenset((schema, name) for schema, name, _ in rows),
-        frozenset(name for (name,) in macros),
+        read_function_classes(instance, CATALOG_SCHEMA),
         {
             name: tuple(Column(*column) for column in columns)
             for schema, name, columns in rows

@@ -11,14 +11,12 @@ until the statement is executed, which may be much later.
 import json
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass, replace
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
 
 import duckdb
 import msgspec
-import pyarrow as pa
 
-from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving import pg_types, status
 from crossfeed.serving.access import (
     QueryReferences,
@@ -26,61 +24,26 @@ from crossfeed.serving.access import (
     check_column_count,
     check_query,
 )
-from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, AdmissionQueue, Cancellation
+from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
+from crossfeed.serving.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
 from crossfeed.serving.commands import Query
-from crossfeed.serving.database import QueryDatabase, ViewStates
+from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.database import ViewStates, list_snapshot_ids
 from crossfeed.serving.dialect import translate_query
-from crossfeed.serving.encoding import build_value_expression, encode_values
-from crossfeed.serving.errors import SqlError, SqlState, translate_duckdb_error
+from crossfeed.serving.egress import encode_egress_variable
+from crossfeed.serving.encoding import build_value_expression
+from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
 from crossfeed.serving.lexer import quote_literal
 from crossfeed.serving.parameters import build_inference_probe, read_inferred_types
 from crossfeed.serving.pg_types import PgType, ResultColumn, describe_column
-from crossfeed.serving.results import MessageChunks, RowStream
+from crossfeed.serving.results import MessageChunks, QueryResult, RowStream
 from crossfeed.serving.settings import SessionSettings
+from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
+from crossfeed.serving.sharding.query import ShardedQuery
+from crossfeed.serving.sharding.splitter import build_split_error
 from crossfeed.serving.startup import Login
 
-_VECTOR_ROW_COUNT = 2048
-_CHUNK_BYTES = 2 * 2**20
-_MAX_CHUNK_BYTES = 2**30
-
-
-@dataclass(frozen=True)
-class ReaderContext:
-    """What all sessions share.
-
-    Attributes:
-        view_queue: Admits queries that read views.
-        metadata_queue: Admits the others, so that health checks and `\\d` do not wait behind scans.
-        confirm_version: Blocks until a new snapshot would not be behind any that a client has seen.
-    """
-
-    config: GatewayConfig
-    database: QueryDatabase
-    view_queue: AdmissionQueue
-    metadata_queue: AdmissionQueue
-    confirm_version: Callable[[Cancellation], None]
-
-
-@dataclass(frozen=True)
-class RowFormat:
-    """How to send a result.
-
-    Attributes:
-        binary_flags: The wire protocol's format codes: none, one for all columns, or one per column.
-        encode_rows: Builds a message per row from the columns' wire values.
-        expected_columns: The description that the client already has, if any.
-    """
-
-    binary_flags: Sequence[bool]
-    encode_rows: Callable[[list[pa.Array]], pa.Array]
-    expected_columns: list[ResultColumn] | None = None
-
-
-def expand_format_flags(flags: Sequence[bool], count: int) -> list[bool]:
-    """Return whether each of `count` values is binary."""
-    if len(flags) > 1 and len(flags) != count:
-        raise SqlError(SqlState.PROTOCOL_VIOLATION, f"got {len(flags)} format codes for {count} values")
-    return list(flags) if len(flags) > 1 else [any(flags)] * count
+_PLAN_COLUMN = ResultColumn("QUERY PLAN", pg_types.TEXT)
 
 
 class SnapshotReader:
@@ -115,9 +78,9 @@ class SnapshotReader:
     def describe_query(self, query: Query, reads_rows: bool = False) -> list[ResultColumn]:
         """Return the result columns of `query` without running it. `reads_rows` is set for a cursor."""
         sql, references = self._check_query(query)
-        with self._enter_query(references, self._context.metadata_queue, reads_rows):
+        with self._enter_query(references, reads_rows), self._hold_slot(QueryReferences()):
             if query.prefix:
-                return [ResultColumn("QUERY PLAN", pg_types.TEXT)]
+                return [_PLAN_COLUMN]
             if references.calls_wait_for:
                 return [ResultColumn("wait_for", pg_types.BOOL)]
             return _describe_relation(self._cursor.sql(sql), references)
@@ -125,7 +88,7 @@ class SnapshotReader:
     def infer_parameter_types(self, query: Query, types: Sequence[PgType | None]) -> dict[int, PgType]:
         """Return the types, by index, that `query` implies for the parameters that are None in `types`."""
         sql, references = self._check_query(Query(build_inference_probe(query.tokens, types)))
-        with self._enter_query(references, self._context.metadata_queue, reads_rows=False):
+        with self._enter_query(references, reads_rows=False), self._hold_slot(QueryReferences()):
             [(plan,)] = self._cursor.execute(
                 "SELECT json_serialize_plan($1, optimize := false)", [sql]
             ).fetchall()
@@ -137,32 +100,16 @@ class SnapshotReader:
         if references.calls_wait_for and not query.prefix:
             self._wait_for_position(sql, references)
             sql, references = "SELECT true AS wait_for", QueryReferences()
-        queue = self._context.view_queue if references.view_names else self._context.metadata_queue
-        with self._enter_query(references, queue, reads_rows=True) as views:
-            if query.prefix:
-                plan = self._cursor.execute(f"{query.prefix} {sql}").fetchall()[0][1]
-                sql = f'SELECT unnest(string_split({quote_literal(plan.rstrip())}, chr(10))) AS "QUERY PLAN"'
-                references = replace(references, column_names=[])
-            relation = self._cursor.sql(sql)
-            columns = _describe_relation(relation, references)
-            _check_result_types(columns, row_format.expected_columns)
-            flags = expand_format_flags(row_format.binary_flags, len(columns))
-            expressions = [
-                f"{build_value_expression(f'#{index + 1}', column.type, flags[index])} AS c{index}"
-                for index, column in enumerate(columns)
-            ]
-            batches = relation.select(", ".join(expressions)).to_arrow_reader(_VECTOR_ROW_COUNT)
-            encoder = _ChunkEncoder(batches, columns, flags, row_format)
-            first_chunk, later_chunks = encoder.encode_chunk(), None
-            if not encoder.is_finished:
-                later_chunks = self._stream_chunks(encoder, queue)
-                next(later_chunks)
-            stream = RowStream(first_chunk, later_chunks)
-            self._running_stream = stream if later_chunks else None
-        for name in sorted(references.view_names):
-            for warning in status.build_staleness_warnings(views[name].status, time.time()):
-                self._write_warning(warning)
-        return columns, stream
+        retry_deadline = 0.0 if self._is_pinned else time.monotonic() + UNAVAILABLE_TIMEOUT
+        while True:
+            try:
+                return self._open_result(query.prefix, sql, references, row_format)
+            except SnapshotLostError:
+                if time.monotonic() > retry_deadline:
+                    raise
+                # The client has seen nothing of the snapshot, so the statement may take a newer one.
+                self.end_transaction()
+                time.sleep(POLL_INTERVAL_SECONDS)
 
     def spool_running_stream(self) -> None:
         """DuckDB runs one query per connection, so a half-read result moves to disk before the next."""
@@ -206,6 +153,8 @@ class SnapshotReader:
         if self._is_pinned:
             self._snapshot_error = error
         self._is_pinned, self._snapshot, self.snapshot_deadline = False, {}, None
+        if self._context.query_nodes:
+            self._context.query_nodes.pins.pop(self, None)
 
     def _get_views(self) -> ViewStates:
         return self._snapshot if self._is_pinned else self._database.get_latest_views()
@@ -222,22 +171,85 @@ class SnapshotReader:
                 raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for view {name}")
         return sql, references
 
-    @contextmanager
-    def _hold_slot(self, queue: AdmissionQueue, is_continuation: bool) -> Iterator[None]:
-        with (
-            queue.hold_slot(self._cancellation, is_continuation),
-            self._cancellation.allow_interrupt(self._cursor.interrupt),
-        ):
-            try:
-                yield
-            except (duckdb.Error, OSError, pa.ArrowException) as error:
-                raise translate_duckdb_error(error) from error
+    def _open_result(
+        self, prefix: str, sql: str, references: QueryReferences, row_format: RowFormat
+    ) -> tuple[list[ResultColumn], RowStream]:
+        with self._enter_query(references, reads_rows=True) as views:
+            compute_result = partial(self._compute_result, prefix, sql, references, row_format)
+            snapshot_ids = frozenset(views[name].status.snapshot_id for name in references.view_names)
+            if references.is_deterministic and snapshot_ids and all(snapshot_ids) and not prefix:
+                inputs = (
+                    snapshot_ids,
+                    self._time_zone,
+                    tuple(row_format.binary_flags),
+                    row_format.encode_rows,
+                )
+                cache = self._context.result_cache
+                result = cache.get_or_compute((sql, inputs), compute_result, self._cancellation)
+                _check_result_types(result.columns, row_format.expected_columns)
+            else:
+                result = compute_result()
+            stream = RowStream(result.first_chunk, result.later_chunks)
+            self._running_stream = stream if result.later_chunks else None
+        for name in sorted(references.view_names):
+            for warning in status.build_staleness_warnings(views[name].status, time.time()):
+                self._write_warning(warning)
+        return result.columns, stream
+
+    def _compute_result(
+        self, prefix: str, sql: str, references: QueryReferences, row_format: RowFormat
+    ) -> QueryResult:
+        with ExitStack() as resources:
+            relation, plan_lines = self._cursor.sql(sql), []
+            columns = [_PLAN_COLUMN] if prefix else _describe_relation(relation, references)
+            _check_result_types(columns, row_format.expected_columns)
+            flags = expand_format_flags(row_format.binary_flags, len(columns))
+            if self._context.query_nodes and references.view_names:
+                sharded = ShardedQuery(
+                    self._context,
+                    self._cursor,
+                    self._snapshot,
+                    self._time_zone,
+                    self._cancellation,
+                    is_dry_run=prefix == "EXPLAIN",
+                )
+                resources.callback(sharded.close)
+                expected_types, sql = relation.types, sharded.split_query(references)
+                relation, plan_lines = self._cursor.sql(sql), sharded.explanations
+                if relation.types != expected_types:
+                    raise build_split_error()
+            with self._hold_slot(references):
+                if prefix:
+                    plan = "\n".join([*plan_lines, self._cursor.execute(f"{prefix} {sql}").fetchall()[0][1]])
+                    relation = self._cursor.sql(
+                        f"SELECT unnest(split({quote_literal(plan.rstrip())}, chr(10)))"
+                    )
+                expressions = [
+                    f"{build_value_expression(f'#{index + 1}', column.type, flags[index])} AS c{index}"
+                    for index, column in enumerate(columns)
+                ]
+                batches = relation.select(", ".join(expressions)).to_arrow_reader(VECTOR_ROW_COUNT)
+                encoder = ChunkEncoder(resources.enter_context(batches), columns, flags, row_format)
+                first_chunk, later_chunks = encoder.encode_chunk(), None
+            if not encoder.is_finished:
+                later_chunks = self._stream_chunks(encoder, references, resources.pop_all())
+                next(later_chunks)
+        return QueryResult(columns, first_chunk, later_chunks)
+
+    def _hold_slot(
+        self, references: QueryReferences, is_continuation: bool = False
+    ) -> AbstractContextManager[None]:
+        queue = self._context.view_queue if references.view_names else self._context.metadata_queue
+        return queue.hold_slot(self._cancellation, is_continuation)
 
     @contextmanager
-    def _enter_query(
-        self, references: QueryReferences, queue: AdmissionQueue, reads_rows: bool
-    ) -> Iterator[ViewStates]:
-        """Wait for a slot in `queue`, and prepare the connection for a query with `references`."""
+    def _allow_interrupt(self) -> Iterator[None]:
+        with self._cancellation.allow_interrupt(self._cursor.interrupt), translate_query_errors():
+            yield
+
+    @contextmanager
+    def _enter_query(self, references: QueryReferences, reads_rows: bool) -> Iterator[ViewStates]:
+        """Prepare the connection for a query with `references`."""
         self.spool_running_stream()
         self.expire_snapshot()
         if references.needs_snapshot and self._snapshot_error:
@@ -248,15 +260,17 @@ class SnapshotReader:
             # A restarted gateway may still be loading a view that is published.
             published_names = {name for name, state in self._get_views().items() if state.is_published}
             if needs_pin or references.view_names - published_names:
-                self._context.confirm_version(self._cancellation)
+                self._cancellation.wait_for_coroutine(self._context.confirm_version(), self._context.loop)
         try:
-            with self._hold_slot(queue, is_continuation=False):
+            with self._allow_interrupt():
                 if not self._is_pinned:
                     self.snapshot_deadline = (
                         time.monotonic() + self._context.config.transaction_timeout_seconds
                     )
                     self._snapshot = self._database.begin_snapshot(self._cursor)
                     self._is_pinned = needs_pin
+                    if needs_pin and self._context.query_nodes:
+                        self._context.query_nodes.pins[self] = list_snapshot_ids(self._snapshot)
                 views = self._select_readable(self._snapshot)
                 for name in references.view_names:
                     if name not in views:
@@ -276,6 +290,8 @@ class SnapshotReader:
         }
         if references.reads_status:
             variables["status"] = status.encode_status_variable(views, time.time())
+        if references.reads_egress:
+            variables["egress"] = encode_egress_variable(self._context.read_egress(), views, self._login)
         for name, value in variables.items():
             if value != self._variables.get(name):
                 self._cursor.execute(f"SET VARIABLE {name} = $1", [value])
@@ -284,7 +300,9 @@ class SnapshotReader:
             self._cursor.execute("SET SESSION TimeZone = $1", [time_zone])
             self._time_zone = time_zone
 
-    def _stream_chunks(self, encoder: "_ChunkEncoder", queue: AdmissionQueue) -> MessageChunks:
+    def _stream_chunks(
+        self, encoder: ChunkEncoder, references: QueryReferences, resources: ExitStack
+    ) -> MessageChunks:
         """Hold a slot while a chunk is computed, and none while the client reads it.
 
         The caller discards the first item, so that closing the generator always runs its cleanup.
@@ -292,11 +310,11 @@ class SnapshotReader:
         try:
             yield None
             while not encoder.is_finished:
-                with self._hold_slot(queue, is_continuation=True):
+                with self._allow_interrupt(), self._hold_slot(references, is_continuation=True):
                     chunk = encoder.encode_chunk()
                 yield chunk
         finally:
-            encoder.batches.close()
+            resources.close()
             self._running_stream = None
 
     def _wait_for_position(self, sql: str, references: QueryReferences) -> None:
@@ -304,7 +322,7 @@ class SnapshotReader:
         called_at = time.time()
         rows = []
         if not references.view_names:
-            with self._enter_query(QueryReferences(), self._context.metadata_queue, reads_rows=True):
+            with self._enter_query(QueryReferences(), reads_rows=True), self._hold_slot(references):
                 rows = self._cursor.sql(sql).limit(2).fetchall()
         if [len(row) for row in rows] != [1] or not isinstance(rows[0][0], dict) or references.needs_snapshot:
             raise SqlError(
@@ -322,45 +340,6 @@ class SnapshotReader:
                 )
             with self._cancellation.allow_interrupt(lambda: None):
                 time.sleep(POLL_INTERVAL_SECONDS)
-
-
-class _ChunkEncoder:
-    """Groups DuckDB's vectors into chunks of about `_CHUNK_BYTES`, and encodes them."""
-
-    def __init__(
-        self,
-        batches: pa.RecordBatchReader,
-        columns: list[ResultColumn],
-        flags: list[bool],
-        row_format: RowFormat,
-    ) -> None:
-        self.batches = batches
-        self.is_finished = False
-        self._column_formats = [(column.type, flag) for column, flag in zip(columns, flags, strict=True)]
-        self._encode_rows = row_format.encode_rows
-
-    def encode_chunk(self) -> pa.Array:
-        try:
-            pending, pending_bytes = [], 0
-            for batch in self.batches:
-                pending.append(batch)
-                pending_bytes += batch.get_total_buffer_size()
-                if pending_bytes >= _CHUNK_BYTES:
-                    break
-            else:
-                self.is_finished = True
-            if pending_bytes > _MAX_CHUNK_BYTES:
-                raise SqlError(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    f"{_VECTOR_ROW_COUNT} result rows take more than {_MAX_CHUNK_BYTES} bytes",
-                )
-        except BaseException:
-            self.batches.close()
-            raise
-        if not pending:
-            return pa.array([], pa.large_binary())
-        columns = zip(pa.concat_batches(pending).columns, self._column_formats, strict=True)
-        return self._encode_rows([encode_values(values, *column_format) for values, column_format in columns])
 
 
 def _describe_relation(relation: duckdb.DuckDBPyRelation, references: QueryReferences) -> list[ResultColumn]:

@@ -3,15 +3,24 @@
 import tempfile
 from collections.abc import Generator
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 import pyarrow as pa
 
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.pg_types import ResultColumn
 
 MAX_SPOOL_BYTES = 4 * 2**30
 
 MessageChunks = Generator[pa.Array, None, None]
+
+
+class QueryResult(NamedTuple):
+    """`later_chunks` is None if `first_chunk` has all rows."""
+
+    columns: list[ResultColumn]
+    first_chunk: pa.Array
+    later_chunks: MessageChunks | None
 
 
 class RowStream:

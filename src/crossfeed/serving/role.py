@@ -1,56 +1,108 @@
-"""The gateway process."""
+"""The gateway and query node processes."""
 
 import asyncio
+import itertools
 import shutil
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
 
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import GatewayReport, Message, ViewReport
 from crossfeed.cluster.network import describe_bind_error
 from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
+from crossfeed.config.pipeline import Config
 from crossfeed.engine.warmup import compile_kernels
+from crossfeed.model.errors import ConfigError
+from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.database import QueryDatabase
+from crossfeed.serving.egress import read_egress
 from crossfeed.serving.follower import Follower
 from crossfeed.serving.server import check_listen_address, serve_clients
+from crossfeed.serving.sharding.client import QueryNodeClient
+from crossfeed.serving.sharding.query_node import QueryNode
+from crossfeed.serving.sharding.served_views import ServedViews
 from crossfeed.storage.file_lock import acquire_file_lock
+from crossfeed.storage.records import read_view_snapshot
 
 _PIN_REPORT_INTERVAL = 1.0
 
 
-async def run_gateway(node: Node) -> None:
-    config, address = node.config, node.listen_address
+async def run_gateway(node: Node, is_sharded: bool) -> None:
+    """Serve SQL clients, from the query nodes if `is_sharded`, and otherwise from a copy of all rows."""
+    config, address, metadata = node.config, node.listen_address, node.storage.metadata
     check_listen_address(config.gateway, address.host)
     # With a metadata file there is one gateway, so it needs no confirmation that it is not behind another.
-    is_exclusive = config.metadata is None
+    is_exclusive = config.metadata is None and not is_sharded
     name = "gateway" if is_exclusive else f"gateway-{address.port}"
     acquire_file_lock(config.local_directory / f"{name}.lock", "another gateway")
-    cache_directory = config.local_directory / "cache" / name
-    shutil.rmtree(cache_directory, ignore_errors=True)
-    cache_directory.mkdir(parents=True)
+    database = _open_database(config, name)
+    create_context = partial(ReaderContext, config.gateway, database, partial(read_egress, metadata, config))
 
-    database = QueryDatabase(config.gateway, cache_directory)
-    follower = Follower(database, node.storage, is_exclusive)
-    await retry_transient_errors(follower.read_committed_records)
-
-    async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:
-        assert isinstance(message, ViewReport)
-        follower.receive_report(message)
+    if is_sharded:
+        committed = await retry_transient_errors(lambda: asyncio.to_thread(read_view_snapshot, metadata))
+        client = QueryNodeClient(node.network)
+        views = ServedViews(database, metadata, client, committed)
+        context = create_context(views.refresh_views, client)
+        await retry_transient_errors(views.refresh_views)
+        await asyncio.gather(
+            views.run(), client.run(), _serve_views(node, context, views.receive_report, dict)
+        )
+        return
 
     async def confirm_version() -> None:
         if not is_exclusive:
-            await follower.wait_for_committed_versions()
+            await follower.wait_for_committed_versions(metadata)
+
+    follower = Follower(database, node.storage.objects, is_exclusive)
+    await retry_transient_errors(lambda: follower.read_committed_records(metadata))
+    await asyncio.gather(
+        follower.run(),
+        follower.poll_committed_records(metadata),
+        _serve_views(node, create_context(confirm_version), follower.receive_report, follower.get_pins),
+        asyncio.to_thread(compile_kernels),
+    )
+
+
+async def run_query_node(node: Node, shard_count: int) -> None:
+    if not shard_count:
+        raise ConfigError(
+            "a query node needs gateway.shard_count",
+            "Set it to half the number of query nodes, for two replicas.",
+        )
+    for name in (f"query-{index}" for index in itertools.count()):
+        with suppress(ConfigError):
+            acquire_file_lock(node.config.local_directory / f"{name}.lock", "another query node", timeout=0)
+            break
+    await QueryNode(node, _open_database(node.config, name), shard_count).run()
+
+
+def _open_database(config: Config, locked_name: str) -> QueryDatabase:
+    cache_directory = config.local_directory / "cache" / locked_name
+    shutil.rmtree(cache_directory, ignore_errors=True)
+    return QueryDatabase(config.gateway, cache_directory)
+
+
+def _serve_views(
+    node: Node,
+    context: ReaderContext,
+    receive_report: Callable[[ViewReport], None],
+    get_pins: Callable[[], dict[int, int]],
+) -> Awaitable[object]:
+    async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:
+        assert isinstance(message, ViewReport)
+        receive_report(message)
 
     async def report_pins() -> None:
         while True:
             await asyncio.sleep(_PIN_REPORT_INTERVAL)
-            link.notify(GatewayReport(follower.get_pins()))
+            link.notify(GatewayReport(get_pins()))
 
-    async def serve() -> None:
+    async def accept_clients() -> None:
         try:
-            await serve_clients(database, config.gateway, address.host, address.port, confirm_version)
+            await serve_clients(context, *node.listen_address)
         except OSError as error:
-            raise describe_bind_error(address, error) from None
+            raise describe_bind_error(node.listen_address, error) from None
 
-    link = CoordinatorLink(node, handle_message, lambda: GatewayReport(follower.get_pins()))
-    await asyncio.gather(
-        link.run(), follower.run(), report_pins(), serve(), asyncio.to_thread(compile_kernels)
-    )
+    link = CoordinatorLink(node, handle_message, lambda: GatewayReport(get_pins()))
+    return asyncio.gather(link.run(), report_pins(), accept_clients())

@@ -5,7 +5,6 @@ runs `confirm_version`, and interrupts statements that are canceled or past thei
 """
 
 import asyncio
-import concurrent.futures
 import contextlib
 import errno
 import itertools
@@ -15,24 +14,21 @@ import select
 import socket
 import threading
 import time
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from crossfeed.config.gateway import GatewayConfig
-from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, AdmissionQueue, Cancellation
-from crossfeed.serving.database import QueryDatabase
-from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, build_sql_error
-from crossfeed.serving.instance import has_exceeded_memory
+from crossfeed.model.errors import ConfigError
+from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
+from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
 from crossfeed.serving.protocol import ClientSocket
-from crossfeed.serving.reader import ReaderContext
 from crossfeed.serving.session import Session
 from crossfeed.serving.startup import Authenticator, CancelRequest, is_loopback_address
+from crossfeed.serving.watchdog import watch_queries
 
 _STARTUP_TIMEOUT_SECONDS = 10.0
 # Connections beyond max_connections that may be in start-up, so that cancel requests still get through.
 _SPARE_CONNECTION_COUNT = 100
-_METADATA_SLOT_COUNT = 4
 
 _logger = logging.getLogger(__name__)
 
@@ -50,26 +46,19 @@ def check_listen_address(config: GatewayConfig, host: str) -> None:
         )
 
 
-async def serve_clients(
-    database: QueryDatabase,
-    config: GatewayConfig,
-    host: str,
-    port: int,
-    confirm_version: Callable[[], Awaitable[None]],
-) -> None:
-    """Serve `database` until cancelled. On return, no session uses it any more.
+async def serve_clients(context: ReaderContext, host: str, port: int) -> None:
+    """Serve until cancelled. On return, no session uses the database any more.
 
-    `confirm_version` is awaited before each transaction takes its snapshot. If it raises TransientError,
-    the client's statement fails. Raises OSError if the address cannot be bound.
+    Raises OSError if the address cannot be bound.
     """
-    check_listen_address(config, host)
-    server = _Server(database, config, confirm_version)
+    check_listen_address(context.config, host)
+    server = _Server(context)
     with contextlib.ExitStack() as stack:
         tasks = [
             asyncio.create_task(server.accept_clients(stack.enter_context(listener)))
             for listener in _open_listeners(host, port)
         ]
-        tasks += [asyncio.create_task(server.watch_statements()), asyncio.create_task(server.watch_memory())]
+        tasks.append(asyncio.create_task(watch_queries(context.database, server.poll_connections)))
         try:
             await asyncio.gather(*tasks)
         finally:
@@ -100,19 +89,11 @@ class _Connection:
 
 
 class _Server:
-    def __init__(
-        self, database: QueryDatabase, config: GatewayConfig, confirm_version: Callable[[], Awaitable[None]]
-    ) -> None:
-        self._loop = asyncio.get_running_loop()
-        self._confirm_version = confirm_version
-        self._authenticator = Authenticator(config)
-        view_queue = AdmissionQueue(database.query_limits.slot_count)
-        metadata_queue = AdmissionQueue(_METADATA_SLOT_COUNT)
-        self._context = ReaderContext(
-            config, database, view_queue, metadata_queue, self._wait_for_confirmation
-        )
-        self._max_session_count = config.max_connections
-        self._session_slots = threading.Semaphore(config.max_connections)
+    def __init__(self, context: ReaderContext) -> None:
+        self._context = context
+        self._authenticator = Authenticator(context.config)
+        self._max_session_count = context.config.max_connections
+        self._session_slots = threading.Semaphore(self._max_session_count)
         self._connections: dict[bytes, _Connection] = {}
         self._process_ids = itertools.count(1)
 
@@ -120,7 +101,7 @@ class _Server:
         listener.setblocking(False)
         while True:
             try:
-                client_socket, _ = await self._loop.sock_accept(listener)
+                client_socket, _ = await self._context.loop.sock_accept(listener)
             except OSError as error:
                 _logger.warning("cannot accept a client: %s", error)
                 await asyncio.sleep(1)
@@ -132,32 +113,14 @@ class _Server:
             self._connections[key] = _Connection(ClientSocket(client_socket))
             threading.Thread(target=self._serve_connection, args=[key], name="session", daemon=True).start()
 
-    async def watch_statements(self) -> None:
-        """Interrupt each running statement that is canceled, past its timeout, or without a client."""
-        while True:
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            for connection in list(self._connections.values()):
-                if connection.cancellation.running_seconds and _has_disconnected(connection.client):
-                    error = FatalSqlError(SqlState.QUERY_CANCELED, "the client closed the connection")
-                    connection.cancellation.cancel_statement(error)
-                connection.cancellation.interrupt_if_canceled()
-
-    async def watch_memory(self) -> None:
-        """Cancel the longest-running statement before queries take the memory that the writer needs."""
-        database = self._context.database
-        with database.open_cursor() as cursor:
-            while True:
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
-                cancellations = [connection.cancellation for connection in list(self._connections.values())]
-                oldest = max(cancellations, key=lambda item: item.running_seconds, default=None)
-                if (
-                    oldest
-                    and oldest.running_seconds > POLL_INTERVAL_SECONDS
-                    and (has_exceeded_memory(cursor, database.query_limits))
-                ):
-                    oldest.cancel_statement(
-                        build_sql_error("out of memory", "the query's state cannot be spilled to disk")
-                    )
+    def poll_connections(self) -> list[Cancellation]:
+        """Cancel each running statement whose client has gone, and return every session's cancellation."""
+        connections = list(self._connections.values())
+        for connection in connections:
+            if connection.cancellation.running_seconds and _has_disconnected(connection.client):
+                error = FatalSqlError(SqlState.QUERY_CANCELED, "the client closed the connection")
+                connection.cancellation.cancel_statement(error)
+        return [connection.cancellation for connection in connections]
 
     async def close_connections(self) -> None:
         error = FatalSqlError(SqlState.ADMIN_SHUTDOWN, "the gateway is shutting down")
@@ -204,20 +167,6 @@ class _Server:
             Session(client, self._context, request, connection.cancellation, key).serve_messages()
         finally:
             self._session_slots.release()
-
-    def _wait_for_confirmation(self, cancellation: Cancellation) -> None:
-        async def confirm_version() -> None:
-            await self._confirm_version()
-
-        future = asyncio.run_coroutine_threadsafe(confirm_version(), self._loop)
-        try:
-            while not concurrent.futures.wait([future], POLL_INTERVAL_SECONDS).done:
-                cancellation.raise_if_canceled()
-            future.result()
-        except TransientError as error:
-            raise SqlError(SqlState.CANNOT_CONNECT_NOW, error.message, error.hint) from None
-        finally:
-            future.cancel()
 
 
 def _has_disconnected(client: ClientSocket) -> bool:

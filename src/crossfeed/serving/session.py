@@ -5,7 +5,9 @@ from collections.abc import Callable
 
 from crossfeed.serving import pg_types
 from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.chunks import expand_format_flags
 from crossfeed.serving.commands import Command, DeclareCursor, Query, parse_command
+from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.dialect import substitute_client_query
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
 from crossfeed.serving.executor import Executor, Portal, PreparedStatement, TransactionStatus
@@ -13,7 +15,7 @@ from crossfeed.serving.lexer import Token, split_statements
 from crossfeed.serving.parameters import build_literal, count_parameters, substitute_parameters
 from crossfeed.serving.pg_types import PgType
 from crossfeed.serving.protocol import ClientSocket, MessageBody, encode_string
-from crossfeed.serving.reader import ReaderContext, SnapshotReader, expand_format_flags
+from crossfeed.serving.reader import SnapshotReader
 from crossfeed.serving.settings import REPORTED_NAMES, SessionSettings
 from crossfeed.serving.startup import Login
 

@@ -11,11 +11,11 @@ from crossfeed.storage.object_store import create_directory
 _EXIT_TIMEOUT = 5.0
 
 
-def acquire_file_lock(path: Path, holder_name: str) -> None:
+def acquire_file_lock(path: Path, holder_name: str, timeout: float = _EXIT_TIMEOUT) -> None:
     """Lock `path` until this process exits. Waits briefly for a killed holder, which frees memory first."""
     create_directory(path.parent)
     descriptor = os.open(path, os.O_CREAT | os.O_RDWR, 0o600)
-    deadline = time.monotonic() + _EXIT_TIMEOUT
+    deadline = time.monotonic() + timeout
     while True:
         try:
             return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

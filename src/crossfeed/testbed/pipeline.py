@@ -32,9 +32,10 @@ class Pipeline:
     `log_path`, and their temporary files go beside it.
     """
 
-    def __init__(self, config_path: Path, worker_count: int = 2) -> None:
+    def __init__(self, config_path: Path, worker_count: int = 2, query_node_count: int = 0) -> None:
         self.config_path = config_path
         self.worker_count = worker_count
+        self.query_node_count = query_node_count
         self.log_path = config_path.with_name("pipeline.log")
         self._reservation = PortReservation()
         self.port = self._reservation.port
@@ -52,6 +53,7 @@ class Pipeline:
         """Start the pipeline, or resume it from its storage, without waiting."""
         assert self._process is None, "The pipeline is already running."
         options = ["--workers", str(self.worker_count), "--listen", f"{LOOPBACK_HOST}:{self.port}"]
+        options += ["--query-nodes", str(self.query_node_count)] if self.query_node_count else []
         with self.log_path.open("ab") as log_file:
             self._process = GuardedProcess(
                 [sys.executable, "-P", "-m", "crossfeed", "run", self.config_path, *options],

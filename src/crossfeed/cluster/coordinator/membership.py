@@ -14,6 +14,7 @@ from crossfeed.cluster.messages import (
     GatewayReport,
     LookUpRows,
     Message,
+    QueryNodeReport,
     ReleaseReplica,
     ReplicaId,
     RowsFound,
@@ -64,6 +65,7 @@ class Membership:
         next_change: Is set, and then replaced, when a node or a replica has news.
         gateways: The objects that each gateway has pinned.
         looked_up_tables: The labels of the tables in which a worker has asked for a lookup.
+        serving_changed: Set when `query_nodes` or `view_reports` has a new entry.
     """
 
     def __init__(self, range_count: int, standby_count: int, shrink_delay: float) -> None:
@@ -71,6 +73,8 @@ class Membership:
         self.workers: list[Worker] = []
         self.captures: dict[ShardId, CaptureReport] = {}
         self.gateways: dict[Connection, GatewayReport] = {}
+        self.query_nodes: dict[Connection, QueryNodeReport] = {}
+        self.serving_changed = asyncio.Event()
         self.compactors: list[Connection] = []
         self.view_reports: dict[int, ViewReport] = {}
         self.looked_up_tables: set[str] = set()
@@ -124,6 +128,9 @@ class Membership:
                 self.compactors.append(connection)
             case GatewayReport():
                 self.gateways[connection] = message
+            case QueryNodeReport():
+                self.query_nodes[connection] = message
+                self.serving_changed.set()
                 return
             case CaptureReport():
                 self._add_capture_report(connection, message)
@@ -137,6 +144,7 @@ class Membership:
             self.workers, self._workers_changed_at = connected, now
         self.compactors = [item for item in self.compactors if not item.closed.is_set()]
         self.gateways = {item: pins for item, pins in self.gateways.items() if not item.closed.is_set()}
+        self.query_nodes = {key: item for key, item in self.query_nodes.items() if not key.closed.is_set()}
         for shard_id, connection in self.capture_connections.items():
             if not connection.closed.is_set():
                 self._capture_seen_at[shard_id] = now
@@ -183,10 +191,14 @@ class Membership:
         return await self.capture_connections[request.shard_id].request(request, RowsFound)
 
     def get_gateway_pins(self, build: int) -> Iterator[int]:
-        return (report.pins[build] for report in self.gateways.values() if build in report.pins)
+        pins = [item.pins for item in self.gateways.values()] + [
+            item.pins for item in self.query_nodes.values()
+        ]
+        return (sequences[build] for sequences in pins if build in sequences)
 
     def publish(self, report: ViewReport) -> None:
         self.view_reports[report.record.build] = report
+        self.serving_changed.set()
         for connection in self.gateways:
             connection.notify(report)
 

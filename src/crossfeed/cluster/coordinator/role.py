@@ -11,6 +11,7 @@ from crossfeed.cluster.catalog import check_config, prune_catalog, reconcile_cat
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.query_nodes import QueryNodeCoordinator
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, HANDOVER_DELAY, Lease
@@ -74,6 +75,10 @@ class _ActiveCoordinator:
         async with asyncio.TaskGroup() as tasks:
             await self._update_maintainers(tasks)
             tasks.create_task(self._follow_config(tasks))
+            serving = QueryNodeCoordinator(
+                self._membership, self._storage.metadata, lambda: self._catalog.value
+            )
+            tasks.create_task(serving.run())
             while True:
                 self._lease.check()
                 self._membership.refresh()

@@ -1,0 +1,63 @@
+"""The newest record of one build, and the status that readers are shown for it."""
+
+import time
+
+from crossfeed.cluster.messages import ViewReport
+from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, SnapshotId, ViewStatus
+from crossfeed.serving.tables import TableLayout
+from crossfeed.storage.records import ViewRecord
+
+_COORDINATOR_SILENCE_TIMEOUT = 10.0
+
+
+def get_rank(record: ViewRecord) -> tuple[int, int]:
+    return (record.version or 0, record.manifest.sequence)
+
+
+def get_layout(record: ViewRecord) -> TableLayout:
+    return TableLayout(record.columns, record.key_count, record.overlay_columns)
+
+
+class BuildReports:
+    """Records arrive from the coordinator and from the metadata store, in any order."""
+
+    def __init__(self, record: ViewRecord) -> None:
+        self.report = ViewReport(record, "starting", False)
+        self._reported_at = time.monotonic()
+
+    def receive_report(self, report: ViewReport) -> None:
+        if get_rank(report.record) >= get_rank(self.report.record):
+            self.report, self._reported_at = report, time.monotonic()
+
+    def receive_record(self, record: ViewRecord) -> bool:
+        """Take a record from the metadata store, and return whether it is newer than the last report."""
+        if is_newer := get_rank(record) > get_rank(self.report.record):
+            self.report = ViewReport(record, self.report.message, self.report.is_stopped)
+        return is_newer
+
+    def build_pending_status(self, error: str | None) -> ViewStatus:
+        """Return the view's status while no build of it is served."""
+        record = self.report.record
+        progress = self.report.message if record.version is None else "its rows are being loaded"
+        return ViewStatus(record.name, None, (), error or self._find_pipeline_error() or progress)
+
+    def build_status(self, record: ViewRecord, error: str | None = None) -> ViewStatus:
+        cause, lagging_before = error or self._find_pipeline_error(), time.time() - LAGGING_THRESHOLD
+        shards = tuple(
+            ShardStatus(
+                *cursor.shard_id,
+                cursor.position.generation,
+                cursor.text,
+                cursor.complete_at,
+                "stale" if cause else "lagging" if cursor.complete_at < lagging_before else "fresh",
+                cause,
+            )
+            for cursor in record.cursors
+        )
+        snapshot_id = SnapshotId(record.build, record.manifest.sequence)
+        return ViewStatus(record.name, record.version, shards, cause, snapshot_id)
+
+    def _find_pipeline_error(self) -> str:
+        if time.monotonic() - self._reported_at > _COORDINATOR_SILENCE_TIMEOUT:
+            return "the gateway cannot reach the coordinator"
+        return self.report.message if self.report.is_stopped else ""

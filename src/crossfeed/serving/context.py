@@ -1,0 +1,40 @@
+"""What all sessions of a gateway share."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Sequence
+from dataclasses import dataclass, field
+
+from crossfeed.config.gateway import GatewayConfig
+from crossfeed.serving.admission import AdmissionQueue
+from crossfeed.serving.database import QueryDatabase
+from crossfeed.serving.egress import EgressRow
+from crossfeed.serving.result_cache import ResultCache
+from crossfeed.serving.sharding.client import QueryNodeClient
+
+_METADATA_SLOT_COUNT = 4
+
+
+@dataclass
+class ReaderContext:
+    """Must be created in the event loop.
+
+    Attributes:
+        confirm_version: Returns once a new snapshot would not be behind any that a client has seen. If it
+            raises TransientError, the client's statement fails.
+        read_egress: Blocks, and returns the rows of `crossfeed.egress`.
+        query_nodes: Set if they hold the rows. The tables of `database` are then empty.
+        view_queue: Admits queries that read views.
+        metadata_queue: Admits the others, so that health checks and `\\d` do not wait behind scans.
+    """
+
+    config: GatewayConfig
+    database: QueryDatabase
+    read_egress: Callable[[], Sequence[EgressRow]]
+    confirm_version: Callable[[], Coroutine[None, None, None]]
+    query_nodes: QueryNodeClient | None = None
+    result_cache: ResultCache = field(default_factory=ResultCache)
+    loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
+
+    def __post_init__(self) -> None:
+        self.view_queue = AdmissionQueue(self.database.query_limits.slot_count)
+        self.metadata_queue = AdmissionQueue(_METADATA_SLOT_COUNT)

@@ -1,0 +1,54 @@
+"""The rows of `crossfeed.egress`, from the status that the coordinator publishes."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import TransientError
+from crossfeed.monitoring.report import STATUS_KEY, decode_status
+from crossfeed.serving.database import ViewStates
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.startup import Login
+from crossfeed.storage.metadata_store import MetadataStore
+
+_BYTES_PER_GB = 10**9
+
+
+class EgressRow(msgspec.Struct, frozen=True):
+    source: str
+    shard: int
+    cause: str
+    queries: int
+    source_bytes: int
+    forwarded_bytes: int
+    cost: float
+
+
+def read_egress(metadata: MetadataStore, config: Config) -> list[EgressRow]:
+    try:
+        entry = metadata.get(STATUS_KEY)
+    except TransientError as error:
+        raise SqlError(SqlState.CANNOT_CONNECT_NOW, error.message) from None
+    prices = {name: source.egress_cost_per_gb for name, source in config.sources.items()}
+    return [
+        EgressRow(
+            capture.source,
+            capture.shard,
+            total.cause,
+            total.query_count,
+            total.source_byte_count,
+            total.forwarded_byte_count,
+            total.forwarded_byte_count / _BYTES_PER_GB * prices.get(capture.source, 0.0),
+        )
+        for capture in (decode_status(entry.value).sources if entry else ())
+        for total in capture.egress
+    ]
+
+
+def encode_egress_variable(rows: Sequence[EgressRow], readable_views: ViewStates, login: Login) -> str:
+    """Return `rows` as JSON. A user who is limited to some views gets only those of their sources."""
+    sources = {shard.source for state in readable_views.values() for shard in state.status.shards}
+    return msgspec.json.encode(
+        [row for row in rows if login.view_names is None or row.source in sources]
+    ).decode()

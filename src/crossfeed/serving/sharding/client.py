@@ -1,0 +1,228 @@
+"""A gateway's connections to the query nodes: scatter, retry on a replica, and leases on snapshots."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections.abc import Collection, Hashable
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.messages import (
+    CancelFragment,
+    Done,
+    FragmentDone,
+    FragmentRows,
+    Message,
+    RetainSnapshots,
+    RunFragment,
+)
+from crossfeed.cluster.network import Network
+from crossfeed.cluster.node import wait_for_event
+from crossfeed.model.errors import TransientError
+from crossfeed.model.status import SnapshotId
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sharding.spool import ChunkLocation, Spool
+from crossfeed.storage.serving_records import QueryNodeEntry, QueryShard
+
+_RENEWAL_INTERVAL = 1.0
+_RENEWAL_TIMEOUT = 1.0
+_RECONNECT_DELAY = 0.2
+_RETRY_DELAY = 0.05
+UNAVAILABLE_TIMEOUT = 10.0
+"""How long a query waits for a shard to have a node that can answer."""
+
+
+class SnapshotLostError(SqlError):
+    """All replicas of a shard have only later versions. A new transaction can succeed."""
+
+
+@dataclass(eq=False)
+class _Node:
+    entry: QueryNodeEntry
+    connection: Connection | None = None
+    running_count: int = 0
+
+    @property
+    def is_connected(self) -> bool:
+        return self.connection is not None and not self.connection.closed.is_set()
+
+
+@dataclass
+class _Attempt:
+    """The rows that one node has sent for one fragment."""
+
+    spool: Spool
+    locations: list[ChunkLocation] = field(default_factory=list)
+    byte_count: int = 0
+    error: SqlError | None = None
+
+    def add_rows(self, rows: FragmentRows) -> None:
+        self.byte_count += rows.byte_count
+        try:
+            self.spool.budget.add_bytes(rows.byte_count)
+            self.locations.append(self.spool.write_chunk(rows.data))
+        except SqlError as error:
+            self.error = error
+        except (OSError, ValueError) as error:
+            self.error = SqlError(SqlState.DISK_FULL, f"the gateway cannot store the gathered rows: {error}")
+        if self.error:
+            raise self.error
+
+
+class QueryNodeClient:
+    """Runs in the event loop.
+
+    Attributes:
+        pins: The snapshots that each holder needs the query nodes to keep. Any thread may change it.
+    """
+
+    def __init__(self, network: Network) -> None:
+        self.pins: dict[Hashable, Collection[SnapshotId]] = {}
+        self._network = network
+        self._entries: Collection[QueryNodeEntry] = ()
+        self._entries_changed = asyncio.Event()
+        self._replicas: dict[QueryShard, list[_Node]] = {}
+        self._attempts: dict[int, _Attempt] = {}
+        self._attempt_ids = itertools.count()
+
+    def set_nodes(self, entries: Collection[QueryNodeEntry]) -> None:
+        """Connect to `entries`. Others stay in use while connected: a new coordinator knows only some."""
+        if entries != self._entries:
+            self._entries = entries
+            self._entries_changed.set()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while await self._entries_changed.wait():
+                self._entries_changed.clear()
+                for entry in self._entries:
+                    replicas = self._replicas.setdefault(entry.shard, [])
+                    if all(node.entry != entry for node in replicas):
+                        replicas.append(_Node(entry))
+                        tasks.create_task(self._maintain_connection(replicas[-1]))
+
+    async def gather_rows(self, request: RunFragment, spool: Spool) -> None:
+        """Fill `spool` with the result of `request` on one replica of every shard.
+
+        While the shard count is being changed, all the shards of either count will do.
+        """
+        results: dict[QueryShard, list[ChunkLocation]] = {}
+        deadline = None
+        while True:
+            missing_shards: list[QueryShard] = []
+            lost_shards: set[QueryShard] = set()
+            for shard_count in dict.fromkeys(shard.shard_count for shard in self._replicas):
+                shards = [QueryShard(index, shard_count) for index in range(shard_count)]
+                pending = [shard for shard in shards if shard not in results]
+                if unreachable := [shard for shard in pending if not self._list_connected(shard)]:
+                    missing_shards += unreachable
+                    continue
+                try:
+                    async with asyncio.TaskGroup() as tasks:
+                        for shard in pending:
+                            shard_request = replace(request, shard=shard)
+                            tasks.create_task(self._run_on_shard(shard_request, spool, results, lost_shards))
+                except* SqlError as errors:
+                    raise errors.exceptions[0] from None
+                if all(shard in results for shard in shards):
+                    spool.locations = [location for shard in shards for location in results[shard]]
+                    return
+                missing_shards[:0] = [shard for shard in shards if shard not in results]
+            if lost_shards:
+                raise SnapshotLostError(
+                    SqlState.SERIALIZATION_FAILURE,
+                    f"no query node of {min(lost_shards)} has this transaction's version any more",
+                    "start a new transaction",
+                )
+            deadline = deadline or time.monotonic() + UNAVAILABLE_TIMEOUT
+            if time.monotonic() > deadline:
+                subject = f"{missing_shards[0]} of " if missing_shards else ""
+                raise SqlError(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    f'no query node can serve {subject}view "{request.view_name}"',
+                    "`crossfeed status` lists the query nodes",
+                )
+            await asyncio.sleep(_RETRY_DELAY)
+
+    def _list_connected(self, shard: QueryShard) -> list[_Node]:
+        return [node for node in self._replicas.get(shard, ()) if node.is_connected]
+
+    async def _run_on_shard(
+        self,
+        request: RunFragment,
+        spool: Spool,
+        results: dict[QueryShard, list[ChunkLocation]],
+        lost_shards: set[QueryShard],
+    ) -> None:
+        """Try each replica once, the least busy first, and add the outcome to `results` or `lost_shards`."""
+        nodes = self._list_connected(request.shard)
+        outcomes = set()
+        for node in sorted(nodes, key=lambda node: (node.running_count, random.random())):
+            attempt = _Attempt(spool)
+            outcome = await self._run_on_node(node, request, attempt)
+            if outcome == "complete":
+                results[request.shard] = attempt.locations
+                return
+            outcomes.add(outcome)
+            spool.budget.add_bytes(-attempt.byte_count)
+        if outcomes == {"lost"}:
+            lost_shards.add(request.shard)
+
+    async def _run_on_node(self, node: _Node, request: RunFragment, attempt: _Attempt) -> str:
+        """Return `FragmentDone.outcome`, or raise the query's own error."""
+        attempt_id, connection = next(self._attempt_ids), node.connection
+        assert connection is not None
+        self._attempts[attempt_id] = attempt
+        node.running_count += 1
+        try:
+            reply = await connection.request(replace(request, attempt_id=attempt_id), FragmentDone)
+        except TransientError:
+            reply = FragmentDone("unavailable")
+        except asyncio.CancelledError:
+            connection.notify(CancelFragment(attempt_id))
+            raise
+        finally:
+            node.running_count -= 1
+            del self._attempts[attempt_id]
+        if attempt.error:
+            raise attempt.error
+        if reply.error:
+            state, message, hint = reply.error
+            raise SqlError(SqlState(state), message, hint)
+        if reply.last_rows:
+            attempt.add_rows(reply.last_rows)
+        return reply.outcome
+
+    async def _receive_rows(self, connection: Connection, message: Message, payload: bytes) -> None:
+        assert isinstance(message, FragmentRows)
+        if attempt := self._attempts.get(message.attempt_id):
+            attempt.add_rows(message)
+
+    async def _maintain_connection(self, node: _Node) -> None:
+        shard = node.entry.shard
+        while node.entry in self._entries:
+            with suppress(TransientError):
+                node.connection = await self._network.connect(node.entry.address, self._receive_rows)
+                try:
+                    await self._renew_leases(node.connection, shard)
+                finally:
+                    node.connection.close()
+            await asyncio.sleep(_RECONNECT_DELAY)
+        self._replicas[shard].remove(node)
+        if not self._replicas[shard]:
+            del self._replicas[shard]
+
+    async def _renew_leases(self, connection: Connection, shard: QueryShard) -> None:
+        """Raises TransientError once the node is lost, is moved, or is silent and has a replica."""
+        while True:
+            snapshot_ids = {item for items in list(self.pins.values()) for item in items}
+            renewal = asyncio.create_task(connection.request(RetainSnapshots(shard, snapshot_ids), Done))
+            while not (await asyncio.wait([renewal], timeout=_RENEWAL_TIMEOUT))[0]:
+                if len(self._list_connected(shard)) > 1:
+                    connection.close()
+            renewal.result()
+            await wait_for_event(connection.closed, _RENEWAL_INTERVAL)

@@ -1,0 +1,93 @@
+"""Runs gateways' fragments on a query node, under the same lock-down and limits as a gateway's queries."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+
+from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.messages import Done, FragmentDone, FragmentRows, RunFragment
+from crossfeed.serving.access import check_query
+from crossfeed.serving.admission import AdmissionQueue, Cancellation
+from crossfeed.serving.chunks import VECTOR_ROW_COUNT, read_chunk
+from crossfeed.serving.database import QueryDatabase
+from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
+from crossfeed.serving.sharding.snapshots import QueryCursor, SnapshotMissingError, SnapshotPool
+from crossfeed.serving.watchdog import watch_queries
+from crossfeed.storage.encoding import compress_table
+
+# Each waiting fragment has a thread, so that the admission queue decides their order.
+_MAX_THREAD_COUNT = 1024
+
+
+class FragmentServer:
+    """Must be created in the event loop."""
+
+    def __init__(self, database: QueryDatabase) -> None:
+        self._database = database
+        self._queue = AdmissionQueue(database.query_limits.slot_count)
+        self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "fragment")
+        self._loop = asyncio.get_running_loop()
+        self._running: dict[tuple[Connection, int], Cancellation] = {}
+
+    async def run(self) -> None:
+        await watch_queries(self._database, lambda: list(self._running.values()))
+
+    async def run_fragment(
+        self, connection: Connection, request: RunFragment, snapshots: SnapshotPool
+    ) -> FragmentDone:
+        key = (connection, request.attempt_id)
+        self._running[key] = cancellation = Cancellation()
+        future = self._executor.submit(self._execute_request, connection, request, snapshots, cancellation)
+        future.add_done_callback(lambda _: self._running.pop(key))
+        try:
+            return await asyncio.wrap_future(future)
+        finally:
+            # The handler is cancelled when the gateway's connection closes.
+            self.cancel_fragment(*key)
+
+    def cancel_fragment(self, connection: Connection, attempt_id: int) -> None:
+        if cancellation := self._running.get((connection, attempt_id)):
+            cancellation.cancel_statement(SqlError(SqlState.QUERY_CANCELED, "the gateway canceled the query"))
+
+    def _execute_request(
+        self,
+        connection: Connection,
+        request: RunFragment,
+        snapshots: SnapshotPool,
+        cancellation: Cancellation,
+    ) -> FragmentDone:
+        try:
+            snapshots.check_version_reached(request.view_name, request.snapshot_id)
+            with self._queue.hold_slot(cancellation):
+                with self._database.open_parser() as parser, translate_query_errors():
+                    check_query(parser, request.sql, [request.view_name], self._database.system_catalog)
+                with (
+                    snapshots.borrow_cursor(request.view_name, request.snapshot_id, cancellation) as cursor,
+                    cancellation.allow_interrupt(cursor.connection.interrupt),
+                    translate_query_errors(),
+                ):
+                    return FragmentDone(
+                        "complete", self._send_rows(connection, request, cursor, cancellation)
+                    )
+        except SnapshotMissingError as error:
+            return FragmentDone("lost" if error.is_lost else "unavailable")
+        except SqlError as error:
+            return FragmentDone("failed", error=(error.state.value, error.message, error.hint))
+
+    def _send_rows(
+        self, connection: Connection, request: RunFragment, cursor: QueryCursor, cancellation: Cancellation
+    ) -> FragmentRows:
+        """Send each chunk once the gateway has stored the previous one, and return the last."""
+        if cursor.time_zone != request.time_zone:
+            cursor.time_zone = ""  # Unknown, if the statement is interrupted.
+            cursor.connection.execute("SET SESSION TimeZone = $1", [request.time_zone])
+            cursor.time_zone = request.time_zone
+        with cursor.connection.sql(request.sql).to_arrow_reader(VECTOR_ROW_COUNT) as reader:
+            while True:
+                batches, is_last = read_chunk(reader)
+                table = pa.Table.from_batches(batches, reader.schema)
+                rows = FragmentRows(request.attempt_id, compress_table(table), table.get_total_buffer_size())
+                if is_last:
+                    return rows
+                cancellation.wait_for_coroutine(connection.request(rows, Done), self._loop)

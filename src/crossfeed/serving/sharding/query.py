@@ -1,0 +1,81 @@
+"""One query of a gateway that holds no rows."""
+
+import time
+from dataclasses import dataclass, field
+from typing import Any
+
+import duckdb
+
+from crossfeed.cluster.messages import RunFragment
+from crossfeed.serving.access import QueryReferences
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.database import ViewStates
+from crossfeed.serving.sharding.splitter import Fragment, QuerySplitter, build_split_error
+from crossfeed.serving.sharding.spool import ByteBudget, Spool
+
+
+@dataclass
+class ShardedQuery:
+    """Gathers fragments into tables of `cursor`, which can be read until `close`.
+
+    It holds no admission slot of the gateway while the query nodes work.
+
+    Attributes:
+        views: The states in the transaction's snapshot.
+        is_dry_run: Fragments run on the gateway's own empty tables.
+        explanations: A line of EXPLAIN for each fragment.
+    """
+
+    context: ReaderContext
+    cursor: duckdb.DuckDBPyConnection
+    views: ViewStates
+    time_zone: str
+    cancellation: Cancellation
+    is_dry_run: bool
+    explanations: list[str] = field(default_factory=list)
+    _spools: list[Spool] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self._budget = ByteBudget(self.context.config.max_gathered_bytes)
+
+    def split_query(self, references: QueryReferences) -> str:
+        """Run the query's fragments, and return the SQL that computes its result from theirs."""
+        view_columns = {
+            name: table.layout.columns for name in references.view_names if (table := self.views[name].table)
+        }
+        functions = self.context.database.system_catalog.functions
+        try:
+            return QuerySplitter(
+                references.tree_text, self.cursor, view_columns, functions, self
+            ).split_query()
+        except RecursionError:
+            raise build_split_error() from None
+
+    def gather_fragment(self, fragment: Fragment) -> str:
+        table_name, summary = f"gathered_rows_{len(self.explanations)}", ""
+        if self.is_dry_run:
+            self.cursor.register(table_name, self.cursor.sql(fragment.sql).to_arrow_table())
+        else:
+            started_at = time.monotonic()
+            self.cursor.register(table_name, self._gather_rows(fragment))
+            summary = f" ({time.monotonic() - started_at:.3f} s)"
+        self.explanations.append(f"{table_name}, from every shard{summary}: {fragment.sql}")
+        return f"temp.{table_name}"
+
+    def fetch_rows(self, sql: str) -> list[tuple[Any, ...]]:
+        with self.context.view_queue.hold_slot(self.cancellation):
+            return self.cursor.execute(sql).fetchall()
+
+    def close(self) -> None:
+        for spool in self._spools:
+            spool.close()
+
+    def _gather_rows(self, fragment: Fragment) -> Spool:
+        query_nodes, snapshot_id = self.context.query_nodes, self.views[fragment.view_name].status.snapshot_id
+        assert query_nodes is not None and snapshot_id is not None
+        spool = Spool(self.context.database.cache_directory, self._budget)
+        self._spools.append(spool)
+        request = RunFragment(fragment.view_name, snapshot_id, fragment.sql, self.time_zone)
+        self.cancellation.wait_for_coroutine(query_nodes.gather_rows(request, spool), self.context.loop)
+        return spool

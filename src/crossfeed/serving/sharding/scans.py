@@ -1,0 +1,184 @@
+"""Finds the tables of a query that query nodes can compute shard by shard."""
+
+import re
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import duckdb
+
+from crossfeed.model.schema import Column
+from crossfeed.model.types import get_carried_type
+from crossfeed.serving.access import Node
+from crossfeed.serving.functions import CLOCK_FUNCTIONS, VALUE_KEYWORDS, FunctionClasses
+from crossfeed.serving.lexer import fold_case
+from crossfeed.serving.sharding import syntax
+from crossfeed.serving.tables import VIEW_SCHEMA
+
+STATE_TYPE = "AGGREGATE_STATE"
+# A cast to text and back does not restore these.
+_UNCARRIED_TYPES = ("UNION(", "VARIANT", "TUPLE(", '"NULL"', "GEOMETRY", "TYPE")
+_PRESERVING_JOIN_TYPES = {"left": ("INNER", "LEFT", "SEMI", "ANTI"), "right": ("INNER", "RIGHT")}
+
+
+@dataclass(frozen=True)
+class Scan:
+    """A view, or a filter and projection of one. Its rows are the union of its rows on each shard.
+
+    Attributes:
+        table: The node in the FROM clause.
+        columns: By name in folded case.
+        is_preserved: Each row of the FROM clause comes from one row of the scan, whatever other rows the
+            scan has. So it is neither sampled nor padded with NULLs by an outer join.
+        foreign_names: Names that another table of the join may supply, although the scan has such a column.
+    """
+
+    view_name: str
+    table: Node
+    columns: dict[str, Column]
+    is_preserved: bool = True
+    foreign_names: frozenset[str] = frozenset()
+
+
+class ScanFinder:
+    """Analyzes one query, whose references to views all have the schema's name.
+
+    `cursor` has the views' columns and no rows. `clock_keywords` are those that no column can shadow.
+    """
+
+    def __init__(
+        self,
+        cursor: duckdb.DuckDBPyConnection,
+        view_columns: Mapping[str, Sequence[Column]],
+        functions: FunctionClasses,
+        clock_keywords: Collection[str],
+    ) -> None:
+        self.functions = functions
+        self._cursor = cursor
+        self._view_columns = view_columns
+        self._clock_keywords = clock_keywords
+
+    def bind_query(self, sql: str) -> list[Column] | None:
+        """Return the columns of `sql`, or None if it is not valid outside the query that it is part of."""
+        try:
+            relation = self._cursor.sql(sql)
+            return [Column(*pair) for pair in zip(relation.columns, map(str, relation.types), strict=True)]
+        except (duckdb.BinderException, duckdb.CatalogException, duckdb.ParserException):
+            return None
+
+    def list_scans(self, table: Node) -> Iterator[Scan]:
+        """Yield the scans that the FROM clause `table` joins."""
+        if table["type"] != "JOIN":
+            if scan := self.find_scan(table):
+                yield replace(scan, is_preserved=not table.get("sample"))
+            return
+        is_plain = table["ref_type"] in ("REGULAR", "CROSS") and not table.get("sample")
+        for side, other_side in (("left", "right"), ("right", "left")):
+            is_preserved = is_plain and table["join_type"] in _PRESERVING_JOIN_TYPES[side]
+            names = [node.get("alias", "") for node in syntax.walk_tree(table[other_side], syntax.is_query)]
+            if (side == "right") != (table["join_type"] == "RIGHT"):
+                names += table["using_columns"]
+            for scan in self.list_scans(table[side]):
+                yield replace(
+                    scan,
+                    is_preserved=scan.is_preserved and is_preserved,
+                    foreign_names=scan.foreign_names | set(map(fold_case, names)),
+                )
+
+    def find_scan(self, table: Node) -> Scan | None:
+        columns: Sequence[Column] | None = None
+        if table["type"] == "BASE_TABLE" and table["qualified_name"]["path"][:-1] == [VIEW_SCHEMA]:
+            view_name = table["table_name"]
+            columns = None if table["column_name_alias"] else self._view_columns[view_name]
+        elif table["type"] == "SUBQUERY" and self._is_row_wise(query := table["subquery"]["node"]):
+            inner = self.find_scan(query["from_table"])
+            expressions = [query["select_list"], query.get("where_clause")]
+            if not inner or inner.table.get("sample") or not self.is_shippable(expressions, inner):
+                return None
+            view_name = inner.view_name
+        else:
+            return None
+        if columns is None:
+            columns = self.bind_query(syntax.format_query(syntax.build_select(table)))
+            is_subquery = table["type"] == "SUBQUERY"
+            if columns is None or (is_subquery and not all(is_carried(item.type) for item in columns)):
+                return None
+        return Scan(view_name, table, {fold_case(column.name): column for column in columns})
+
+    def is_shippable(self, expressions: Any, scan: Scan) -> bool:
+        """Return whether every query node evaluates `expressions` over `scan` as the gateway would."""
+        return self.is_stable(expressions, scan) and not any(
+            node.get("type") in ("BASE_TABLE", "COLLATE", "SHOW_REF")
+            or node.get("export_state")
+            or node.get("sample")
+            or (is_query and not self._is_row_wise(node))
+            or not scan.foreign_names.isdisjoint(syntax.get_column_path(node)[:1])
+            or (bool(scan.foreign_names) and _depends_on_column_order(node))
+            for node in syntax.walk_tree(expressions)
+            for is_query in [syntax.is_query(node)]
+        )
+
+    def is_stable(self, tree: Any, scan: Scan) -> bool:
+        """Return whether `tree` depends only on its input rows, the time zone and the transaction's clock."""
+        keywords = VALUE_KEYWORDS - scan.columns.keys()
+        return not any(
+            syntax.get_function_name(node) in self.functions.unstable
+            or not keywords.isdisjoint(syntax.get_column_path(node)[-1:])
+            for node in syntax.walk_tree(tree)
+            if not self.is_clock(node)
+        )
+
+    def is_clock(self, node: Node) -> bool:
+        """Return whether `node` reads the time at which the transaction began."""
+        if node.get("class") == "COLUMN_REF":
+            return ".".join(syntax.get_column_path(node)) in self._clock_keywords
+        return syntax.get_function_name(node) in CLOCK_FUNCTIONS
+
+    def is_aggregate(self, node: Node) -> bool:
+        return syntax.get_function_name(node) in self.functions.aggregates
+
+    def combines_rows(self, tree: Any) -> bool:
+        """Return whether `tree` has an aggregate or a window. One in a subquery may belong to `tree`."""
+        return any(
+            self.is_aggregate(node) or node.get("class") == "WINDOW" for node in syntax.walk_tree(tree)
+        )
+
+    def _is_row_wise(self, query: Node) -> bool:
+        return (
+            query["type"] == "SELECT_NODE"
+            and not (query["modifiers"] or query["cte_map"]["map"] or is_grouped(query))
+            and not (query.get("qualify") or query.get("sample"))
+            and not self.combines_rows(query["select_list"])
+        )
+
+
+def is_grouped(query: Node) -> bool:
+    """Return whether `query` has GROUP BY or HAVING."""
+    return bool(query["group_sets"] or query.get("having") or is_grouped_by_all(query))
+
+
+def is_grouped_by_all(query: Node) -> bool:
+    return bool(query["aggregate_handling"] == "FORCE_AGGREGATES")
+
+
+def is_carried(sql_type: str) -> bool:
+    """Return whether the gateway can restore a value of `sql_type` from the type's name and its text."""
+    return not any(name in sql_type for name in (*_UNCARRIED_TYPES, STATE_TYPE))
+
+
+def build_carried_value(value_sql: str, sql_type: str) -> str:
+    """Return the expression that converts a value of `sql_type` for sending as a flat Arrow column."""
+    return f"{value_sql}::{_replace_nested_json(sql_type)}::{get_carried_type(sql_type)}"
+
+
+def build_restored_value(value_sql: str, sql_type: str) -> str:
+    return f"{value_sql}::{_replace_nested_json(sql_type)}::{sql_type}"
+
+
+def _replace_nested_json(sql_type: str) -> str:
+    """DuckDB cannot read back the text of a list of JSON values that has a NULL."""
+    return re.sub(r"\bJSON(?=[\[,)])", "VARCHAR", sql_type)
+
+
+def _depends_on_column_order(node: Node) -> bool:
+    return node.get("class") == "POSITIONAL_REFERENCE" or (node.get("class") == "STAR" and node["columns"])

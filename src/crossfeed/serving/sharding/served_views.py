@@ -1,0 +1,121 @@
+"""Keeps a gateway that holds no rows at the served version of every view.
+
+Its database has each view as an empty table, which gives queries their names and types, and as a status
+with the snapshot that the query nodes are asked for. Served records only advance, and each transaction first
+reads them, so no gateway answers at an earlier version than another has.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Mapping
+
+import msgspec
+
+from crossfeed.cluster.messages import ViewReport
+from crossfeed.model.errors import TransientError
+from crossfeed.model.status import ViewStatus
+from crossfeed.serving.build_reports import BuildReports, get_layout
+from crossfeed.serving.database import QueryDatabase, list_snapshot_ids
+from crossfeed.serving.sharding.client import QueryNodeClient
+from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.records import ViewRecord, ViewSnapshot
+from crossfeed.storage.serving_records import DIRECTORY_KEY, SERVING_PREFIX, ServingDirectory, get_served_key
+
+_POLL_INTERVAL = 0.2
+_logger = logging.getLogger(__name__)
+
+
+class ServedViews:
+    """`committed` was read at the gateway's start.
+
+    Earlier versions are not served, because a gateway that held the rows itself may have shown those in it.
+    """
+
+    def __init__(
+        self,
+        database: QueryDatabase,
+        metadata: MetadataStore,
+        client: QueryNodeClient,
+        committed: ViewSnapshot,
+    ) -> None:
+        self._database = database
+        self._metadata = metadata
+        self._client = client
+        self._builds = {build: BuildReports(record) for build, record in committed.records.items()}
+        self._minimum_ranks = {
+            record.name: (build, record.version)
+            for build, record in sorted(committed.records.items())
+            if record.version
+        }
+        self._refresh_lock = asyncio.Lock()
+        self._refreshed_at = 0.0
+        self._refresh_error: TransientError | None = None
+        self._initial_names = {item.build: item.name for item in committed.catalog.definitions}
+
+    def receive_report(self, report: ViewReport) -> None:
+        if report.record.build not in self._builds:
+            self._builds[report.record.build] = BuildReports(report.record)
+        self._builds[report.record.build].receive_report(report)
+
+    async def refresh_views(self) -> None:
+        """Adopt a read of the served records that began after this call. Concurrent callers share one."""
+        called_at = time.monotonic()
+        await asyncio.shield(self._refresh_since(called_at))
+        if self._refresh_error:
+            raise TransientError(self._refresh_error.message)
+
+    async def run(self) -> None:
+        while True:
+            await self._refresh_since(time.monotonic() - _POLL_INTERVAL)
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    async def _refresh_since(self, earliest_start: float) -> None:
+        async with self._refresh_lock:
+            if self._refreshed_at <= earliest_start:
+                self._refreshed_at = time.monotonic()
+                try:
+                    directory = await asyncio.to_thread(self._update_views, dict(self._builds))
+                except TransientError as error:
+                    _logger.debug("cannot read the served versions: %s", error)
+                    self._refresh_error = error
+                else:
+                    self._refresh_error = None
+                    self._client.set_nodes(directory.nodes)
+                    self._client.pins[self] = list_snapshot_ids(self._database.get_latest_views())
+
+    def _update_views(self, builds: Mapping[int, BuildReports]) -> ServingDirectory:
+        entries = self._metadata.get_prefix(SERVING_PREFIX)
+        if entry := entries.get(DIRECTORY_KEY):
+            directory = msgspec.msgpack.decode(entry.value, type=ServingDirectory)
+        else:
+            names = self._initial_names | {build: item.report.record.name for build, item in builds.items()}
+            directory = ServingDirectory(0, names, (), dict.fromkeys(names.values(), "no query node has run"))
+        newest_builds = {name: build for build, name in sorted(directory.view_names.items())}
+        for name in self._database.get_latest_views().keys() - newest_builds.keys():
+            self._database.remove_view(name)
+        for name, build in newest_builds.items():
+            entry, problem = entries.get(get_served_key(name)), directory.problems.get(name)
+            served = msgspec.msgpack.decode(entry.value, type=ViewRecord) if entry else None
+            newest = builds.get(build)
+            pending = (
+                newest.build_pending_status(problem) if newest else ViewStatus(name, None, (), "starting")
+            )
+            if served is None or (served.build, served.version or 0) < self._minimum_ranks.get(name, (0, 0)):
+                self._database.set_status(pending)
+                continue
+            if served.build not in directory.view_names and not (newest and newest.report.record.version):
+                problem = f"the view is being replaced: {pending.message}"
+            self._serve_record(served, builds.get(served.build) or BuildReports(served), problem)
+        return directory
+
+    def _serve_record(self, record: ViewRecord, reports: BuildReports, problem: str | None) -> None:
+        # Reports of the same version have later `complete_at` times than its stored record.
+        reported = reports.report.record
+        cursors = reported.cursors if reported.version == record.version else record.cursors
+        status = reports.build_status(msgspec.structs.replace(record, cursors=cursors), problem)
+        state = self._database.get_latest_views().get(record.name)
+        if state and state.table and state.table.layout == get_layout(record):
+            self._database.set_status(status)
+        else:
+            self._database.expose_table(status, self._database.load_table(get_layout(record), []))

@@ -1,0 +1,340 @@
+"""Splits a query into *fragments*, which every shard runs on its rows, and a rest that runs in the gateway.
+
+Each scan is replaced by the union of one fragment's results; `pushdown` decides what the fragment computes.
+Two kinds of small intermediate results are computed first and sent along as constants: uncorrelated
+subqueries in WHERE, and the join keys of a scan that has been gathered already.
+"""
+
+import copy
+import itertools
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, NamedTuple, Protocol
+
+import duckdb
+
+from crossfeed.model.schema import Column
+from crossfeed.model.types import quote_identifier
+from crossfeed.serving.access import Node
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.functions import CLOCK_KEYWORDS, FunctionClasses
+from crossfeed.serving.lexer import fold_case, quote_literal
+from crossfeed.serving.sharding import syntax
+from crossfeed.serving.sharding.pushdown import Pushdown, PushdownPlanner
+from crossfeed.serving.sharding.scans import (
+    STATE_TYPE,
+    Scan,
+    ScanFinder,
+    build_carried_value,
+    build_restored_value,
+    is_carried,
+)
+from crossfeed.serving.tables import VIEW_SCHEMA
+
+MAX_INLINED_ROW_COUNT = 10_000
+_MAX_INLINED_BYTES = 2**20
+_NAME_PREFIX = "crossfeed:"
+# The joins in which a row of this side has no effect unless it has a match.
+_REDUCIBLE_JOIN_TYPES = {"left": ("INNER", "RIGHT", "SEMI"), "right": ("INNER", "LEFT", "SEMI", "ANTI")}
+
+
+class Fragment(NamedTuple):
+    view_name: str
+    sql: str
+
+
+class FragmentRunner(Protocol):
+    def gather_fragment(self, fragment: Fragment) -> str:
+        """Run `fragment` on all shards, and return the SQL name of a table of their rows."""
+
+    def fetch_rows(self, sql: str) -> list[tuple[Any, ...]]:
+        """Run `sql` in the gateway."""
+
+
+class QuerySplitter:
+    """Splits the query `tree_text`, which is valid on `cursor` and reads the views in `view_columns`."""
+
+    def __init__(
+        self,
+        tree_text: str,
+        cursor: duckdb.DuckDBPyConnection,
+        view_columns: Mapping[str, Sequence[Column]],
+        functions: FunctionClasses,
+        runner: FragmentRunner,
+    ) -> None:
+        self._root = syntax.decode_query(tree_text)
+        names = {column.name for columns in view_columns.values() for column in columns}
+        for node in syntax.walk_tree(self._root):
+            names.update(
+                [node.get("alias", ""), *node.get("column_name_alias", ()), *node.get("aliases", ())]
+            )
+        self._finder = ScanFinder(
+            cursor, view_columns, functions, CLOCK_KEYWORDS - set(map(fold_case, names))
+        )
+        self._view_names = {fold_case(name): name for name in view_columns}
+        self._runner = runner
+        self._unique_names = (f"{_NAME_PREFIX}{index}" for index in itertools.count())
+        self._cte_reference_counts: Counter[str] = Counter()
+
+    def split_query(self) -> str:
+        """Run the fragments, and return the query that computes the result from theirs."""
+        self._fix_column_names()
+        self._resolve_tables(self._root, {})
+        self._replace_scans(self._root, ())
+        return syntax.format_query(self._root)
+
+    def _fix_column_names(self) -> None:
+        """Make explicit what depends on the text of an expression, which may be rewritten."""
+        for query in filter(syntax.is_query, list(syntax.walk_tree(self._root))):
+            order = syntax.find_modifier(query, "ORDER_MODIFIER")
+            if order and query["type"] == "SET_OPERATION_NODE":
+                for item, select in itertools.product(order["orders"], _list_operands(query)):
+                    outputs = [output | {"alias": ""} for output in select["select_list"]]
+                    if item["expression"] in outputs and self._is_rewritable(item["expression"]):
+                        item["expression"] = syntax.parse_expression(
+                            str(outputs.index(item["expression"]) + 1)
+                        )
+            for output in query.get("select_list", ()) if query is not self._root else ():
+                has_star = any(n.get("class") == "STAR" for n in syntax.walk_tree(output, syntax.is_query))
+                if not output["alias"] and not has_star and self._is_rewritable(output):
+                    output["alias"] = syntax.format_expression(output)
+
+    def _is_rewritable(self, expression: Node) -> bool:
+        return expression["class"] != "COLUMN_REF" and any(
+            syntax.is_query(node) or self._finder.is_aggregate(node) or self._finder.is_clock(node)
+            for node in syntax.walk_tree(expression)
+        )
+
+    def _resolve_tables(self, node: Node, ctes: Mapping[str, Node]) -> None:
+        """Qualify views, name each CTE uniquely, and inline the CTEs that are scans.
+
+        After that, a part of the query means the same wherever it is moved. `ctes` are the entries in scope.
+        """
+        if node.get("type") == "BASE_TABLE":
+            self._resolve_table(node, ctes)
+            return
+        entries = node["cte_map"]["map"] if syntax.is_query(node) else []
+        for entry in entries:
+            name, query = fold_case(entry["key"]), entry["value"]["query_node"]
+            entry["key"] = next(self._unique_names)
+            if query["type"] == "RECURSIVE_CTE_NODE":
+                query["own_entry"] = (name, entry)
+            self._resolve_tables(query, ctes)
+            ctes = {**ctes, name: entry}
+        name, own_entry = node.pop("own_entry", ("", None))
+        if own_entry:
+            node["cte_name"] = own_entry["key"]
+        for child in syntax.list_children(node | {"cte_map": None}):
+            is_recursive_branch = own_entry and child is node["right"]
+            self._resolve_tables(child, {**ctes, name: own_entry} if is_recursive_branch else ctes)
+        entries[:] = [entry for entry in entries if self._cte_reference_counts[entry["key"]]]
+
+    def _resolve_table(self, table: Node, ctes: Mapping[str, Node]) -> None:
+        *qualifiers, name = map(fold_case, table["qualified_name"]["path"])
+        alias = table["alias"] or table["table_name"]
+        if not qualifiers and (entry := ctes.get(name)):
+            query, names = entry["value"]["query_node"], table["column_name_alias"]
+            aliases = {"alias": alias, "column_name_alias": names + entry["value"]["aliases"][len(names) :]}
+            if self._finder.find_scan(inlined := syntax.build_subquery_table(query, table | aliases)):
+                syntax.replace_node(table, copy.deepcopy(inlined))
+                return
+            self._cte_reference_counts[entry["key"]] += 1
+            path = [entry["key"]]
+        elif qualifiers in ([], [VIEW_SCHEMA]) and name in self._view_names:
+            path = [VIEW_SCHEMA, self._view_names[name]]
+            for node in syntax.walk_tree(self._root) if not table["alias"] else ():
+                if len(node.get("column_names", ())) > 2 and syntax.get_column_path(node)[:2] == [
+                    path[0],
+                    name,
+                ]:
+                    del node["column_names"][0]
+        else:
+            return
+        table.update(alias=alias, schema_name="".join(path[:-1]), table_name=path[-1])
+        table["qualified_name"]["path"] = path
+
+    def _replace_scans(self, node: Node, ctes: Sequence[Node]) -> None:
+        """Replace every scan below `node`, inner queries first. `ctes` are the entries in scope."""
+        if node.get("show_type") == "DESCRIBE":
+            return
+        if node.get("type") == "BASE_TABLE":  # The source of a PIVOT, which uses columns without naming them.
+            node = syntax.build_select(node) if self._finder.find_scan(node) else {}
+        for entry in node["cte_map"]["map"] if syntax.is_query(node) else ():
+            self._replace_scans(entry, ctes)
+            ctes = (*ctes, entry)
+        scans = list(self._finder.list_scans(node["from_table"])) if "from_table" in node else []
+        tables = {id(scan.table) for scan in scans}
+
+        def is_boundary(child: Node) -> bool:
+            return (
+                id(child) in tables
+                or syntax.is_query(child)
+                or child.get("type") in ("BASE_TABLE", "SHOW_REF")
+            )
+
+        for child in list(
+            syntax.walk_tree(list(syntax.list_children(node | {"cte_map": None})), is_boundary)
+        ):
+            if is_boundary(child) and id(child) not in tables:
+                self._replace_scans(child, ctes)
+        if scans:
+            self._inline_subqueries(node, scans[0], ctes)
+        # A scan that WHERE names is likely to be small, and its keys then reduce the others.
+        paths = map(syntax.get_column_path, syntax.walk_tree(node.get("where_clause")))
+        filtered_names = {path[0] for path in paths if path}
+        scans.sort(
+            key=lambda scan: filtered_names.isdisjoint([fold_case(scan.table["alias"]), *scan.columns])
+        )
+        for index, scan in enumerate(scans):
+            join_conditions = list(self._build_join_conditions(node["from_table"], scan, scans[:index]))
+            planner = PushdownPlanner(self._finder, node, scan, self._evaluate_integer)
+            if not any(
+                self._apply_pushdown(node, scan, item) for item in planner.list_candidates(join_conditions)
+            ):
+                raise build_split_error()
+
+    def _apply_pushdown(self, select: Node, scan: Scan, pushdown: Pushdown) -> bool:
+        """If the fragment is valid, run it, make `select` read its result, and return true."""
+        partials: list[Node] = []
+        for aggregate in pushdown.aggregates:
+            partials += [partial for partial in aggregate.partials if partial not in partials]
+        values = [*pushdown.columns.values(), *partials] or [syntax.parse_expression("true")]
+        names = [next(self._unique_names) for _ in values]
+        outputs = [value | {"alias": name} for value, name in zip(values, names, strict=True)]
+        query = pushdown.query | {"select_list": [*pushdown.query["select_list"], *outputs]}
+        sql = syntax.format_query(self._freeze_clock(query))
+        columns = (self._finder.bind_query(sql) or [])[-len(names) :]
+        partial_types = [column.type for column in columns[len(pushdown.columns) :]]
+        if [column.name for column in columns] != names or not all(
+            sql_type == STATE_TYPE or is_carried(sql_type) for sql_type in partial_types
+        ):
+            return False
+
+        identifiers = list(map(quote_identifier, names))
+        carried, restored = [], []
+        for index, (identifier, column) in enumerate(zip(identifiers, columns, strict=True)):
+            is_state = column.type == STATE_TYPE
+            sql_type = "VARCHAR" if is_state else column.type
+            carried.append(f"{build_carried_value(identifier, sql_type)} AS c{index}")
+            value = build_restored_value(f"r.c{index}", sql_type)
+            restored.append(f"cast_to_type({value}, {identifier})" if is_state else value)
+        table_name = self._runner.gather_fragment(
+            Fragment(scan.view_name, f"SELECT {', '.join(carried)} FROM ({sql})")
+        )
+
+        # Unused columns stay, as NULLs, because they decide whether a name means a column or an alias.
+        gathered = dict(zip(pushdown.columns, restored, strict=False))
+        select_list = [
+            f"{gathered.get(column, f'NULL::{column.type}')} AS {quote_identifier(column.name)}"
+            for column in scan.columns.values()
+        ]
+        partial_names = identifiers[len(gathered) :][: len(partials)]
+        select_list += map("{} AS {}".format, restored[len(gathered) :], partial_names)
+        # The type of an aggregate's state has no name, so it is taken from the fragment's own columns.
+        type_source = f"LEFT JOIN ({sql}) ON false" if STATE_TYPE in partial_types else ""
+        rows = syntax.parse_query(f"SELECT {', '.join(select_list)} FROM {table_name} r {type_source}")
+        syntax.replace_node(scan.table, syntax.build_subquery_table(rows, scan.table))
+        select["where_clause"] = syntax.build_conjunction(pushdown.residual_conditions)
+        for aggregate in pushdown.aggregates:
+            arguments = [partial_names[partials.index(partial)] for partial in aggregate.partials]
+            merge = syntax.parse_expression(aggregate.merge_template.format(*arguments))
+            syntax.replace_node(aggregate.call, merge | {"alias": aggregate.call["alias"]})
+        return True
+
+    def _freeze_clock(self, query: Node) -> Node:
+        """Return `query` with the gateway's values in place of `now()` and the like."""
+        if any(map(self._finder.is_clock, syntax.walk_tree(query))):
+            query = copy.deepcopy(query)
+        for node in filter(self._finder.is_clock, list(syntax.walk_tree(query))):
+            sql = syntax.format_expression(node)
+            [(text, sql_type)] = self._runner.fetch_rows(f"SELECT {sql}::VARCHAR, typeof({sql})")
+            [constant] = syntax.parse_query(f"SELECT {quote_literal(text)}::{sql_type}")["select_list"]
+            syntax.replace_node(
+                node, constant | {"alias": node["alias"] or "".join(node.get("column_names", ()))}
+            )
+        return query
+
+    def _evaluate_integer(self, expression: Node) -> int | None:
+        if expression.get("literal", {}).get("text", "").isdecimal():
+            return int(expression["literal"]["text"])
+        sql = f"SELECT TRY_CAST({syntax.format_expression(expression)} AS BIGINT)"
+        return self._runner.fetch_rows(sql)[0][0] if self._finder.bind_query(sql) else None
+
+    def _inline_subqueries(self, select: Node, scan: Scan, ctes: Sequence[Node]) -> None:
+        """Replace each small, uncorrelated subquery in the WHERE clause by its rows."""
+        for node in syntax.walk_tree(select.get("where_clause"), syntax.is_query):
+            if node.get("subquery_type") in ("SCALAR", "ANY") and not self._finder.is_shippable(node, scan):
+                query = node["subquery"]["node"]
+                # A CTE with several references must be computed once, so a subquery that needs one stays.
+                for entry in reversed(ctes):
+                    if self._cte_reference_counts[entry["key"]] == 1:
+                        table = syntax.build_subquery_table(query, {})
+                        query = syntax.build_select(table) | {"cte_map": {"map": [entry]}}
+                node["subquery"]["node"] = self._compute_constants(query) or node["subquery"]["node"]
+
+    def _build_join_conditions(
+        self, table: Node, scan: Scan, gathered_scans: Sequence[Scan]
+    ) -> Iterator[Node]:
+        """Yield `key IN (constants)` for each equality of a column of `scan` with one of a small scan."""
+        for join in syntax.walk_tree(table, lambda node: node.get("type") != "JOIN"):
+            if join.get("ref_type") == "REGULAR" and any(
+                join[side] is scan.table and join["join_type"] in join_types and not scan.table.get("sample")
+                for side, join_types in _REDUCIBLE_JOIN_TYPES.items()
+            ):
+                for other in gathered_scans:
+                    for key, other_key in _list_equal_columns(join, scan, other):
+                        query = syntax.parse_template(f"SELECT DISTINCT {quote_identifier(other_key.name)}")
+                        if constants := self._compute_constants(query | {"from_table": other.table}):
+                            condition = syntax.parse_expression(f"{quote_identifier(key.name)} IN (SELECT 1)")
+                            yield condition | {"subquery": {"node": constants}}
+
+    def _compute_constants(self, query: Node) -> Node | None:
+        """Return a query of constants that equals `query`, if that is uncorrelated, small and one column."""
+        sql = syntax.format_query(query)
+        columns = self._finder.bind_query(sql) or []
+        has_collation = any(node.get("type") == "COLLATE" for node in syntax.walk_tree(query))
+        if len(columns) != 1 or not is_carried(columns[0].type) or has_collation:
+            return None
+        carried = build_carried_value("v", columns[0].type)
+        # One JSON literal is parsed and bound much faster than a literal per value.
+        [(row_count, values)] = self._runner.fetch_rows(
+            f"SELECT count(*), to_json(coalesce(list({carried}::VARCHAR), [])) "
+            f"FROM (FROM ({sql}) LIMIT {MAX_INLINED_ROW_COUNT + 1}) t(v)"
+        )
+        if row_count > MAX_INLINED_ROW_COUNT or len(values) > _MAX_INLINED_BYTES:
+            return None
+        texts = f"""unnest(from_json({quote_literal(values)}, '["VARCHAR"]'))"""
+        return syntax.parse_query(f"SELECT {build_restored_value(texts, columns[0].type)}")
+
+
+def build_split_error() -> SqlError:
+    return SqlError(SqlState.FEATURE_NOT_SUPPORTED, "the query cannot be split across the query nodes")
+
+
+def _list_operands(query: Node) -> list[Node]:
+    """Return the SELECTs of a set operation whose columns are at the positions of the result's."""
+    if query["type"] != "SET_OPERATION_NODE":
+        return [query]
+    children = query["children"][: 1 if query["setop_type"] == "UNION_BY_NAME" else None]
+    return [select for child in children for select in _list_operands(child)]
+
+
+def _list_equal_columns(join: Node, scan: Scan, other: Scan) -> Iterator[tuple[Column, Column]]:
+    """Yield the pairs of a column of `scan` and one of `other` that `join` requires to be equal."""
+
+    def find_column(path: list[str], owner: Scan) -> Column | None:
+        is_unambiguous = len(path) == 1 and not (path[0] in scan.columns and path[0] in other.columns)
+        is_qualified = path[:-1] == [fold_case(owner.table["alias"])]
+        return owner.columns.get(path[-1]) if is_qualified or (is_adjacent and is_unambiguous) else None
+
+    is_adjacent = join["left"] is other.table or join["right"] is other.table
+    for name in map(fold_case, join["using_columns"] if is_adjacent else ()):
+        yield scan.columns[name], other.columns[name]
+    for condition in syntax.split_conjunction(join.get("condition")):
+        if condition["class"] == "COMPARISON" and condition["type"] == "COMPARE_EQUAL":
+            operands = [
+                condition[side] for side in ("left", "right") if condition[side]["class"] == "COLUMN_REF"
+            ]
+            for path, other_path in itertools.permutations(map(syntax.get_column_path, operands), 2):
+                if (key := find_column(path, scan)) and (other_key := find_column(other_path, other)):
+                    yield key, other_key

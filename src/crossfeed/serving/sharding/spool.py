@@ -1,0 +1,76 @@
+"""The rows that query nodes return for one fragment."""
+
+import os
+import tempfile
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.storage.encoding import decompress_table
+
+_MAX_MEMORY_BYTES = 2 * 2**20
+
+
+class ChunkLocation(NamedTuple):
+    offset: int
+    size: int
+
+
+class ByteBudget:
+    """Counts the uncompressed bytes that one query has gathered."""
+
+    def __init__(self, max_bytes: int) -> None:
+        self._max_bytes = max_bytes
+        self._used_bytes = 0
+
+    def add_bytes(self, byte_count: int) -> None:
+        self._used_bytes += byte_count
+        if byte_count > 0 and self._used_bytes > self._max_bytes:
+            raise SqlError(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                f"the query needs more than {self._max_bytes} bytes of rows from the query nodes",
+                "filter or aggregate the view (EXPLAIN shows what the query nodes run), "
+                "or raise gateway.max_gathered_bytes",
+            )
+
+
+class Spool:
+    """Compressed chunks in a temporary file, which DuckDB scans as an Arrow stream, any number of times.
+
+    The stream has only the chunks in `locations`, so those of a failed attempt are never read.
+    """
+
+    def __init__(self, directory: Path, budget: ByteBudget) -> None:
+        self.budget = budget
+        self.locations: list[ChunkLocation] = []
+        self._file = tempfile.SpooledTemporaryFile(_MAX_MEMORY_BYTES, dir=str(directory))  # noqa: SIM115
+        self._lock = threading.Lock()
+
+    def write_chunk(self, data: bytes) -> ChunkLocation:
+        with self._lock:
+            return ChunkLocation(self._file.seek(0, os.SEEK_END), self._file.write(data))
+
+    def close(self) -> None:
+        with self._lock:
+            self._file.close()
+
+    def __arrow_c_schema__(self) -> object:
+        return self._read_chunk(self.locations[0]).schema.__arrow_c_schema__()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        schema = self._read_chunk(self.locations[0]).schema
+        return pa.RecordBatchReader.from_batches(schema, self._read_batches()).__arrow_c_stream__()
+
+    def _read_batches(self) -> Iterator[pa.RecordBatch]:
+        for location in self.locations:
+            yield from self._read_chunk(location).to_batches()
+
+    def _read_chunk(self, location: ChunkLocation) -> pa.Table:
+        with self._lock:
+            self._file.seek(location.offset)
+            data = self._file.read(location.size)
+        return decompress_table(data)

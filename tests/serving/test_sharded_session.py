@@ -1,0 +1,137 @@
+"""Transactions, limits and the lock-down of a gateway over query nodes."""
+
+import asyncio
+import math
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from crossfeed.cluster.messages import FragmentDone, RunFragment
+from crossfeed.cluster.network import Network
+from crossfeed.cluster.node import ignore_message
+from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.model.errors import TransientError
+from crossfeed.serving.sharding import client
+from tests.serving.gateway import FREIGHT_SQL, apply_delta, build_keys, build_status, fetch_count, wait_until
+from tests.serving.shards import ShardedGateway
+
+USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": ["freight"]}}
+ENDLESS_FRAGMENT_SQL = """
+    SELECT count(*) FROM freight WHERE order_id IN (FROM range(1000000000000) t(i) WHERE hash(i) % 99999989 = 1)
+"""
+
+
+@pytest.fixture
+def sharded(tmp_path):
+    with ShardedGateway(tmp_path, 3, users=USERS, max_gathered_bytes="20MB") as gateway:
+        gateway.load_view("freight", FREIGHT_SQL)
+        gateway.load_view("salaries", "SELECT 100 AS salary")
+        yield gateway
+
+
+@pytest.fixture
+def connection(sharded):
+    with sharded.connect(user="mo", password="first") as connection:
+        yield connection
+
+
+def delete_orders(sharded, version, order_ids, is_served=True):
+    status = build_status(version=version)
+    for node in sharded.nodes:
+        apply_delta(node.database, status, build_keys(order_ids), [])
+        node.snapshots.hold_latest_version("freight")
+    if is_served:
+        sharded.database.set_status(status)
+
+
+def test_transaction_reads_its_version_on_shards_that_have_moved_on(sharded, connection):
+    with connection.transaction():
+        connection.execute("FROM crossfeed.positions")
+        delete_orders(sharded, 2, range(100))
+        assert fetch_count(connection) == 1000
+    delete_orders(sharded, 3, range(100, 200), is_served=False)
+    assert fetch_count(connection) == 900
+
+
+def test_transaction_whose_version_is_lost_fails_instead_of_reading_a_newer_one(sharded, connection):
+    with pytest.raises(psycopg.errors.SerializationFailure, match="shard 0 of 3"), connection.transaction():
+        connection.execute("FROM salaries")
+        delete_orders(sharded, 2, range(100))
+        sharded.nodes[0].snapshots.release_expired(math.inf)
+        fetch_count(connection)
+    assert fetch_count(connection) == 900
+
+
+def test_shard_without_the_view_is_an_error_and_not_a_partial_answer(sharded, connection, monkeypatch):
+    monkeypatch.setattr(client, "UNAVAILABLE_TIMEOUT", 0.1)
+    sharded.nodes[1].database.remove_view("freight")
+    with pytest.raises(psycopg.errors.CannotConnectNow, match='serve shard 1 of 3 of view "freight"'):
+        fetch_count(connection)
+
+
+def test_cancel_and_timeout_stop_the_fragments(sharded, connection):
+    def is_running():
+        return any(node.running_count for node in sharded.nodes)
+
+    with ThreadPoolExecutor() as pool, pytest.raises(psycopg.errors.QueryCanceled, match="user request"):
+        query = pool.submit(connection.execute, ENDLESS_FRAGMENT_SQL)
+        wait_until(is_running)
+        connection.cancel_safe()
+        query.result()
+    wait_until(lambda: not is_running())
+    with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+        connection.execute(f"SET LOCAL statement_timeout = 500; {ENDLESS_FRAGMENT_SQL}")
+    wait_until(lambda: not is_running())
+    assert fetch_count(connection) == 1000
+
+
+def test_result_of_many_chunks_is_complete_and_a_larger_one_is_refused(sharded, connection):
+    sharded.load_view("wide", "SELECT i, repeat('x', 100) || i AS text FROM range(300000) t(i)")
+    with connection.transaction(), connection.cursor("rows") as cursor:
+        first_rows = cursor.execute("FROM wide WHERE i % 3 = 0").fetchmany(10)
+        assert fetch_count(connection) == 1000
+        assert sorted(row[0] for row in first_rows + cursor.fetchall()) == list(range(0, 300000, 3))
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="more than 20000000 bytes"):
+        connection.execute("FROM wide")
+    assert connection.execute("SELECT count(text) FROM wide WHERE i >= %s", [5]).fetchone() == (299995,)
+
+
+@pytest.mark.parametrize(("prefix", "fragment_count"), [("EXPLAIN", 0), ("EXPLAIN ANALYZE", 1)])
+def test_explain_shows_the_fragments(sharded, connection, prefix, fragment_count):
+    first_line = connection.execute(
+        f"{prefix} SELECT avg(amount) FROM freight WHERE order_id > 5"
+    ).fetchone()[0]
+    assert "from every shard" in first_line and "order_id > 5" in first_line
+    assert len(sharded.nodes[0].fragments) == fragment_count
+
+
+def test_view_without_access_reaches_no_query_node(sharded):
+    with (
+        sharded.connect(user="intern", password="other") as connection,
+        pytest.raises(psycopg.errors.InsufficientPrivilege),
+    ):
+        connection.execute("FROM freight WHERE amount > (SELECT max(salary) FROM salaries)")
+    assert not any(node.fragments for node in sharded.nodes)
+
+
+def test_query_node_needs_the_secret_and_checks_each_fragment(sharded):
+    node = sharded.nodes[0]
+    snapshot_id = node.database.get_latest_views()["freight"].status.snapshot_id
+
+    async def fetch_error_state(network, sql):
+        connection = await network.connect(node.address, ignore_message)
+        reply = await connection.request(RunFragment("freight", snapshot_id, sql, "UTC"), FragmentDone)
+        connection.close()
+        return reply.error and reply.error[0]
+
+    expected_states = {
+        "FROM freight": None,
+        "FROM salaries": "42P01",
+        "DELETE FROM freight": "25006",
+        f"FROM read_blob('{node.database.cache_directory}/views.duckdb')": "42501",
+    }
+    for sql, state in expected_states.items():
+        assert asyncio.run(fetch_error_state(sharded.network, sql)) == state
+    with pytest.raises(TransientError, match="cannot connect"):
+        asyncio.run(fetch_error_state(Network(ClusterConfig(secret="x" * 16), "pipeline"), "FROM freight"))
