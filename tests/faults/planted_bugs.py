@@ -57,7 +57,7 @@ def plant_stale_gateway():
 
     update_table = BuildFollower.update_served_table
 
-    async def skip_confirmation(self):
+    async def skip_confirmation(self, metadata):
         pass
 
     def update_table_slowly(self):

@@ -112,7 +112,7 @@ def test_sqlalchemy_reflection_and_pandas(shared_gateway):
     inspector = sqlalchemy.inspect(engine)
     assert sorted(inspector.get_table_names()) == [ODD_NAME, "freight"]
     assert "crossfeed" in inspector.get_schema_names()
-    assert sorted(inspector.get_view_names("crossfeed")) == ["positions", "shards", "views"]
+    assert sorted(inspector.get_view_names("crossfeed")) == ["egress", "positions", "shards", "views"]
     metadata = sqlalchemy.MetaData()
     metadata.reflect(engine)
     freight = metadata.tables["freight"]

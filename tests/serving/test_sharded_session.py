@@ -18,7 +18,8 @@ from tests.serving.shards import ShardedGateway
 
 USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": ["freight"]}}
 ENDLESS_FRAGMENT_SQL = """
-    SELECT count(*) FROM freight WHERE order_id IN (FROM range(1000000000000) t(i) WHERE hash(i) % 99999989 = 1)
+    SELECT count(*) FROM freight
+    WHERE order_id IN (FROM range(1000000000000) t(i) WHERE hash(i) % 99999989 = 1)
 """
 
 

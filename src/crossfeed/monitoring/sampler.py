@@ -179,8 +179,8 @@ def list_nodes(membership: Membership) -> Iterator[NodeStatus]:
     published = {
         r.record.name: build for build, r in sorted(membership.view_reports.items()) if r.record.version
     }
-    for report in membership.query_nodes.values():
-        loading = set(published.values()) & report.pins.keys() - report.served_sequences.keys()
-        state = "ready" if report.served_sequences and not loading else "loading"
-        yield NodeStatus("query", str(report.address), f"{report.shard or 'no shard'}, {state}")
+    for node in membership.query_nodes.values():
+        loading = set(published.values()) & node.pins.keys() - node.served_sequences.keys()
+        state = "ready" if node.served_sequences and not loading else "loading"
+        yield NodeStatus("query", str(node.address), f"{node.shard or 'no shard'}, {state}")
     yield from (NodeStatus("compactor", connection.peer_name) for connection in membership.compactors)

@@ -3,7 +3,7 @@
 import time
 
 from crossfeed.cluster.messages import ViewReport
-from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, SnapshotId, ViewStatus
+from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus
 from crossfeed.serving.tables import TableLayout
 from crossfeed.storage.records import ViewRecord
 
@@ -42,14 +42,14 @@ class BuildReports:
         return ViewStatus(record.name, None, (), error or self._find_pipeline_error() or progress)
 
     def build_status(self, record: ViewRecord, error: str | None = None) -> ViewStatus:
-        cause, lagging_before = error or self._find_pipeline_error(), time.time() - LAGGING_THRESHOLD
+        cause = error or self._find_pipeline_error()
         shards = tuple(
             ShardStatus(
                 *cursor.shard_id,
                 cursor.position.generation,
                 cursor.text,
                 cursor.complete_at,
-                "stale" if cause else "lagging" if cursor.complete_at < lagging_before else "fresh",
+                "stale" if cause else "fresh",
                 cause,
             )
             for cursor in record.cursors

@@ -9,16 +9,20 @@
 
 CREATE MACRO get_view_statuses() AS from_json(coalesce(getvariable('status'), '[]'), '[{
     "name": "VARCHAR", "version": "BIGINT", "message": "VARCHAR", "is_published": "BOOLEAN", "now": "DOUBLE",
+    "lagging_before": "DOUBLE",
     "shards": [{
         "source": "VARCHAR", "shard": "INTEGER", "generation": "BIGINT", "position": "VARCHAR",
         "complete_at": "DOUBLE", "status": "VARCHAR", "message": "VARCHAR"
     }]
 }]');
 
+CREATE MACRO get_shard_status(v, s) AS
+    if(s['status'] = 'fresh' AND s['complete_at'] < v['lagging_before'], 'lagging', s['status']);
+
 CREATE VIEW crossfeed.shards AS
 SELECT v.name AS view_name, v.version, s.source, s.shard, s.generation, s.position,
-    greatest(v.now - s.complete_at, 0) AS lag_seconds, s.status, to_timestamp(s.complete_at) AS complete_at,
-    nullif(s.message, '') AS message
+    greatest(v.now - s.complete_at, 0) AS lag_seconds, postgres_catalog.get_shard_status(v, s) AS status,
+    to_timestamp(s.complete_at) AS complete_at, nullif(s.message, '') AS message
 FROM (SELECT v, unnest(v.shards) AS s FROM (SELECT unnest(postgres_catalog.get_view_statuses()) AS v))
 WHERE v.is_published;
 
@@ -31,7 +35,7 @@ SELECT v.name AS view_name, if(v.is_published, v.version, NULL) AS version,
     if(v.is_published, list_max([greatest(v.now - s.complete_at, 0) FOR s IN v.shards]), NULL) AS lag_seconds,
     coalesce(nullif(v.message, ''), [s.source || ': ' || s.message FOR s IN v.shards IF s.message <> ''][1])
         AS message
-FROM (SELECT v, [s.status FOR s IN v.shards] AS statuses
+FROM (SELECT v, [postgres_catalog.get_shard_status(v, s) FOR s IN v.shards] AS statuses
     FROM (SELECT unnest(postgres_catalog.get_view_statuses()) AS v));
 
 CREATE VIEW crossfeed.egress AS SELECT unnest(from_json(coalesce(getvariable('egress'), '[]'), '[{

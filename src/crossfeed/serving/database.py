@@ -26,9 +26,10 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.config.gateway import GatewayConfig
-from crossfeed.model.errors import ConfigError, DataError, TransientError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.status import SnapshotId, ViewStatus
 from crossfeed.model.types import quote_identifier
+from crossfeed.serving.cache_errors import translate_write_errors
 from crossfeed.serving.compaction import Compaction, needs_compaction
 from crossfeed.serving.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
 from crossfeed.serving.lexer import fold_case
@@ -71,16 +72,6 @@ class TableDelta:
     patches: Sequence[pa.Table] = ()
 
 
-@contextmanager
-def _translate_errors() -> Iterator[None]:
-    try:
-        yield
-    except duckdb.OutOfMemoryException as error:
-        raise TransientError("the gateway ran out of memory", "Raise gateway.memory_limit.") from error
-    except duckdb.ConversionException as error:
-        raise DataError(f"a value does not fit its type: {error}") from error
-
-
 class QueryDatabase:
     """The gateway's copy of the views. Each view is changed by one thread at a time.
 
@@ -91,7 +82,8 @@ class QueryDatabase:
 
     def __init__(self, config: GatewayConfig, cache_directory: Path) -> None:
         self.cache_directory = cache_directory
-        self._instance = open_instance(config, cache_directory)
+        with translate_write_errors():
+            self._instance = open_instance(config, cache_directory)
         self.system_catalog = read_system_catalog(self._instance)
         self.query_limits = get_query_limits(self._instance, config)
         self._writer = self.open_cursor()
@@ -124,10 +116,10 @@ class QueryDatabase:
         table = StoredTable(next(self._table_ids), layout)
         with self.open_cursor() as cursor:
             try:
-                with self._checkpoint_lock, _translate_errors():
+                with self._checkpoint_lock, translate_write_errors():
                     table.create(cursor)
                 for rows in table.coalesce_batches(batches):
-                    with self._checkpoint_lock, _translate_errors():
+                    with self._checkpoint_lock, translate_write_errors():
                         table.insert_rows(cursor, rows)
                     self._count_unflushed_bytes(rows.nbytes)
             except BaseException:
@@ -260,7 +252,7 @@ class QueryDatabase:
     def _write_transaction(self, commit: Callable[[], object] | None = None) -> Iterator[None]:
         """Run the body in a transaction of the writer. The caller holds `_write_lock`."""
         self._writer.begin()
-        with _translate_errors():
+        with translate_write_errors():
             try:
                 yield
             except BaseException:
@@ -325,6 +317,7 @@ class QueryDatabase:
                         "maintenance of the gateway's cache failed and will be retried: %s", error
                     )
 
+    @translate_write_errors()
     def _write_checkpoint(self) -> None:
         """Compress new rows to disk. DuckDB would block writes during a checkpoint anyway."""
         with self._checkpoint_lock, self._write_lock:
@@ -332,6 +325,7 @@ class QueryDatabase:
             self._unflushed_bytes = 0
             self._maintainer.execute("CHECKPOINT cache")
 
+    @translate_write_errors()
     def _compact_view(self, name: str, source: StoredTable) -> None:
         """Replace the view's table with a compacted copy, unless the writer drops it."""
         compaction = Compaction(source, StoredTable(next(self._table_ids), source.layout))

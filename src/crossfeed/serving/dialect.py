@@ -2,8 +2,9 @@
 
 from collections.abc import Iterator
 
+from crossfeed.model.types import quote_literal
 from crossfeed.serving.instance import CATALOG_SCHEMA, INFORMATION_SCHEMA, SystemCatalog
-from crossfeed.serving.lexer import Token, TokenKind, join_tokens, quote_literal
+from crossfeed.serving.lexer import Token, TokenKind, join_tokens
 from crossfeed.serving.parameters import parse_array_text
 
 # In DuckDB, FLOAT has 4 bytes and NUMERIC has 3 decimal places. Both would round PostgreSQL's values.

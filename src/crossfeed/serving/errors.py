@@ -11,6 +11,7 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.model.errors import CrossfeedError
+from crossfeed.serving.cache_errors import exit_if_unusable
 
 
 class SqlState(StrEnum):
@@ -121,7 +122,8 @@ def translate_duckdb_error(error: Exception) -> SqlError:
     try:
         fields: dict[str, Any] = json.JSONDecoder().raw_decode(text, text.index('{"exception_type"'))[0]
     except ValueError:
-        return build_sql_error(text.partition(" Error: ")[0], text)
+        fields = {"exception_type": text.partition(" Error: ")[0], "exception_message": text}
+    exit_if_unusable(error, is_corruption=fields["exception_type"] == "Data Corruption")
     return build_sql_error(fields["exception_type"], fields["exception_message"])
 
 

@@ -16,8 +16,8 @@ import duckdb
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.schema import Column
+from crossfeed.model.types import quote_literal
 from crossfeed.serving.functions import FunctionClasses, read_function_classes
-from crossfeed.serving.lexer import quote_literal
 from crossfeed.serving.pg_types import build_type_table
 from crossfeed.serving.tables import STORAGE_SCHEMA, VIEW_SCHEMA
 

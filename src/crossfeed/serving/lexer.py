@@ -76,10 +76,6 @@ def fold_case(name: str) -> str:
     return name.lower() if name.isascii() else name.translate(_LOWER_CASE_TABLE)
 
 
-def quote_literal(text: str) -> str:
-    return "'" + text.replace("'", "''") + "'"
-
-
 def split_statements(sql: str) -> list[list[Token]]:
     """Return the tokens of each non-empty statement in `sql`."""
     statements: list[list[Token]] = [[]]

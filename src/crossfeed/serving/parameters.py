@@ -11,10 +11,11 @@ from typing import Any
 
 import numpy as np
 
+from crossfeed.model.types import quote_literal
 from crossfeed.serving import pg_types
 from crossfeed.serving.encoding import EPOCH_DAYS, EPOCH_MICROSECONDS
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.lexer import Token, TokenKind, quote_literal
+from crossfeed.serving.lexer import Token, TokenKind
 from crossfeed.serving.pg_types import PgType
 from crossfeed.serving.protocol import MessageBody, decode_text
 

@@ -17,6 +17,7 @@ from functools import partial
 import duckdb
 import msgspec
 
+from crossfeed.model.types import quote_literal
 from crossfeed.serving import pg_types, status
 from crossfeed.serving.access import (
     QueryReferences,
@@ -33,7 +34,6 @@ from crossfeed.serving.dialect import translate_query
 from crossfeed.serving.egress import encode_egress_variable
 from crossfeed.serving.encoding import build_value_expression
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
-from crossfeed.serving.lexer import quote_literal
 from crossfeed.serving.parameters import build_inference_probe, read_inferred_types
 from crossfeed.serving.pg_types import PgType, ResultColumn, describe_column
 from crossfeed.serving.results import MessageChunks, QueryResult, RowStream

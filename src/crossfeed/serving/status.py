@@ -10,7 +10,7 @@ import duckdb
 import msgspec
 
 from crossfeed.model.schema import Column
-from crossfeed.model.status import ShardStatus, ViewStatus
+from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
 from crossfeed.serving.database import ViewState, ViewStates
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.instance import STATUS_SCHEMA, SystemCatalog
@@ -43,7 +43,8 @@ def build_staleness_warnings(status: ViewStatus, now: float) -> Iterator[str]:
 def encode_status_variable(views: ViewStates, now: float) -> str:
     """Return the JSON behind the tables of the `crossfeed` schema."""
     rows = [
-        msgspec.to_builtins(state.status) | {"is_published": state.is_published, "now": now}
+        msgspec.to_builtins(state.status)
+        | {"is_published": state.is_published, "now": now, "lagging_before": now - LAGGING_THRESHOLD}
         for state in views.values()
     ]
     return msgspec.json.encode(rows).decode()

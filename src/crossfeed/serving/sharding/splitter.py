@@ -14,11 +14,11 @@ from typing import Any, NamedTuple, Protocol
 import duckdb
 
 from crossfeed.model.schema import Column
-from crossfeed.model.types import quote_identifier
+from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.access import Node
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.functions import CLOCK_KEYWORDS, FunctionClasses
-from crossfeed.serving.lexer import fold_case, quote_literal
+from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.sharding import syntax
 from crossfeed.serving.sharding.pushdown import Pushdown, PushdownPlanner
 from crossfeed.serving.sharding.scans import (
