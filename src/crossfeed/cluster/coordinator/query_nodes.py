@@ -200,7 +200,7 @@ def _get_rank(record: ViewRecord) -> tuple[int, int, int]:
 
 
 def _drop_positions(record: ViewRecord) -> ViewRecord:
-    """Return `record` without the fields that grow with the number of source shards."""
-    return replace(
-        record, cursors=(), seeds={}, loaded_chunk_counts={}, previewed_sequences={}, lookup_offsets={}
-    )
+    """Return what a query node needs of `record`. The rest grows with the number of source shards."""
+    identity = (record.name, record.build, record.epoch, record.relation)
+    layout = (record.columns, record.key_count, record.overlay_columns)
+    return ViewRecord(*identity, *layout, version=record.version, manifest=record.manifest)
