@@ -10,7 +10,7 @@ TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getco
 install: $(INSTALL_STAMP)
 
 test: install
-	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder -ra --durations 15
 
 demo: install
 	$(BIN)/crossfeed demo

@@ -5,3 +5,11 @@ settings.register_profile(
     "crossfeed", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("crossfeed")
+
+# Their files run for minutes, so one that started last would leave the other workers idle.
+SLOW_DIRECTORIES = ["faults", "pipeline", "source_faults", "rebuild", "testbed", "export", "cli"]
+
+
+def pytest_collection_modifyitems(items):
+    ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORIES)}
+    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))

@@ -66,3 +66,40 @@ def test_mistake_is_named_without_the_password(tmp_path, old, new, expected):
 def test_utf16_file_is_refused_with_the_fix(tmp_path):
     with pytest.raises(ConfigError, match="Save the file as UTF-8"):
         load_text(tmp_path, SAMPLE, "utf-16")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_parts"),
+    [
+        (
+            '[storage]\nurll = "a"\n[cluster]\nstandby_count = 9',
+            ["storage.urll", "standby_count", "key views"],
+        ),
+        ('[storage]\nurl = "${UNSET_A}"\n[views.a.export]\nurl = "${UNSET_B}"', ["UNSET_A=", "UNSET_B="]),
+    ],
+)
+def test_all_problems_of_a_file_are_reported_at_once(tmp_path, text, expected_parts):
+    (tmp_path / "crossfeed.toml").write_text(text)
+    with pytest.raises(ConfigError) as raised:
+        load_config(tmp_path / "crossfeed.toml")
+    assert all(part in str(raised.value) for part in expected_parts)
+    assert "storage.url is missing" not in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    ("url", "message"),
+    [
+        ("./lake/", "views.b.export.url equals views.a.export.url"),
+        ("data", "equals storage.url"),
+        ("s3://key:hidden@bucket/b", "contains credentials"),
+        ("gs://bucket/b", "must be a directory or s3://bucket/prefix"),
+    ],
+)
+def test_unusable_export_location_is_refused(tmp_path, url, message):
+    (tmp_path / "crossfeed.toml").write_text(
+        'storage.url = "data"\nsources.erp = { type = "postgres", urls = ["unused"] }\n'
+        f'views.a = {{ sql = "", export.url = "lake" }}\nviews.b = {{ sql = "", export.url = "{url}" }}'
+    )
+    with pytest.raises(ConfigError, match=message) as raised:
+        load_config(tmp_path / "crossfeed.toml")
+    assert "hidden" not in str(raised.value)

@@ -15,9 +15,10 @@ from pydantic_core import ErrorDetails
 
 from crossfeed.config.base import Section
 from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, ConfigErrorGroup, ProblemList
 
 _MAX_FILE_SIZE = 1 << 20
+_MAX_ERROR_COUNT = 20
 _VARIABLE_PATTERN = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
 _URL_UP_TO_PASSWORD_PATTERN = re.compile(r"[a-z+]+://[^:@/]*:")
 _URL_UP_TO_PARAMETER_PATTERN = re.compile(r"[a-z+]+://.*[?&]\w*password=", re.IGNORECASE)
@@ -37,7 +38,7 @@ def load_config(path: Path) -> Config:
         document = tomllib.loads(text)
         if not document:
             raise ConfigError(f"{path} has no settings", "`crossfeed init URL...` writes a starting file.")
-        document = {key: expand_variables(value, key) for key, value in document.items()}
+        document = expand_variables(document, "")
         return _resolve_paths(Config.model_validate(document), path.absolute())
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from None
@@ -48,9 +49,13 @@ def load_config(path: Path) -> Config:
     except RecursionError:
         raise ConfigError(f"{path} nests arrays or tables too deeply") from None
     except pydantic.ValidationError as error:
-        # A misspelled key is also reported as a missing one, so unknown keys come first.
-        details = min(error.errors(), key=lambda item: item["type"] != "extra_forbidden")
-        raise _describe_validation_error(path, document, details) from None
+        # A misspelled key is also reported as a missing one of the same section.
+        misspelled = {item["loc"][:-1] for item in error.errors() if item["type"] == "extra_forbidden"}
+        details = [
+            item for item in error.errors() if item["type"] != "missing" or item["loc"][:-1] not in misspelled
+        ]
+        errors = [_describe_validation_error(path, document, item) for item in details[:_MAX_ERROR_COUNT]]
+        raise ConfigErrorGroup(errors) from None
 
 
 def _suggest_syntax_fix(text: str, error: tomllib.TOMLDecodeError) -> str | None:
@@ -78,7 +83,12 @@ def expand_variables(value: Any, key_path: str) -> Any:
     if key_path.startswith("views.") and key_path.endswith(".sql") and isinstance(value, str):
         return value
     if isinstance(value, dict):
-        return {key: expand_variables(item, f"{key_path}.{key}") for key, item in value.items()}
+        expanded, problems = {}, ProblemList()
+        for key, item in value.items():
+            with problems.collect():
+                expanded[key] = expand_variables(item, f"{key_path}.{key}" if key_path else key)
+        problems.raise_errors()
+        return expanded
     if isinstance(value, list):
         return [expand_variables(item, key_path) for item in value]
     if not isinstance(value, str):
@@ -93,7 +103,7 @@ def expand_variables(value: Any, key_path: str) -> Any:
         before, after = value[: match.start()], value[match.end() :]
         is_in_user_info = _URL_UP_TO_PASSWORD_PATTERN.fullmatch(before) and after.startswith("@")
         is_password = is_in_user_info or _URL_UP_TO_PARAMETER_PATTERN.fullmatch(before)
-        return quote(os.environ[match[1]], safe="") if is_password else os.environ[match[1]]
+        return quote(os.environb[match[1].encode()], safe="") if is_password else os.environ[match[1]]
 
     return _VARIABLE_PATTERN.sub(get_replacement, value)
 
@@ -152,10 +162,10 @@ def _resolve_paths(config: Config, config_path: Path) -> Config:
     )
 
 
-def _list_key_names(section: type[Section] = Section) -> Iterator[str]:
+def list_key_names(section: type[Section] = Section) -> Iterator[str]:
     for subclass in section.__subclasses__():
         yield from subclass.model_fields
-        yield from _list_key_names(subclass)
+        yield from list_key_names(subclass)
 
 
 def _describe_validation_error(path: Path, document: dict[str, Any], details: ErrorDetails) -> ConfigError:
@@ -165,7 +175,7 @@ def _describe_validation_error(path: Path, document: dict[str, Any], details: Er
     key = ".".join(location)
     match details["type"]:
         case "extra_forbidden":
-            names = difflib.get_close_matches(location[-1], set(_list_key_names()) - {location[-1]}, n=1)
+            names = difflib.get_close_matches(location[-1], set(list_key_names()) - {location[-1]}, n=1)
             hint = f"Did you mean {names[0]!r}?" if names else "Remove it, or move it to its section."
             return ConfigError(f"{path}: unknown key {key}", hint)
         case "missing":

@@ -1,6 +1,6 @@
 """The exception tree. The type of an error says whether a retry can succeed."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 
 CONFIG_ERROR_EXIT_CODE = 2
@@ -49,12 +49,15 @@ class ConfigErrorGroup(ConfigError):
         super().__init__("\n".join(error.message for error in errors), hints or None)
         self.errors = list(errors)
 
+    def __str__(self) -> str:
+        return "\n".join(map(str, self.errors))
+
 
 class ProblemList:
     """Collects the errors of independent checks, so that a user learns of all of them at once."""
 
-    def __init__(self) -> None:
-        self._errors: dict[str, ConfigError] = {}
+    def __init__(self, errors: Iterable[ConfigError] = ()) -> None:
+        self._errors = {error.message: error for error in errors}
 
     def add(self, error: ConfigError) -> None:
         for item in error.errors if isinstance(error, ConfigErrorGroup) else [error]:
