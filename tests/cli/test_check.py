@@ -46,15 +46,13 @@ def test_one_problem_does_not_hide_the_others(tmp_path, create_database):
             "unreachable": "SELECT id FROM down.orders",
             **ORDERS_VIEW,
         },
-        f'[storage]\nurl = "./file/data"\n[metadata]\nurls = ["etcd://127.0.0.1:{closed_port.port}"]\n'
-        '[gateway.users.ana]\npassword = "x"\nviews = ["total"]',
+        f'[storage]\nurl = "./file/data"\n[metadata]\nurls = ["etcd://127.0.0.1:{closed_port.port}"]',
     )
     result = run_command("check", config_path)
     assert result.returncode == 2
     for expected in [
         "file is not a directory",
         "etcd at",
-        "unknown view 'total'",
         "Did you mean orders?",
         'ALTER TABLE "public"."notes" ADD PRIMARY KEY',
         "source 'down': cannot connect",
@@ -65,27 +63,20 @@ def test_one_problem_does_not_hide_the_others(tmp_path, create_database):
         "ok      view totals",
     ]:
         assert expected in result.stdout
-    assert "Problems found: 9" in result.stdout
+    assert "Problems found: 8" in result.stdout
 
 
-def test_printed_statements_fix_the_missing_grants(tmp_path, create_database):
+def test_statements_of_one_run_fix_all_missing_privileges(tmp_path, create_database):
     url = create_database()
-    execute_sql(url, "CREATE TABLE items (id int PRIMARY KEY); CREATE ROLE reader LOGIN REPLICATION")
+    execute_sql(url, "CREATE TABLE items (id int PRIMARY KEY); CREATE ROLE reader LOGIN")
     config_path = write_config(
         tmp_path,
         {"erp": url.replace("postgres@", "reader@")},
         {"both_tables": "SELECT id, amount FROM erp.orders JOIN erp.items USING (id)"},
     )
-    grants = re.findall("Fix: Run: (GRANT .*)", run_command("check", config_path).stdout)
-    assert len(grants) == 2
-    execute_sql(url, "".join(grants))
-    # The publication's name contains the pipeline's id, which does not exist yet.
-    output = run_command("check", config_path).stdout
-    assert "CREATE PUBLICATION" not in output
-    assert "the first `crossfeed run` assigns" in output
-    assert run_command("run", config_path, "--listen", "127.0.0.1:0").returncode == 2
-    [statement] = re.findall("CREATE PUBLICATION .*", run_command("check", config_path).stdout)
-    execute_sql(url, statement)
+    statements = re.findall("Fix: Run.*?: (.*)", run_command("check", config_path).stdout)
+    assert sorted(text.split()[0] for text in statements) == ["ALTER", "CREATE", "GRANT", "GRANT"]
+    execute_sql(url, "".join(statements))
     assert run_command("check", config_path).returncode == 0
 
 

@@ -142,3 +142,16 @@ def test_invalid_argument_is_not_quoted(argument):
     with pytest.raises(ConfigError, match="argument 1 is neither") as raised:
         parse_arguments([argument])
     assert "hunter2" not in str(raised.value)
+
+
+def test_unreadable_columns_are_listed_and_credentials_get_no_view(tmp_path, create_database):
+    url = create_database()
+    execute_sql(
+        url,
+        "ALTER TABLE orders ADD origin point; CREATE TABLE logins (id int PRIMARY KEY, password_hash text);"
+        "INSERT INTO logins VALUES (1, 'x'); ANALYZE",
+    )
+    assert run_command("init", f"erp={url}", "--output", tmp_path / "new.toml").returncode == 0
+    text = (tmp_path / "new.toml").read_text()
+    assert "origin cannot be read: PostgreSQL type point is not supported" in text
+    assert list(tomllib.loads(text)["views"]) == ["erp_orders"]

@@ -1,10 +1,8 @@
 import pytest
 
 from crossfeed.config.export import ExportConfig
-from crossfeed.storage.metadata_store import SqliteMetadataStore
-from crossfeed.storage.object_store import LocalObjectStore
-from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.testbed.servers import MinioServer
+from tests.export.views import create_storage
 
 
 @pytest.fixture(autouse=True)
@@ -20,9 +18,7 @@ def minio(tmp_path_factory):
 
 @pytest.fixture
 def storage(tmp_path):
-    return PipelineStorage(
-        "id", SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path / "objects")
-    )
+    return create_storage(tmp_path)
 
 
 @pytest.fixture

@@ -10,7 +10,10 @@ from crossfeed.model.positions import Position
 from crossfeed.model.schema import Column
 from crossfeed.storage.layers import LayerWriter, PieceKind
 from crossfeed.storage.manifest import ManifestRef, read_manifest
+from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
     CATALOG_KEY,
     Catalog,
@@ -20,6 +23,12 @@ from crossfeed.storage.records import (
     ViewRecord,
     get_view_key,
 )
+
+
+def create_storage(directory):
+    return PipelineStorage(
+        "id", SqliteMetadataStore(directory / "metadata"), LocalObjectStore(directory / "objects")
+    )
 
 
 class StoredView:

@@ -25,16 +25,17 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.planner.references import find_references
 from crossfeed.serving.startup import Authenticator
 from crossfeed.storage.export_record import read_export_records
-from crossfeed.storage.pipeline_storage import PipelineStorage, create_pipeline_id, open_existing_storage
+from crossfeed.storage.pipeline_storage import (
+    PipelineStorage,
+    create_pipeline_id,
+    open_buckets,
+    open_existing_storage,
+    open_storage,
+)
 from crossfeed.storage.records import Catalog, ShardId, ViewDefinition
-from crossfeed.storage.s3 import S3ObjectStore
 
 _THREAD_COUNT = 16
 _BUCKET_HINT = "Check that the bucket exists, and the endpoint, region and credentials in {}.options."
-_UNASSIGNED_ID_HINT = (
-    "The statement that fixes this contains the pipeline's id, which the first `crossfeed run` assigns. "
-    "That run changes nothing in the source, and prints the statement."
-)
 
 _TableReference = tuple[str, tuple[str, ...]]
 
@@ -76,8 +77,8 @@ def check_pipeline(config: Config) -> list[CheckResult]:
     results += _SourceChecker(config, pipeline_id, catalog).check_all()
     results += (_check_export(config, name, storage) for name in config.exports if not metadata_result.errors)
     for error in (error for result in results for error in result.errors):
-        if storage is None and pipeline_id in (error.hint or ""):
-            error.hint = _UNASSIGNED_ID_HINT
+        if storage is None and error.hint and pipeline_id in error.hint:
+            error.hint = _assign_pipeline_id(config, error.hint, pipeline_id)
     return results
 
 
@@ -86,11 +87,20 @@ def print_results(results: Sequence[CheckResult]) -> int:
     for result in results:
         verdict = "FAILED" if result.errors else "skipped" if result.is_skipped else "ok"
         print(f"{verdict:8}{result.subject}" + (f": {result.detail}" if result.detail else ""))
-        for error in result.errors:
-            print(textwrap.indent(error.message + (f"\nFix: {error.hint}" if error.hint else ""), " " * 10))
+        for hint in dict.fromkeys(error.hint for error in result.errors):
+            lines = [error.message for error in result.errors if error.hint == hint]
+            print(textwrap.indent("\n".join([*lines, f"Fix: {hint}"] if hint else lines), " " * 10))
     problem_count = sum(len(result.errors) for result in results)
     print(f"\nProblems found: {problem_count}" if problem_count else "\nNo problems found.")
     return CONFIG_ERROR_EXIT_CODE if problem_count else 0
+
+
+def _assign_pipeline_id(config: Config, hint: str, provisional_id: str) -> str:
+    """Return `hint` with the id that the pipeline will have, which takes storing that id now."""
+    try:
+        return hint.replace(provisional_id, open_storage(config).pipeline_id)
+    except (CrossfeedError, OSError):
+        return "The statement contains the pipeline's id, which cannot be stored. Fix the storage first."
 
 
 def _add_default_hint(result: CheckResult, hint: str) -> None:
@@ -106,7 +116,7 @@ def _check_storage(config: Config, pipeline_id: str) -> CheckResult:
         if config.storage.is_local:
             _check_directory(Path(config.storage.url), "storage.url")
         else:
-            S3ObjectStore(config.storage.url, config.storage.options).list_names(f"{pipeline_id}/check")
+            open_buckets(config.storage, pipeline_id).list_names("check")
             result.detail += " (can be listed; writes are not tested)"
     _add_default_hint(result, _BUCKET_HINT.format("storage"))
     return result
@@ -141,15 +151,6 @@ def _check_settings(config: Config, pipeline_id: str) -> CheckResult:
         Network(config.cluster, pipeline_id)
     with result.collect_error():
         Authenticator(config.gateway)
-    for user_name, user in config.gateway.users.items():
-        result.errors += [
-            ConfigError(
-                f"gateway.users.{user_name}.views names the unknown view {name!r}",
-                f"Use one of: {', '.join(config.views)}.",
-            )
-            for name in user.views or ()
-            if match_name(name, config.views) is None
-        ]
     return result
 
 

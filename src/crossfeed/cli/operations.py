@@ -26,7 +26,7 @@ def initialize_config(
 
 
 def check_config(config_path: ConfigPath) -> None:
-    """Test every prerequisite and print the fix for each problem. Changes nothing."""
+    """Test every prerequisite and print the fix for each problem. Changes no source."""
     from crossfeed.cli.check import check_pipeline, print_results
     from crossfeed.config.loader import load_config
 

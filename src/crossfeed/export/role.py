@@ -16,6 +16,7 @@ from crossfeed.cluster.messages import GatewayReport
 from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog, ignore_message
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.config.export import ExportConfig
+from crossfeed.export.exporter import TableExporter
 from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -62,8 +63,6 @@ def _export_tables(storage: PipelineStorage, watcher: ConfigWatcher) -> None:
 
 def _export_periodically(storage: PipelineStorage, watcher: ConfigWatcher, lease: Lease, url: str) -> None:
     """Export to `url` for as long as the configuration names it."""
-    # Loading Numba takes seconds, and a restarted exporter must report its pins before that.
-    from crossfeed.export.exporter import TableExporter
 
     def find_export() -> tuple[str, ExportConfig] | None:
         return next((item for item in watcher.config.exports.items() if item[1].url == url), None)

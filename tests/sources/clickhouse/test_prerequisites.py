@@ -104,4 +104,4 @@ def test_missing_driver_names_the_extra():
     )
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert "ConfigError" in result.stderr
-    assert "pip install 'crossfeed[clickhouse]'" in result.stderr
+    assert "pip install '.[clickhouse]'" in result.stderr

@@ -92,7 +92,7 @@ def test_each_missing_grant_is_reported_with_the_statement_that_fixes_it(databas
     source = create_postgres_source(database.url.replace("postgres@", "Reader@"))
     table = source.describe_table(["sales", "deals"]).schema
     for cause in ["may not replicate", "may not use schema", "may not read", "row-level", "may not publish"]:
-        database.execute(assert_refused(database, source, table, cause).split(": ", 1)[1])
+        database.execute(assert_refused(database, source, table, cause).splitlines()[0].split(": ", 1)[1])
     with database.replicate(table, source=source, chunk_row_count=1) as replica:
         database.execute("INSERT INTO sales.deals VALUES (3)")
         replica.session, predecessor = None, replica.session

@@ -28,6 +28,9 @@ _SAMPLED_NOTE = (
     "# Columns and types come from a sample. A value that does not fit stops the view with an error."
 )
 _GUESSED_KEY_NOTE = "# Each primary_key is a guess. Its columns must be unique together, and never NULL."
+_INTERNAL_TABLE_PATTERN = re.compile(
+    "session|token|secret|passw|credential|api_?key|migration", re.IGNORECASE
+)
 _NOTES = {
     "mongodb": _SAMPLED_NOTE,
     "valkey": _SAMPLED_NOTE,
@@ -56,7 +59,7 @@ def write_starting_config(arguments: Sequence[str], path: Path) -> None:
     # A directory per file, because two pipelines cannot share one.
     sections = [f"[storage]\nurl = {_format_value(f'./{path.stem}-data')}"]
     sections += map(_format_source, sources)
-    sections.append("# Replace these views by your joins. Each one reads the smallest table of its source.")
+    sections.append("# Replace these views by your joins. Each one reads a small table of its source.")
     sections += [_format_view(source) for source in sources if source.descriptions]
     try:
         with path.open("x", encoding="utf-8") as file:
@@ -105,6 +108,8 @@ def _format_source(source: _InspectedSource) -> str:
         if description := source.descriptions.get(table.name_parts):
             name, row_count = _format_table_name(argument, table.name_parts), description.estimated_row_count
             summary = f"{name}, about {row_count:,} rows: {', '.join(_list_column_names(description))}"
+            for column_name, reason in description.unsupported_columns.items():
+                summary += f"\n  {_format_identifier(column_name)} cannot be read: {reason}"
             lines += ["", _format_comment(summary)] if table.declaration else [_format_comment(summary)]
         if table.declaration:
             table_section = f"{section}.tables.{_format_key(table.name_parts[0])}"
@@ -117,10 +122,17 @@ def _format_source(source: _InspectedSource) -> str:
     return "\n".join(lines)
 
 
+def _rank_table(description: TableDescription) -> tuple[bool, bool, int]:
+    """A view is stored, and served to every local user, so a table that may hold credentials comes last."""
+    names = " ".join([description.schema.name, *_list_column_names(description)])
+    row_count = description.estimated_row_count
+    return (bool(_INTERNAL_TABLE_PATTERN.search(names)), row_count == 0, row_count)
+
+
 def _format_view(source: _InspectedSource) -> str:
     name_parts, description = min(
         source.descriptions.items(),
-        key=lambda item: (item[1].estimated_row_count == 0, item[1].estimated_row_count),
+        key=lambda item: _rank_table(item[1]),
     )
     view_name = re.sub(r"\W", "_", f"{source.argument.name}_{name_parts[-1]}").lower()[:63]
     columns = ", ".join(_list_column_names(description))

@@ -15,7 +15,7 @@ try:
 except ImportError:
     raise ConfigError(
         'A source has type = "clickhouse", but the package clickhouse-connect is not installed',
-        "Run: pip install 'crossfeed[clickhouse]'",
+        "In Crossfeed's directory, run: pip install '.[clickhouse]'",
     ) from None
 
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table, resolve_table

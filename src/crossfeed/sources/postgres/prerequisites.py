@@ -1,8 +1,8 @@
 """The server settings and grants that capture needs."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.postgres.catalog import Catalog
@@ -31,38 +31,46 @@ FROM pg_class c WHERE oid = %s
 
 def check_prerequisites(connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]) -> None:
     """Implement `Source.check_prerequisites`."""
-    _check_server(connection)
+    problems = ProblemList(_find_server_problems(connection))
     label, name = connection.context.label, get_object_name(connection.context)
     if catalog.publication and not catalog.publication.has_required_options:
-        raise ConfigError(
-            f"{label}: publication {name} has options that omit changes or hide partitions",
-            f"Run: DROP PUBLICATION {name}; {build_publication_statement(connection, Catalog(), tables)};",
+        statement = build_publication_statement(connection, Catalog(), tables)
+        problems.add(
+            ConfigError(
+                f"{label}: publication {name} has options that omit changes or hide partitions",
+                f"Run: DROP PUBLICATION {name}; {statement};",
+            )
         )
+    usable_tables = []
     for table in tables:
-        _check_columns(connection, catalog, table)
-    for table in tables:
-        _check_privileges(connection, catalog, table, tables)
+        with problems.collect():
+            _check_columns(connection, catalog, table)
+            usable_tables.append(table)
+    for table in usable_tables:
+        for problem in _find_missing_privileges(connection, catalog, table, usable_tables):
+            problems.add(problem)
+    problems.raise_errors()
 
 
-def _check_server(connection: Connection) -> None:
+def _find_server_problems(connection: Connection) -> Iterator[ConfigError]:
     label, role = connection.context.label, quote_identifier(connection.info.user)
     [(wal_level, slot_limit, sender_limit, other_slot_count, can_replicate)] = connection.query(
         _SERVER_QUERY, [get_object_name(connection.context)]
     )
     if wal_level != "logical":
-        raise ConfigError(
+        yield ConfigError(
             f"{label}: wal_level is {wal_level!r}, and capture needs 'logical'",
             "Run: ALTER SYSTEM SET wal_level = logical; and restart PostgreSQL.",
         )
     if sender_limit == 0:
-        raise ConfigError(
+        yield ConfigError(
             f"{label}: max_wal_senders is 0",
             "Run: ALTER SYSTEM SET max_wal_senders = 10; and restart PostgreSQL.",
         )
     if not can_replicate:
-        raise ConfigError(f"{label}: role {role} may not replicate", f"Run: ALTER ROLE {role} REPLICATION;")
+        yield ConfigError(f"{label}: role {role} may not replicate", f"Run: ALTER ROLE {role} REPLICATION;")
     if other_slot_count >= slot_limit:
-        raise ConfigError(
+        yield ConfigError(
             f"{label}: no replication slot is free (max_replication_slots is {slot_limit})",
             "Drop an unused slot with pg_drop_replication_slot, or run: ALTER SYSTEM SET "
             f"max_replication_slots = {slot_limit + 4}; and restart PostgreSQL.",
@@ -96,9 +104,9 @@ def _check_columns(connection: Connection, catalog: Catalog, table: TableSchema)
         )
 
 
-def _check_privileges(
+def _find_missing_privileges(
     connection: Connection, catalog: Catalog, table: TableSchema, tables: Sequence[TableSchema]
-) -> None:
+) -> Iterator[ConfigError]:
     catalog_table = catalog.tables[table.name]
     role = quote_identifier(connection.info.user)
     prefix = f"{connection.context.label}: role {role}"
@@ -107,22 +115,22 @@ def _check_privileges(
     )
     if not has_usage:
         schema = quote_identifier(parse_table_name(table.name)[0])
-        raise ConfigError(
+        yield ConfigError(
             f"{prefix} may not use schema {schema}", f"Run: GRANT USAGE ON SCHEMA {schema} TO {role};"
         )
     if not can_select:
-        raise ConfigError(
+        yield ConfigError(
             f"{prefix} may not read table {table.name!r}",
             f"Run: GRANT SELECT ON {quote_table_name(table.name)} TO {role};",
         )
     if has_row_security:
-        raise ConfigError(
+        yield ConfigError(
             f"{prefix} is subject to row-level security on table {table.name!r}, so backfill would omit rows",
             f"Run: ALTER ROLE {role} BYPASSRLS;",
         )
     can_publish = is_owner and (catalog.publication.is_owned if catalog.publication else can_create)
     if catalog_table.membership is None and not can_publish:
-        raise ConfigError(
+        yield ConfigError(
             f"{prefix} may not publish table {table.name!r}, which takes ownership of the table and "
             "CREATE on the database",
             f"Run as the table's owner: {build_publication_statement(connection, catalog, tables)};",

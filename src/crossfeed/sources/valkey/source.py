@@ -8,7 +8,7 @@ import hiredis
 import pyarrow as pa
 
 from crossfeed.config.sources import ValkeyConfig
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.names import find_name_matches
 from crossfeed.model.positions import Position
 from crossfeed.model.schema import TableDescription, TableSchema
@@ -35,11 +35,17 @@ class ValkeySource(Source[ValkeyConfig]):
         layouts = [TableLayout(self.context, self._resolve_table_name(t.name), t.columns) for t in tables]
         with contextlib.closing(Client(self.context)) as client:
             _check_server(client)
-            _check_replication(client)
-            client.declares_keys(b"GET")
-            sample = _sample_keys(client)
-            for layout in layouts:
-                _check_table(client, layout, list(filter(layout.pattern.match, sample)))
+            problems = ProblemList()
+            with problems.collect():
+                _check_replication(client)
+            with problems.collect():
+                client.declares_keys(b"GET")
+            with problems.collect():
+                sample = _sample_keys(client)
+                for layout in layouts:
+                    with problems.collect():
+                        _check_table(client, layout, list(filter(layout.pattern.match, sample)))
+            problems.raise_errors()
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return ValkeySession(self.context, request)
