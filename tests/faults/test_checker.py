@@ -72,6 +72,12 @@ def test_commit_just_before_a_fault_counts_against_its_limit(fault, expected_lag
     assert (lags[0].max_seconds, len(violations)) == (expected_lag, expected_count)
 
 
+def test_commit_that_waits_for_the_next_fault_does_not_count_against_a_recovery():
+    faults = [Fault("first", 3, 5, recovery_seconds=5), Fault("second", 10, 12)]
+    lags, _ = measure_lags([build_read((1, 2), 1), build_read((19, 20), 2)], faults, build_commits([0, 9]))
+    assert [lag.max_seconds for lag in lags] == [0, 11, 0]
+
+
 def test_commit_that_is_never_seen_lags_until_the_last_read():
     reads = [build_read((1, 2), 1), build_read((99, 100), 1)]
     lags, violations = measure_lags(reads, [], build_commits([0, 9]))

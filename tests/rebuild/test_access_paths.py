@@ -6,19 +6,12 @@ import sys
 import pymongo
 import pytest
 
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL, FreightEnvironment
+from crossfeed.testbed.freight.environment import LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from tests.pipeline.checks import SampleLog
 from tests.rebuild.support import drop_slot
 
 SIZE = FreightSize(20_000, 6_000)
-VIEWS = {
-    # Orders enter and leave by their status, and shipments are looked up in MongoDB.
-    "freight": f"{FREIGHT_VIEW_SQL} WHERE o.status = 'new'",
-    # Shipments enter by partial updates, and orders are looked up in PostgreSQL.
-    "held": """SELECT s._id, s.city, o.amount, o.note FROM tms.shipments s
-        LEFT JOIN erp.orders o USING (order_id) WHERE s.status = 'held'""",
-}
 
 
 @pytest.fixture(scope="module")
@@ -26,7 +19,7 @@ def environment():
     with FreightEnvironment(
         SIZE,
         shard_counts={"erp": 2},
-        extra_views=VIEWS,
+        extra_views=LOOKUP_VIEWS,
         source_settings={"erp": {"access": "prefilter"}, "tms": {"access": "prefilter"}},
         has_order_id_index=True,
     ) as environment:
@@ -42,7 +35,7 @@ def read_paths(pipeline, view_name="freight"):
 
 
 def read_new_versions(log, count=5):
-    for view_name in VIEWS:
+    for view_name in LOOKUP_VIEWS:
         log.read_new_versions(view_name, count)
 
 
@@ -108,7 +101,7 @@ def test_gaps_are_repaired(environment, pipeline):
         with environment.create_load(duration_seconds=2) as load:
             load.wait_until_finished()
     with environment.create_load():
-        for view_name in VIEWS:
+        for view_name in LOOKUP_VIEWS:
             pipeline.wait_for(lambda name=view_name: pipeline.read_generations(name, "erp") == [1, 2])
             pipeline.wait_for(lambda name=view_name: pipeline.read_generations(name, "tms") == [2])
         read_new_versions(log)

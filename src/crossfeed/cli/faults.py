@@ -15,6 +15,12 @@ class Phase(StrEnum):
     COMPACTION = "compaction"
 
 
+class Access(StrEnum):
+    AUTO = "auto"
+    PREFILTER = "prefilter"
+    LOOKUP = "lookup"
+
+
 def run_fault_test(
     faults: Annotated[
         list[str] | None,
@@ -32,6 +38,12 @@ def run_fault_test(
     order_rate: OrderRate = 32_000,
     shipment_rate: ShipmentRate = 8_000,
     workers: Annotated[int, typer.Option(min=2, help="Worker processes.")] = 6,
+    query_shards: Annotated[
+        int, typer.Option(min=0, help="Shards of a view, with two query nodes each.")
+    ] = 0,
+    access: Annotated[
+        Access, typer.Option(help="Unless auto, test two filtered views on this path of erp and tms.")
+    ] = Access.AUTO,
     seed: Annotated[int, typer.Option(min=0, help="Seed of the data, the load and the faults.")] = 1,
     sample_interval: Annotated[
         float, typer.Option(min=1, help="Seconds between a gateway's samples for the oracle.")
@@ -63,6 +75,8 @@ def run_fault_test(
                 rates=LoadRates(order_rate, shipment_rate, tiers=20, rates=0.5, fanout_interval_seconds=60),
                 phase=phase.value,
                 worker_count=workers,
+                query_shard_count=query_shards,
+                access=access.value,
                 seed=seed + index,
                 sample_interval_seconds=sample_interval,
                 settle_seconds=5,

@@ -34,6 +34,7 @@ urls = {etcd_urls}
 secret = "{secret}"
 
 [gateway]
+shard_count = {query_shard_count}
 threads = 4
 memory_limit = "6GB"
 """
@@ -45,7 +46,7 @@ class LocalCluster:
     With a `packet_filter`, MinIO has four nodes and every host can be partitioned. Without, it has one.
 
     Attributes:
-        nodes: By group: `coordinator`, `worker`, `compactor`, `gateway`, and `capture-SOURCE`.
+        nodes: By group: `coordinator`, `worker`, `compactor`, `gateway`, `query` if any, and `capture-SOURCE`.
     """
 
     def __init__(
@@ -55,16 +56,18 @@ class LocalCluster:
         worker_count: int,
         packet_filter: PacketFilter | None,
         entry_point: Sequence[str] = ENTRY_POINT,
+        query_shard_count: int = 0,
     ) -> None:
         self.packet_filter = packet_filter
         self.etcd = EtcdCluster(directory / "etcd", member_count=3)
         self.object_stores = _build_object_stores(directory, is_distributed=packet_filter is not None)
-        config_text = self._build_config_text(environment)
+        config_text = self._build_config_text(environment, query_shard_count)
         groups = {
             "coordinator": (2, ["--workers", str(worker_count)]),
             "worker": (worker_count, []),
             "compactor": (2, []),
             "gateway": (2, []),
+            "query": (2 * query_shard_count, []),
             **{f"capture-{source}": (2, ["--source", source]) for source in environment.shard_counts},
         }
         self.nodes = {
@@ -75,6 +78,7 @@ class LocalCluster:
                 for index in range(count)
             ]
             for group, (count, options) in groups.items()
+            if count
         }
         if packet_filter:
             for host in self.list_hosts():
@@ -119,7 +123,7 @@ class LocalCluster:
         _run_etcdctl(others, "member", "add", member.name, f"--peer-urls={member.peer_url}")
         member.settings["initial-cluster-state"] = "existing"
 
-    def _build_config_text(self, environment: FreightEnvironment) -> str:
+    def _build_config_text(self, environment: FreightEnvironment, query_shard_count: int) -> str:
         first_server = self.object_stores[0]
         text = environment.config_path.read_text(encoding="utf-8")
         return text.replace(str(environment.storage_directory), first_server.url) + _CONFIG_TEMPLATE.format(
@@ -127,6 +131,7 @@ class LocalCluster:
             endpoints=json.dumps([server.endpoint for server in self.object_stores]),
             etcd_urls=json.dumps(self.etcd.urls),
             secret=secrets.token_hex(16),
+            query_shard_count=query_shard_count,
         )
 
 

@@ -48,8 +48,7 @@ def measure_lags(
             starts = np.maximum(commits[source].times, published_at)
             ends = np.minimum(find_seen_times(commits[source], observations), reads[-1].completed_at)
             lags, limits = ends - starts, np.zeros(len(starts))
-            masks = [(starts <= fault.recovered_at) & (ends >= fault.started_at) for fault in faults]
-            masks.append(~np.any([np.zeros(len(starts), bool), *masks], axis=0))
+            masks = _assign_commits(starts, ends, faults)
             exemptions = [p.unreachable_source in sources or p.delayed_source == source for p in periods]
             period_limits = [
                 math.inf if is_exempt else period.max_lag_seconds or math.inf
@@ -115,6 +114,16 @@ def check_statuses(reads: Sequence[Read], faults: Sequence[Fault]) -> Iterator[V
         for read in selected:
             for message in _find_status_errors(read, fault, stopped_versions):
                 yield Violation.from_read("staleness", read, f"{fault.name}: {message}")
+
+
+def _assign_commits(starts: np.ndarray, ends: np.ndarray, faults: Sequence[Fault]) -> list[np.ndarray]:
+    """Return a mask of each fault's commits, and one of the rest. A recovery gets those of no other fault."""
+    no_commits = np.zeros(len(starts), bool)
+    masks = [(starts <= fault.ended_at) & (ends >= fault.started_at) for fault in faults]
+    is_unassigned = ~np.any([no_commits, *masks], axis=0)
+    for mask, fault in zip(masks, faults, strict=True):
+        mask |= is_unassigned & (starts > fault.ended_at) & (starts <= fault.recovered_at)
+    return [*masks, ~np.any([no_commits, *masks], axis=0)]
 
 
 def _find_status_errors(read: Read, fault: Fault, stopped_versions: dict[str, int]) -> Iterator[str]:

@@ -13,7 +13,7 @@ from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 
 _LEASE_PATTERN = re.compile(r"acquired \S+ with epoch (\d+)")
-_LISTENING_ROLES = ("coordinator", "worker", "gateway")
+_LISTENING_ROLES = ("coordinator", "worker", "gateway", "query")
 
 
 class CrossfeedNode(Server):

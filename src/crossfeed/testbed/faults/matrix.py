@@ -11,7 +11,7 @@ from crossfeed.testbed.faults.history import Fault
 SOURCES = ("erp", "tms", "crm")
 """The sources that are reached over the network."""
 NODE_TARGETS = (
-    *("coordinator", "worker", "compactor", "gateway"),
+    *("coordinator", "worker", "compactor", "gateway", "query"),
     *(f"capture-{source}" for source in (*SOURCES, "warehouse")),
 )
 HOST_TARGETS = (*NODE_TARGETS, "etcd", "minio", "third-of-workers", "one-of-each", "all-minio")

@@ -21,7 +21,7 @@ from crossfeed.testbed.faults.injector import FaultInjector
 from crossfeed.testbed.faults.matrix import FaultSpec
 from crossfeed.testbed.faults.network import enter_private_network
 from crossfeed.testbed.faults.recorder import HistoryRecorder
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.freight.environment import LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates, TableLoad
 from crossfeed.testbed.servers import Server
@@ -41,6 +41,7 @@ _RETAINED_WAL_SQL = (
 _BACKFILL_PROGRESS_PATTERN = re.compile(r"[1-9][0-9,]* rows read")
 _MONITOR_INTERVAL_SECONDS = 0.5
 _MAX_RESTART_COUNT = 10
+_MONGO_HISTORY_SECONDS = 1200
 # PostgreSQL moves a slot's restart position only to a record that it writes every 15 s.
 _MAX_RETAINED_WAL_SECONDS = 120
 
@@ -53,6 +54,8 @@ class FaultTestSettings(msgspec.Struct, frozen=True):
     rates: LoadRates
     phase: Phase = "steady"
     worker_count: int = 3
+    query_shard_count: int = 0
+    access: str = "auto"
     seed: int = 1
     sample_interval_seconds: float = 2
     settle_seconds: float = 1
@@ -91,6 +94,8 @@ def run_fault_test(
     report_progress: Callable[[str], None] = lambda message: None,
 ) -> FaultTestReport:
     """Inject `settings.faults` one after another. Only the first can fall into the phase `backfill`."""
+    if not settings.query_shard_count and any(spec.target == "query" for spec in settings.faults):
+        raise ConfigError("The target query needs --query-shards.")
     with contextlib.ExitStack() as resources:
         packet_filter = None
         if any(spec.needs_private_network for spec in settings.faults):
@@ -103,16 +108,26 @@ def run_fault_test(
         needs_second_view = any(
             spec.target in ("tms", "all-minio") and spec.kind != "delay-log" for spec in settings.faults
         )
+        has_lookups = settings.access != "auto"
         environment = FreightEnvironment(
             settings.size,
-            extra_views=_VIEW_WITHOUT_MONGODB if needs_second_view else None,
+            extra_views=(LOOKUP_VIEWS if has_lookups else {})
+            | (_VIEW_WITHOUT_MONGODB if needs_second_view else {}),
+            source_settings={source: {"access": settings.access} for source in ("erp", "tms")},
+            mongo_history_seconds=_MONGO_HISTORY_SECONDS if has_lookups else None,
+            has_order_id_index=has_lookups,
             seed=settings.seed,
             parent_directory=directory,
             report_progress=report_progress,
         )
         resources.enter_context(environment)
         cluster = LocalCluster(
-            environment, environment.directory, settings.worker_count, packet_filter, settings.entry_point
+            environment,
+            environment.directory,
+            settings.worker_count,
+            packet_filter,
+            settings.entry_point,
+            settings.query_shard_count,
         )
         return _FaultTestRun(settings, environment, cluster, report_progress).run_and_check()
 

@@ -38,6 +38,13 @@ DEFAULT_LIMITS = {
 }
 PROXY_PROTOCOLS: dict[str, Protocol] = {"tms": "mongodb", "warehouse": "s3"}
 _DEFAULT_SOURCE_SETTINGS = {"tms": {"max_queries_per_second": DOCUMENT_STORE_LIMITS.queries_per_second}}
+LOOKUP_VIEWS = {
+    # Orders enter and leave by their status, and shipments are looked up in MongoDB.
+    "freight": f"{FREIGHT_VIEW_SQL} WHERE o.status = 'new'",
+    # Shipments enter by partial updates, and orders are looked up in PostgreSQL.
+    "held": """SELECT s._id, s.city, o.amount, o.note FROM tms.shipments s
+        LEFT JOIN erp.orders o USING (order_id) WHERE s.status = 'held'""",
+}
 
 _CONFIG_TEMPLATE = """\
 [sources.erp]
