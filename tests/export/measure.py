@@ -14,6 +14,7 @@ import polars
 import psutil
 import pyarrow as pa
 
+from crossfeed.columnar.arena import set_arena_directory
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.exporter import TableExporter
 from crossfeed.model.schema import Column
@@ -63,6 +64,7 @@ def measure_cost(row_count):
 
     with tempfile.TemporaryDirectory() as directory:
         storage, export = create_storage(Path(directory)), ExportConfig(url=f"{directory}/table")
+        set_arena_directory(Path(directory))
         view = StoredView(storage, map(Column, TYPES, TYPES.values()), ((4,),))
         for start in range(0, row_count, BATCH_ROW_COUNT):
             commit_rows([], np.arange(start, min(start + BATCH_ROW_COUNT, row_count)))

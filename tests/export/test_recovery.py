@@ -98,7 +98,7 @@ def test_fenced_exporter_cannot_commit_or_start_again(storage, view, export, exp
 
 def test_collected_history_costs_a_rewrite(storage, view, export, exporter):
     view.commit_changes(1, 1)
-    first_name = view.manifest.head.name
+    first_name = view.manifest.chain_names[-1]
     while first_name in view.manifest.get_object_names():
         view.commit_changes(1, 1)
     storage.objects.delete([first_name])

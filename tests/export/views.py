@@ -55,7 +55,7 @@ class StoredView:
 
         record, version = self._record.value, self.version + 1
         name = f"{get_view_key(record.build)}/{version}"
-        writer = LayerWriter(self._storage.objects, name, PartitionRange())
+        writer = LayerWriter(self._storage.objects, f"{name}-rows", PartitionRange())
         writer.add_tables("view", PieceKind.DELETED, build_rows(np.array(deleted_ids, np.int64), {}))
         writer.add_tables(
             "view", PieceKind.INSERTED, build_rows(np.array(inserted_ids, np.int64), inserted_columns)
