@@ -3,7 +3,7 @@
 python benchmarks/access_paths.py --help
 """
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import typer
 
@@ -16,20 +16,33 @@ from crossfeed.testbed.load.generator import LoadRates
 
 SIZE = FreightSize(1_000_000, 300_000)
 MODES = ["auto", "mirror", "lookup", "prefilter", "per-row"]
-# By name: the view's condition, the burst factor, and the mirror budget for shipments.
+
+
+class Scenario(NamedTuple):
+    """`budget` and `shard_count` are those of the shipments."""
+
+    condition: str
+    burst_factor: float = 1
+    budget: int | None = None
+    shard_count: int = 1
+
+
 SCENARIOS = {
-    "full": ("true", 1, None),
-    "selective": ("o.item_count < 4", 1, None),
-    "budget": ("o.item_count < 60", 1, 12_000_000),
-    "hot-keys": (f"o.status = 'new' AND o.order_id >= {SIZE.orders}", 1, None),
-    "burst": ("o.item_count < 4", 8, None),
+    "full": Scenario("true"),
+    "full-sharded": Scenario("true", shard_count=8),
+    "selective": Scenario("o.item_count < 4"),
+    "budget": Scenario("o.item_count < 60", budget=12_000_000),
+    "hot-keys": Scenario(f"o.status = 'new' AND o.order_id >= {SIZE.orders}"),
+    "burst": Scenario("o.item_count < 4", burst_factor=8),
     # Every new order is in the view from about the start of the burst.
-    "shift": (f"o.item_count < 4 OR o.order_id >= {SIZE.orders + 8_000}", 8, None),
+    "shift": Scenario(f"o.item_count < 4 OR o.order_id >= {SIZE.orders + 8_000}", burst_factor=8),
+    # The burst takes a full mirror past its budget.
+    "outgrown": Scenario("o.item_count < 166", burst_factor=8, budget=23_200_000),
 }
 
 
 def measure_scenario(name: str, mode: str, duration: float, seed: int) -> BenchmarkReport:
-    condition, burst_factor, budget = SCENARIOS[name]
+    condition, burst_factor, budget, shard_count = SCENARIOS[name]
     shared = {"access": "lookup" if mode == "per-row" else mode, "egress_cost_per_gb": 0.09}
     limits = {"max_mirror_bytes": budget, "max_keys_per_query": 1 if mode == "per-row" else None}
     settings = BenchmarkSettings(
@@ -40,6 +53,7 @@ def measure_scenario(name: str, mode: str, duration: float, seed: int) -> Benchm
         sample_count=8,
         analyst_count=0,
         seed=seed,
+        shard_counts={"tms": shard_count},
         view_sql=f"{FREIGHT_VIEW_SQL} WHERE {condition}",
         config_settings={"erp": shared, "tms": shared | limits},
         mongo_history_seconds=1200,
@@ -53,12 +67,12 @@ def format_row(report: BenchmarkReport) -> list[str]:
     phases = (report.backfill, report.steady_state)
     traffic = [sum(p.egress_bytes[name] + p.request_bytes[name] for p in phases) for name in ("erp", "tms")]
     access = {item.table: item for item in report.status.views[0].access}
-    [requests] = report.request_counts["tms"]
+    requests = report.request_counts["tms"]
     return [
         f"{access['erp.orders'].path}, {access['tms.shipments'].path}",
         *(f"{size / 1e6:.2f}" for size in (*traffic, sum(traffic), access["tms.shipments"].byte_count)),
-        f"{requests.request_count:,}",
-        f"{sum(requests.refusal_counts.values())}",
+        f"{sum(shard.request_count for shard in requests):,}",
+        f"{sum(sum(shard.refusal_counts.values()) for shard in requests)}",
         f"{report.backfill.seconds:.0f}",
         f"{max(lag.commits.max_seconds for lag in report.lag.values()):.1f}",
         "exact" if report.verdict.is_passed else "FAILED",

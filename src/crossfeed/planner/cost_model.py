@@ -23,7 +23,7 @@ _STORED_TEXT_SIZE = 24
 _KEYS_PER_QUERY = 10_000
 _MIN_PARTIAL_ROW_COUNT = 50_000
 """A smaller table costs less to scan than a few minutes of lookups do."""
-_MAX_PARTIAL_COST_SHARE = 0.5
+_MAX_PARTIAL_COST_SHARE = 0.8
 """Estimates err and lookups go on, so a partial mirror must promise to cost at most this share of a scan."""
 _MAX_LOAD_SHARE = 0.5
 """The share of the view's time, and of the source's query budget, that lookups may use."""
@@ -195,7 +195,7 @@ class CostModel:
                 self.estimate_load("mirror").source_byte_count - self.estimate_load(best).source_byte_count
             )
             return f"{obstacle}; otherwise the {best} path would save about {saving:,} bytes"
-        return "no other path is expected to save half of a scan"
+        return "no other path is expected to save a fifth of a scan"
 
     def _find_reason_to_scan(self, observed: Observation, wider: AccessPath) -> str | None:
         if observed.is_scanning:

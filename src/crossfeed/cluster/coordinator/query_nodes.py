@@ -14,8 +14,6 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
-from msgspec.structs import replace
-
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import QueryNodeReport, ShardAssignment, ViewReport

@@ -116,7 +116,7 @@ class Replica:
         mirrors = {
             name: MirrorActivity(
                 delta.inserted.num_rows,
-                delta.inserted.get_total_buffer_size(),
+                delta.inserted.nbytes,
                 delta.deleted.num_rows,
                 result.lookups[name] + lookups.totals[name] if name in result.lookups else None,
                 lookups.next_page_tokens[name],
