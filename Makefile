@@ -1,6 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALL_STAMP := .venv/.installed
+DEMO_STAMP := .venv/.demo-installed
 
 # A test starts several server and pipeline processes, so each pytest worker gets about 3 cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) // 3))")
@@ -12,7 +13,7 @@ install: $(INSTALL_STAMP)
 test: install
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder -ra --durations 15
 
-demo: install
+demo: $(DEMO_STAMP)
 	$(BIN)/crossfeed demo
 
 lint: install
@@ -31,4 +32,8 @@ $(BIN)/pip:
 
 $(INSTALL_STAMP): pyproject.toml | $(BIN)/pip
 	$(BIN)/python -m pip install --quiet --editable '.[dev]'
+	@touch $@ $(DEMO_STAMP)
+
+$(DEMO_STAMP): pyproject.toml | $(BIN)/pip
+	$(BIN)/python -m pip install --quiet --editable .
 	@touch $@
