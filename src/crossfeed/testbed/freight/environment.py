@@ -162,7 +162,7 @@ class FreightEnvironment:
                 settings[source] = {"storage_options": options} | settings[source]
             else:
                 urls[source] = list(map(Proxy.rewrite_url, proxies, urls[source]))
-        storage = f"[storage]\nurl = {_format_toml(str(self.storage_directory))}\n"
+        storage = f"[storage]\nurl = {format_toml(str(self.storage_directory))}\n"
         text = f"{storage}\n{format_sources_and_views(urls, self.views, settings)}\n{extra_toml}"
         self.config_path.write_text(text, encoding="utf-8")
 
@@ -249,11 +249,11 @@ def format_sources_and_views(
             **(settings or {}).get(name, {}),
         }
         sections[name] = "\n".join(
-            f"{key} = {_format_toml(value)}" for key, value in values.items() if value is not None
+            f"{key} = {format_toml(value)}" for key, value in values.items() if value is not None
         )
     text = _CONFIG_TEMPLATE.format_map(sections)
     for name, sql in views.items():
-        text += f"\n[views.{_format_toml(name)}]\nsql = {_format_toml(sql)}\n"
+        text += f"\n[views.{format_toml(name)}]\nsql = {format_toml(sql)}\n"
     return text
 
 
@@ -269,8 +269,8 @@ def build_server(source: str, directory: Path, size: FreightSize, shard_count: i
     return ValkeyServer(directory)
 
 
-def _format_toml(value: object) -> str:
+def format_toml(value: object) -> str:
     """Format an inline table, or a scalar or list, whose JSON form is also valid TOML."""
     if isinstance(value, Mapping):
-        return "{" + ", ".join(f"{key} = {_format_toml(child)}" for key, child in value.items()) + "}"
+        return "{" + ", ".join(f"{key} = {format_toml(child)}" for key, child in value.items()) + "}"
     return json.dumps(value, ensure_ascii=False)

@@ -1,0 +1,257 @@
+"""Measures the capture process of one PostgreSQL table: its rate, its CPU time and its traffic.
+
+`live` runs a whole pipeline, idle and then at a fixed rate, and checks the view against the table.
+`saturated` runs capture alone, on a backfill and on a backlog, beside pg_recvlogical on the same backlog.
+
+    python benchmarks/capture.py --help
+"""
+
+import json
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+import psycopg
+import typer
+
+from crossfeed.cluster.catalog import store_catalog
+from crossfeed.config.loader import load_config
+from crossfeed.sources.postgres.transactions import parse_lsn
+from crossfeed.storage.owned_record import read_record
+from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.records import CaptureRecord, ShardId
+from crossfeed.testbed.freight.environment import format_toml
+from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.testbed.proxy import Proxy
+from crossfeed.testbed.servers import EtcdCluster, MinioServer, PostgresServer, get_executable
+from crossfeed.testbed.servers.process import GuardedProcess
+
+_ORDER_COLUMNS = """(random() ^ 3 * 1e6)::int8 AS customer_id, 'shipped' AS status,
+    (random() * 1e4)::numeric(12,2) AS amount, 'EUR' AS currency, round(random() * 5e5) / 1e3 AS weight_kg,
+    (random() * 200)::int AS item_count, random() < 0.5 AS is_express, to_timestamp(n / 10.0) AS created_at,
+    current_date + (random() * 999)::int AS due_date, left(md5(n::text), 16) AS reference,
+    repeat(md5(n::text), 2) AS note"""
+_WIDE_COLUMNS = ", ".join(
+    f"(random() * 1e6)::int AS count{i}, random() AS ratio{i}, left(md5(random()::text), 12) AS label{i}, "
+    f"(random() * 1e4)::numeric(12,2) AS price{i}"
+    for i in range(10)
+)
+
+
+@dataclass(frozen=True)
+class Workload:
+    """`key` is an expression of the row's number. The view selects `outputs`."""
+
+    key: str = "({})::int8"
+    columns: str = _ORDER_COLUMNS
+    outputs: str = "id, customer_id, status, amount, created_at, due_date"
+    transaction_row_count: int = 100
+
+
+WORKLOADS = {
+    "orders": Workload(),
+    "one-row": Workload(transaction_row_count=1),
+    "wide": Workload(columns=f"{_ORDER_COLUMNS}, {_WIDE_COLUMNS}", outputs="*"),
+    "text-key": Workload(key="md5(({})::text)"),
+    "uuid-key": Workload(key="md5(({})::text)::uuid"),
+}
+
+
+class Setup:
+    """With `latency`, storage is MinIO and etcd, whose replies are that many seconds late."""
+
+    def __init__(self, stack: ExitStack, workload: Workload, row_count: int, latency: float | None) -> None:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="crossfeed-")))
+        settings = {"fsync": "off", "full_page_writes": "off", "shared_buffers": "2GB", "autovacuum": "off"}
+        self.server = stack.enter_context(PostgresServer(directory / "postgres", settings))
+        self.database = stack.enter_context(psycopg.connect(self.server.url, autocommit=True))
+        self.database.execute(
+            f"CREATE TABLE orders AS SELECT {workload.key.format('n')} AS id, {workload.columns} "
+            f"FROM generate_series(1, {row_count}) AS n; ALTER TABLE orders ADD PRIMARY KEY (id)"
+        )
+        self.database.execute("VACUUM ANALYZE orders")
+        self.peer_names = {self.server.port: "source"}
+        config: dict = {
+            "storage": {"url": str(directory / "data")},
+            "sources": {"erp": {"type": "postgres", "urls": [self.server.url]}},
+            "views": {"v": {"sql": f"SELECT {workload.outputs} FROM erp.orders"}},
+        }
+        if latency is not None:
+            minio = stack.enter_context(MinioServer(directory / "minio"))
+            [etcd] = stack.enter_context(EtcdCluster(directory / "etcd")).members
+            objects, metadata = (stack.enter_context(Proxy(server.port)) for server in (minio, etcd))
+            objects.set_delay(latency)
+            metadata.set_delay(latency)
+            self.peer_names |= {objects.port: "objects", metadata.port: "metadata"}
+            options = minio.options | {"endpoint": objects.rewrite_url(minio.endpoint)}
+            config["storage"] = {"url": minio.url, "options": options}
+            config["metadata"] = {"urls": [metadata.rewrite_url(etcd.url)]}
+        self.config_path = directory / "crossfeed.toml"
+        self.config_path.write_text(
+            "".join(f"{name} = {format_toml(value)}\n" for name, value in config.items())
+        )
+        self._size = workload.transaction_row_count
+        self._script_path = directory / "update.sql"
+        # Each of four clients has its own keys, so they do not deadlock.
+        key = workload.key.format(f"1 + :client_id + 4 * floor(random() * {row_count // 4})")
+        self._script_path.write_text(
+            "UPDATE orders SET amount = random() * 1e4, status = ('{new,paid,packed}'::text[])[1 + random() * 2] "
+            f"WHERE id = ANY(ARRAY(SELECT {key} FROM generate_series(1, {self._size})))"
+        )
+
+    def write_changes(self, change_count: int, rate: int = 0) -> None:
+        options = ["-n", "-c4", "-j4", "-Mprepared", f"-t{change_count // self._size // 4}"]
+        options += [f"-R{rate / self._size}"] if rate else []
+        command = [get_executable("pgbench"), *options, "-f", self._script_path, self.server.url]
+        subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
+
+    def count_bytes(self, pid: int) -> Counter[str]:
+        """Return the TCP payload of the open connections of `pid`, by peer and direction."""
+        counts: Counter[str] = Counter()
+        for line in subprocess.check_output(["ss", "-tinpOH"], text=True).splitlines():
+            if f"pid={pid}," in line:
+                peer = self.peer_names.get(int(line.split()[4].rpartition(":")[2]), "coordinator")
+                for direction, count in re.findall(r"bytes_(sent|received):(\d+)", line):
+                    counts[f"{peer}_{direction}"] += int(count)
+        return counts
+
+    @contextmanager
+    def run_capture(self) -> Iterator[psutil.Process]:
+        arguments = ["-m", "crossfeed", "node", "capture", str(self.config_path), "--source", "erp"]
+        process = GuardedProcess([sys.executable, *arguments], stderr=subprocess.DEVNULL)
+        try:
+            yield psutil.Process(process.child.pid)
+        finally:
+            process.kill()
+
+
+def _get_cpu_seconds(process: psutil.Process) -> float:
+    return sum(process.cpu_times()[:2])
+
+
+def _print_result(phase: str, **figures: float) -> None:
+    print(
+        json.dumps({"phase": phase} | {name: round(value, 2) for name, value in figures.items()}), flush=True
+    )
+
+
+def _time_progress(phase: str, process: psutil.Process, count: int, get_share: Callable[[], float]) -> None:
+    """Measure while `get_share` rises from 0 to 1. It is negative while the process starts."""
+    while (first_share := get_share()) < 0:
+        time.sleep(0.01)
+    started_at, cpu_seconds = time.monotonic(), _get_cpu_seconds(process)
+    while get_share() < 1:
+        time.sleep(0.01)
+    measured_count = max(count * (1 - first_share), 1)
+    _print_result(
+        phase,
+        per_second=round(measured_count / (time.monotonic() - started_at)),
+        cpu_microseconds=1e6 * (_get_cpu_seconds(process) - cpu_seconds) / measured_count,
+        memory_mb=process.memory_info().rss >> 20,
+    )
+
+
+app = typer.Typer(help=__doc__)
+
+
+@app.command("saturated")
+def measure_saturated(
+    workload: str = "orders",
+    rows: int = 1_000_000,
+    changes: int = 1_000_000,
+    repeats: int = 1,
+    latency: float | None = None,
+) -> None:
+    with ExitStack() as stack:
+        setup = Setup(stack, WORKLOADS[workload], rows, latency)
+        config = load_config(setup.config_path)
+        storage = open_storage(config)
+        store_catalog(config, storage)
+
+        def read_capture() -> CaptureRecord | None:
+            return read_record(storage.metadata, ShardId("erp", 0).key, CaptureRecord)
+
+        def get_loaded_share() -> float:
+            record = read_capture()
+            return record.backfills[0].row_count / rows if record and record.backfills else -1
+
+        def get_offset() -> int:
+            record = read_capture()
+            assert record and record.checkpoint
+            return record.checkpoint.position.offset
+
+        def measure_backlog() -> None:
+            setup.write_changes(changes)
+            [(slot, end_text, _)] = setup.database.execute(
+                "SELECT slot_name, pg_current_wal_flush_lsn()::text, "
+                "pg_copy_logical_replication_slot(slot_name, 'ceiling') FROM pg_replication_slots"
+            )
+            start, end = get_offset(), parse_lsn(end_text)
+            with setup.run_capture() as process:
+                _time_progress(
+                    "backlog", process, changes, lambda: (get_offset() - start) / (end - start) or -1
+                )
+            options = ["-oproto_version=1", f"-opublication_names={slot}", "-obinary=true", f"-E{end_text}"]
+            command = [str(get_executable("pg_recvlogical")), f"-d{setup.server.url}", "-Sceiling", "--start"]
+            with subprocess.Popen([*command, "-F0", "-f/dev/null", *options]) as receiver:
+                while psutil.Process(receiver.pid).io_counters().write_count < 1000:
+                    time.sleep(0.005)
+                started_at = time.monotonic()
+            _print_result("pg_recvlogical", per_second=round(changes / (time.monotonic() - started_at)))
+            time.sleep(0.2)
+            setup.database.execute("SELECT pg_drop_replication_slot('ceiling')")
+
+        with setup.run_capture() as process:
+            _time_progress("backfill", process, rows, get_loaded_share)
+        for _ in range(repeats):
+            measure_backlog()
+
+
+@app.command("live")
+def measure_live(
+    workload: str = "orders",
+    rows: int = 1_000_000,
+    rate: int = 40_000,
+    seconds: int = 10,
+    latency: float | None = None,
+) -> None:
+    with ExitStack() as stack:
+        setup = Setup(stack, WORKLOADS[workload], rows, latency)
+        pipeline = stack.enter_context(Pipeline(setup.config_path, 1))
+        pipeline.wait_until_served("v")
+        [process] = pipeline.get_role_processes()["capture"]
+        setup.write_changes(rate, rate)
+
+        @contextmanager
+        def measure_cost(phase: str, count: int) -> Iterator[None]:
+            byte_counts, cpu_seconds = setup.count_bytes(process.pid), _get_cpu_seconds(process)
+            started_at = time.monotonic()
+            yield
+            elapsed, cpu_seconds = time.monotonic() - started_at, _get_cpu_seconds(process) - cpu_seconds
+            traffic = sorted((setup.count_bytes(process.pid) - byte_counts).items())
+            figures = {name: byte_count / count for name, byte_count in traffic}
+            _print_result(phase, seconds=elapsed, cpu_microseconds=1e6 * cpu_seconds / count, **figures)
+
+        with measure_cost("live, per change", rate * seconds):
+            setup.write_changes(rate * seconds, rate)
+        [(end_text,)] = setup.database.execute("SELECT pg_current_wal_flush_lsn()::text")
+        pipeline.wait_until_served("v", {("erp", 0): parse_lsn(end_text)})
+        query = "SELECT count(*), sum(amount) FROM"
+        with pipeline.connect() as connection:
+            actual = connection.execute(f"{query} v").fetchall()
+        assert actual == setup.database.execute(f"{query} orders").fetchall()
+        time.sleep(3)
+        with measure_cost("idle, per second", seconds):
+            time.sleep(seconds)
+
+
+if __name__ == "__main__":
+    app()
