@@ -103,7 +103,8 @@ class Setup:
         # Each of four clients has its own keys, so they do not deadlock.
         key = workload.key.format(f"1 + :client_id + 4 * floor(random() * {row_count // 4})")
         self._script_path.write_text(
-            "UPDATE orders SET amount = random() * 1e4, status = ('{new,paid,packed}'::text[])[1 + random() * 2] "
+            "UPDATE orders SET amount = random() * 1e4, "
+            "status = ('{new,paid,packed}'::text[])[1 + random() * 2] "
             f"WHERE id = ANY(ARRAY(SELECT {key} FROM generate_series(1, {self._size})))"
         )
 

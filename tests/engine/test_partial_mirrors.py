@@ -2,9 +2,12 @@
 
 from random import Random
 
+import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
+from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.engine.partial_mirror import PartialAccess
 from crossfeed.engine.relation import Slice
 from crossfeed.model.access import AccessEstimate
@@ -12,6 +15,7 @@ from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
 from crossfeed.planner.access import add_reductions
 from crossfeed.planner.planner import plan_view
+from crossfeed.sources.log_filter import filter_changes
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.random_view import RandomView
 
@@ -23,6 +27,9 @@ class PartialView:
         plan, _ = add_reductions(
             self.view.plan, lambda _: AccessEstimate(100, TableProfile(selectivity=random.random()))
         )
+        if seed % 2:  # The sources filter their logs.
+            mirrors = (replace(m, table=replace(m.table, predicate=m.predicate)) for m in plan.mirrors)
+            plan = replace(plan, mirrors=tuple(mirrors))
         self.mirrors = {mirror.name: mirror for mirror in plan.mirrors}
         self.is_keyed = {m.name: bool(m.semijoin) and random.random() < 0.85 for m in plan.mirrors}
         self.cluster = self.view.create_cluster(plan)
@@ -41,6 +48,10 @@ class PartialView:
 
         accesses = {
             name: PartialAccess(is_keyed, **get_options(name)) for name, is_keyed in self.is_keyed.items()
+        }
+        changes = {
+            (name, shard): filter_changes(self.mirrors[name].table, part, np.zeros(len(part), np.bool_))
+            for (name, shard), part in changes.items()
         }
         self.cluster.run_step(changes, True, accesses, look_up)
 
@@ -89,6 +100,15 @@ def test_view_equals_query_from_scratch(seed):
         run_version()
         partial.cluster.commit()
         partial.view.assert_exact(partial.cluster)
+
+
+def test_partial_update_after_an_omitted_insert_is_left_to_a_lookup():
+    rows = pa.table({"id": [1, 1], "status": [None, "paid"], "note": [None, ""]})
+    operations = np.array([Operation.DELETE, Operation.UPSERT], np.uint8)
+    changes = Changes(rows, operations, {"note": np.array([False, True])})
+    for _ in range(2):
+        changes = collapse_changes(changes, ["id"], is_filtered=True)
+        assert changes.operations.tolist() == [Operation.MOVE]
 
 
 def test_only_uncovered_keys_are_looked_up():

@@ -15,13 +15,13 @@ _DELETE, _MOVE = int(Operation.DELETE), int(Operation.MOVE)
 
 @numba.njit(cache=True, nogil=True)
 def _trace_writes(
-    operations: np.ndarray, key_ids: np.ndarray, unchanged: np.ndarray, key_count: int
+    operations: np.ndarray, key_ids: np.ndarray, unchanged: np.ndarray, key_count: int, is_filtered: bool
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]:
     """Replay changes symbolically. `key_ids` has each row's key, followed by each row's old key if any.
 
     Returns, per key: an index into `key_ids` at which it occurs (-1 if no change touches it), whether it
-    ends deleted, the key whose stored row supplies its unchanged columns, and per column of `unchanged`
-    the row that wrote it last (-1 for none).
+    ends deleted, the key whose stored row supplies its unchanged columns (-1 if only the source has them),
+    and per column of `unchanged` the row that wrote it last (-1 for none).
     """
     occurrences = np.full(key_count, -1)
     is_deleted = np.zeros(key_count, np.bool_)
@@ -31,22 +31,28 @@ def _trace_writes(
         key = key_ids[row]
         old_index = len(operations) + row if operations[row] == _MOVE else row
         old_key = key_ids[old_index]
-        is_missing = False
+        is_partial = False
         for column in range(unchanged.shape[1]):
-            is_missing |= unchanged[row, column] and is_deleted[old_key]
+            is_partial |= unchanged[row, column]
             writers[key, column] = writers[old_key, column] if unchanged[row, column] else row
-        origins[key] = origins[old_key]
+        is_missing = is_partial and is_deleted[old_key]
+        origins[key] = origins[old_key] if is_partial else key
+        if is_filtered and (is_missing or (operations[row] == _MOVE and old_key == key)):
+            origins[key], is_missing = -1, False
         occurrences[old_key], is_deleted[old_key] = old_index, True
         occurrences[key], is_deleted[key] = row, is_missing or operations[row] == _DELETE
     return occurrences, is_deleted, origins, writers
 
 
-def collapse_changes(changes: Changes, primary_key: Sequence[str]) -> Changes:
+def collapse_changes(changes: Changes, primary_key: Sequence[str], is_filtered: bool = False) -> Changes:
     """Return the net effect of `changes`, with each key at most once.
 
     The result is not a sequence: every unchanged column refers to the table as it was before all of the
     changes. A `MOVE` remains only where those columns come from another key. It does not delete that
     key, which has a change of its own.
+
+    A partial update of a deleted row is dropped. If `is_filtered`, the log may have omitted that row's
+    values, so the update becomes a `MOVE` from its own key, which the caller must look up.
     """
     if len(changes) == 0:
         return changes
@@ -66,7 +72,9 @@ def collapse_changes(changes: Changes, primary_key: Sequence[str]) -> Changes:
     for index, name in enumerate(partial_names):
         unchanged[:, index] = changes.unchanged[name]
     operations = np.array(changes.operations, np.uint8)
-    occurrences, is_deleted, origins, writers = _trace_writes(operations, key_ids, unchanged, key_count)
+    occurrences, is_deleted, origins, writers = _trace_writes(
+        operations, key_ids, unchanged, key_count, is_filtered
+    )
 
     touched = np.flatnonzero(occurrences >= 0)
     is_deleted, writers = is_deleted[touched], writers[touched]
@@ -79,11 +87,13 @@ def collapse_changes(changes: Changes, primary_key: Sequence[str]) -> Changes:
         columns[name] if name in columns else changes.rows.column(name).take(last_rows)
         for name in changes.rows.column_names
     ]
-    is_move = is_unchanged.any(axis=1) & (origins[touched] != touched)
+    is_omitted = origins[touched] < 0
+    origins = np.where(is_omitted, touched, origins[touched])
+    is_move = (is_unchanged.any(axis=1) & (origins != touched)) | (is_omitted & ~is_deleted)
     return Changes(
         pa.table(arrays, schema=changes.rows.schema),
         np.select([is_deleted, is_move], [_DELETE, _MOVE], int(Operation.UPSERT)).astype(np.uint8),
         {name: is_unchanged[:, index] for index, name in enumerate(partial_names)},
-        keys.take(occurrences[origins[touched]]) if is_move.any() else None,
+        keys.take(occurrences[origins]) if is_move.any() else None,
         changes.truncate,
     )

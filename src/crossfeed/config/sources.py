@@ -41,8 +41,25 @@ class BaseSourceConfig(Section):
     max_log_delay: float = Field(default=900.0, gt=0)
 
 
+class PostgresTableConfig(Section):
+    """`columns` has the DECIMAL type of each `numeric` column whose values do not fit the default one."""
+
+    columns: dict[str, SqlType] = {}
+
+
 class PostgresConfig(BaseSourceConfig):
+    """A PostgreSQL source.
+
+    Attributes:
+        filter_publication: Has the server omit unused columns and, where it can, unneeded rows from the log.
+            That saves half or more of the bytes between the server and capture. It is off because it blocks
+            migrations of used columns, and makes writes fail after a change of the replica identity. Turn it
+            on if capture cannot run in the source's network (journal/postgres-log-filters.md).
+    """
+
     type: Literal["postgres"]
+    filter_publication: bool = False
+    tables: dict[str, PostgresTableConfig] = {}
 
 
 class MongoColumnConfig(Section):

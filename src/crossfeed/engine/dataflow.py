@@ -190,7 +190,7 @@ class Dataflow:
         table = self._resolvers[mirror_name].table
         if changes.rows.schema != table.arrow_schema:
             raise DataError(f"the columns of {table.label} have changed since the view was planned")
-        return collapse_changes(changes, table.primary_key)
+        return collapse_changes(changes, table.primary_key, is_filtered=bool(table.predicate))
 
     def _complete_moves(
         self, changes: Sequence[tuple[Channel, Changes]], step: Step

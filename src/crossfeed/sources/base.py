@@ -21,7 +21,8 @@ Predicates
 `TableSchema.predicate` is a permission, not a duty. Chunks and lookups may omit any row that fails it, and
 must return every row that passes it in DuckDB. The log may omit the insert of a row that fails it. It may
 omit other changes only to rows that fail it both before and afterwards, and must then report a row that
-begins to pass as a complete upsert, and one that ceases to as a delete.
+begins to pass as a complete upsert, and one that ceases to as a delete. Any write after which a row is
+known to fail may be reported as a delete. So a partial update can follow a delete, and its row does exist.
 
 Errors
 ------

@@ -5,7 +5,8 @@ import duckdb
 import pyarrow as pa
 import pytest
 
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import ConfigError, DataError
+from tests.sources.postgres.database import create_postgres_source
 
 # PostgreSQL type, DuckDB type, and values. A value is text that both parse, or a pair of texts.
 CASES = [
@@ -172,3 +173,22 @@ def test_unsupported_columns_are_reported_and_do_not_affect_the_others(database)
         database.execute("INSERT INTO samples VALUES (4, '(1,2)', 'postgres=r/postgres', '{{1}}')")
         replica.catch_up()
         assert replica.rows["samples"] == {(4,): {"id": 4, "stored": 8}}
+
+
+def test_declared_type_replaces_the_default_one_of_a_numeric_column(database):
+    database.execute("CREATE TABLE samples (id int PRIMARY KEY, ratio numeric)")
+    database.execute("INSERT INTO samples VALUES (1, 1 / 3.0)")
+    with pytest.raises(DataError, match=r'"ratio" = "DECIMAL\(38,28\)"'), database.replicate("samples"):
+        pass
+
+    def declare_columns(**columns):
+        database.source = create_postgres_source(database.url, tables={"samples": {"columns": columns}})
+
+    declare_columns(ratio="decimal(38, 28)")
+    with database.replicate("samples") as replica:
+        database.execute("INSERT INTO samples VALUES (2, 1 / 30000.0)")
+        database.assert_replicated(replica)
+    for columns in ({"ratio": "DOUBLE"}, {"id": "DECIMAL(9,0)"}, {"absent": "DECIMAL(9,0)"}):
+        declare_columns(**columns)
+        with pytest.raises(ConfigError, match="declare only numeric columns"):
+            database.describe("samples")

@@ -9,7 +9,7 @@ import msgspec
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.names import get_object_name, parse_table_name
 from crossfeed.sources.postgres.transactions import Snapshot
-from crossfeed.sources.postgres.types import CatalogType, ColumnType, resolve_type
+from crossfeed.sources.postgres.types import CatalogType, ColumnType, is_decimal_type, resolve_type
 
 # Columns that only some server versions have are read through to_jsonb.
 _CATALOG_QUERY = """
@@ -38,6 +38,7 @@ WITH RECURSIVE roots AS (
             'number', attnum, 'type_oid', atttypid::int8, 'type_modifier', atttypmod,
             'type_name', format_type(atttypid, atttypmod), 'dimension_count', attndims,
             'generated', attgenerated, 'xmin', a.xmin::text::int8, 'xmax', a.xmax::text::int8,
+            'declared_type', coalesce(%(declared)s::jsonb -> name ->> attname::text, ''),
             'default_oid', (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
         ) ORDER BY attnum), '{}') FROM attributes a WHERE attrelid = roots.oid),
         'relations', (SELECT json_agg(json_build_object(
@@ -72,6 +73,7 @@ WITH RECURSIVE roots AS (
     ) ORDER BY oid), '{}') FROM pg_type t WHERE oid = ANY(ARRAY(SELECT oid FROM type_oids))),
     'publication', (SELECT json_build_object(
         'xmin', p.xmin::text::int8, 'xmax', p.xmax::text::int8, 'is_owned', pg_has_role(pubowner, 'USAGE'),
+        'comment', coalesce(obj_description(p.oid, 'pg_publication'), ''),
         'has_required_options', pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
             AND NOT puballtables AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's'
     ) FROM pg_publication p WHERE pubname = %(publication)s)
@@ -82,7 +84,10 @@ FROM document
 
 
 class CatalogColumn(msgspec.Struct, frozen=True):
-    """A row of `pg_attribute`. `xmin` wrote the row, and `xmax` has tried to replace it."""
+    """A row of `pg_attribute`. `xmin` wrote the row, and `xmax` has tried to replace it.
+
+    `declared_type` is the column's type in the configuration, or empty.
+    """
 
     number: int
     type_oid: int
@@ -93,6 +98,7 @@ class CatalogColumn(msgspec.Struct, frozen=True):
     xmin: int
     xmax: int
     default_oid: int | None
+    declared_type: str
 
 
 class CatalogIndex(msgspec.Struct, frozen=True):
@@ -146,6 +152,15 @@ class CatalogPublication(msgspec.Struct, frozen=True):
     xmax: int
     is_owned: bool
     has_required_options: bool
+    comment: str
+
+
+class PublishedFilter(msgspec.Struct, frozen=True):
+    """What the publication selects of a table, which has been in it since its membership `first_oid`."""
+
+    first_oid: int
+    columns: tuple[str, ...] = ()
+    condition: str = "true"
 
 
 class CatalogTable(msgspec.Struct, frozen=True):
@@ -185,8 +200,22 @@ class Catalog(msgspec.Struct, frozen=True):
     types: dict[int, CatalogType] = {}
     publication: CatalogPublication | None = None
 
+    def get_filter(self, table_name: str) -> PublishedFilter:
+        """Return what `publication_filters` has recorded. `first_oid` is 0 if the table is not published."""
+        if not (self.publication and (membership := self.tables[table_name].membership)):
+            return PublishedFilter(0)
+        try:
+            return msgspec.json.decode(self.publication.comment, type=dict[int, PublishedFilter])[
+                membership.oid
+            ]
+        except (msgspec.DecodeError, KeyError):
+            return PublishedFilter(membership.oid)
+
     def resolve_column_type(self, column: CatalogColumn) -> ColumnType | None:
-        return resolve_type(column.type_oid, column.type_modifier, self.types)
+        resolved = resolve_type(column.type_oid, column.type_modifier, self.types)
+        if resolved and resolved.wire_format == "numeric" and is_decimal_type(column.declared_type):
+            return ColumnType(column.declared_type, "numeric")
+        return resolved
 
     def resolve_column_types(self, table_name: str) -> dict[str, ColumnType]:
         """Return the type of each supported column of a table."""
@@ -216,6 +245,9 @@ def fetch_catalog(
         "schemas": [schema for schema, _ in identifiers],
         "tables": [table for _, table in identifiers],
         "publication": get_object_name(connection.context),
+        "declared": msgspec.json.encode(
+            {name: table.columns for name, table in connection.context.config.tables.items()}
+        ).decode(),
         "digest": previous.digest if previous else b"",
     }
     [(snapshot_text, document)] = connection.query(_CATALOG_QUERY, parameters)

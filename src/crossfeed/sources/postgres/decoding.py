@@ -23,6 +23,10 @@ _HEX_DIGITS = np.frombuffer(bytes(range(256)).hex().encode(), np.uint16)
 _UUID_DIGIT_INDEXES = np.delete(np.arange(36), [8, 13, 18, 23])
 _ARRAY_HEADER_SIZE = 12
 _MALFORMED = "a value is not in the column type's binary format, so the type has changed"
+_DECIMAL_HINT = (
+    "Correct the value, or declare a type that holds it, of up to 38 digits. For example, under "
+    '[sources.{table.source}.tables."{table.name}"], set columns = {{ "{column}" = "DECIMAL(38,28)" }}.'
+)
 _thread_state = threading.local()
 
 
@@ -74,7 +78,10 @@ class RowDecoder:
             except _ValueOutOfRangeError as error:
                 raise DataError(
                     f"{self.label}: column {name!r} of table {self.table.name!r} cannot be read as "
-                    f"{column_type.sql_type}: {error}"
+                    f"{column_type.sql_type}: {error}",
+                    _DECIMAL_HINT.format(table=self.table, column=name)
+                    if column_type.wire_format == "numeric"
+                    else None,
                 ) from None
         return pa.table(arrays)
 

@@ -9,6 +9,7 @@ from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.names import get_object_name, parse_table_name, quote_table_name
 from crossfeed.sources.postgres.publication import build_publication_statement
+from crossfeed.sources.postgres.publication_filters import FILTERS_VERSION
 from crossfeed.sources.postgres.tables import check_table, get_unsupported_reason
 
 # Amazon RDS grants replication through a role instead of the role attribute.
@@ -39,6 +40,16 @@ def check_prerequisites(connection: Connection, catalog: Catalog, tables: Sequen
             ConfigError(
                 f"{label}: publication {name} has options that omit changes or hide partitions",
                 f"Run: DROP PUBLICATION {name}; {statement};",
+            )
+        )
+    is_foreign = catalog.publication and not catalog.publication.is_owned
+    if connection.context.config.filter_publication and (
+        is_foreign or connection.info.server_version < FILTERS_VERSION
+    ):
+        problems.add(
+            ConfigError(
+                f"{label}: filter_publication needs PostgreSQL 15 or later, and ownership of {name}",
+                "Remove filter_publication from the source, or let Crossfeed manage the publication.",
             )
         )
     usable_tables = []
@@ -95,7 +106,8 @@ def _check_columns(connection: Connection, catalog: Catalog, table: TableSchema)
             raise ConfigError(
                 f"{prefix} has {column.name!r} as {column_type.sql_type}, not {column.type}", hint
             )
-    if catalog_table.membership and catalog_table.membership.is_filtered:
+    membership = catalog_table.membership
+    if membership and membership.is_filtered and catalog.get_filter(table.name).first_oid == membership.oid:
         name, quoted_table = get_object_name(connection.context), quote_table_name(table.name)
         raise ConfigError(
             f"{prefix} is published with a row filter or a column list",

@@ -3,7 +3,7 @@
 from crossfeed.model.schema import TableProfile, TableSchema
 from crossfeed.model.types import get_arrow_type, quote_identifier
 from crossfeed.sources.postgres.backfill import fetch_size, format_sample
-from crossfeed.sources.postgres.catalog import fetch_catalog
+from crossfeed.sources.postgres.catalog import Catalog, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.key_arrays import is_key_type
 from crossfeed.sources.postgres.predicates import format_predicate
@@ -51,13 +51,7 @@ def profile_table(connection: Connection, table: TableSchema) -> TableProfile:
     return TableProfile(
         row_size=_ROW_HEADER_SIZE + _FIELD_HEADER_SIZE * len(types) + (value_size or 8 * len(types)),
         selectivity=passing_count / row_count if row_count else 1.0,
-        has_partial_updates=any(
-            can_be_out_of_line(
-                column_type, find_base_type(catalog_table.columns[name].type_oid, catalog.types)
-            )
-            for name, column_type in types.items()
-            if name not in table.primary_key
-        ),
+        has_partial_updates=has_partial_updates(catalog, table),
         history_seconds=min([connection.context.config.max_log_delay, *age_limits]) if can_send_keys else 0.0,
         indexed_columns=frozenset(
             name
@@ -67,7 +61,16 @@ def profile_table(connection: Connection, table: TableSchema) -> TableProfile:
     )
 
 
-def can_be_out_of_line(column_type: ColumnType, base_type: CatalogType) -> bool:
+def has_partial_updates(catalog: Catalog, table: TableSchema) -> bool:
+    columns = catalog.tables[table.name].columns
+    return any(
+        _can_be_out_of_line(column_type, find_base_type(columns[name].type_oid, catalog.types))
+        for name, column_type in catalog.resolve_column_types(table.name).items()
+        if name in table.arrow_schema.names and name not in table.primary_key
+    )
+
+
+def _can_be_out_of_line(column_type: ColumnType, base_type: CatalogType) -> bool:
     """Return whether the log can omit an unchanged value of the type.
 
     A length limit, a storage mode or a replica identity is no guarantee, since it can change without a gap.

@@ -1,6 +1,5 @@
 """The publication, which selects the tables whose changes the server sends.
 
-It has no column lists or row filters, because those can fail the application's writes and migrations.
 Partitions are published as themselves, because a publication through the root omits their truncation.
 """
 

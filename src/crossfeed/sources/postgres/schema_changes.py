@@ -117,11 +117,13 @@ class SchemaMonitor:
         return None if recent_xids and connection.query(_UNFINISHED_QUERY, [recent_xids]) else snapshot
 
     def check_column_order(
-        self, connection: Connection, relation: Relation, column_names: Collection[str]
+        self, connection: Connection, table_name: str, relation: Relation, column_names: Collection[str]
     ) -> None:
         """Detect that the log has another column under a name, which has been given back since."""
         has_generated_columns = connection.info.server_version >= GENERATED_COLUMNS_VERSION
         current = connection.query(_PUBLISHED_COLUMNS_QUERY, [relation.oid, has_generated_columns])
+        if listed := self.schema.catalog.get_filter(table_name).columns:
+            current = [(name,) for (name,) in current if name in listed]
         for index, column in enumerate(relation.columns):
             if column.name in column_names and current[index : index + 1] != [(column.name,)]:
                 raise LogGapError(
@@ -207,8 +209,9 @@ def _find_harmful_changes(
         return
     if not (old.publication and new.publication and old.publication.xmin == new.publication.xmin):
         yield "its publication was dropped or altered"
-    if not (
-        old_table.membership and new_table.membership and old_table.membership.oid == new_table.membership.oid
+    if (
+        not new_table.membership
+        or old.get_filter(table_name).first_oid != new.get_filter(table_name).first_oid
     ):
         yield "it was removed from its publication"
     new_relations = {relation.oid: relation for relation in new_table.relations}

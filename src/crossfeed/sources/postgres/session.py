@@ -20,6 +20,7 @@ from crossfeed.sources.base import (
     SourceSession,
     StateUpdate,
 )
+from crossfeed.sources.log_filter import filter_changes
 from crossfeed.sources.postgres import backfill, slot
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
@@ -27,9 +28,10 @@ from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits, SnapshotKeeper
 from crossfeed.sources.postgres.lookups import Lookups
 from crossfeed.sources.postgres.moved_rows import Key, MovedRows
-from crossfeed.sources.postgres.pgoutput import BEGIN, Messages
+from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, Messages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import is_published, update_publication
+from crossfeed.sources.postgres.publication_filters import update_filters
 from crossfeed.sources.postgres.replication import MAX_BATCH_BYTES, ReplicationStream, connect_replication
 from crossfeed.sources.postgres.schema_changes import CapturedSchema, SchemaMonitor
 from crossfeed.sources.postgres.table_log import IndexedMessages, TableLog
@@ -112,8 +114,7 @@ class PostgresSession(SourceSession):
             if snapshot is None:
                 time.sleep(duration if buffer.byte_count >= MAX_BATCH_BYTES else 0)
                 return LogBatch({}, self._checkpoint)
-            logged = self._decode_changes(messages.get_prefix(count), snapshot)
-            changes = {name: item.changes for name, item in logged.items()}
+            changes, logged = self._decode_changes(messages.get_prefix(count), snapshot)
             buffer.discard(count)
             self._is_in_transaction = boundary is None
             self._lsn = max(self._lsn, lsn)
@@ -178,17 +179,18 @@ class PostgresSession(SourceSession):
         state = SessionState(_FORMAT_VERSION, CapturedSchema(), {})
         if self._stored_state:
             state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
-        stored_columns = state.schema.columns
+        stored_columns, stored_oids = state.schema.columns, _list_membership_oids(state.schema)
         replication = (
             self._resume_slot(connection, state)
             if request.checkpoint
             else self._create_slot(connection, state)
         )
         self._first_checkpoint_lsn = self._lsn
-        if state.schema.columns != stored_columns:
+        new_names = {name for name, _ in _list_membership_oids(state.schema) - stored_oids}
+        if new_names or state.schema.columns != stored_columns:
             # The log lacks what open transactions wrote before their table was published, and older tuples
             # may lack a new column. So the first checkpoint must come after both.
-            new_tables = [state.schema.catalog.tables[t.name] for t in tables if t.name not in stored_columns]
+            new_tables = [state.schema.catalog.tables[name] for name in new_names]
             wait_for_writers(connection, [leaf.oid for table in new_tables for leaf in table.leaves])
             self._first_checkpoint_lsn = fetch_head_lsn(connection)
         self._are_tables_changing = state.schema.columns.keys() != stored_columns.keys()
@@ -235,6 +237,7 @@ class PostgresSession(SourceSession):
 
     def _publish_tables(self, connection: Connection) -> None:
         update_publication(connection, self._monitor.schema.catalog, self._request.tables)
+        update_filters(connection, self._request.tables)
         self._monitor.capture_all_columns(connection)
 
     def _create_table_log(self, table: TableSchema, stored_columns: dict[str, list[str]]) -> TableLog:
@@ -242,7 +245,10 @@ class PostgresSession(SourceSession):
         new_columns = {column.name for column in table.columns} - set(stored_columns.get(table.name, ()))
         return TableLog(RowDecoder(self._context.label, table, column_types), new_columns)
 
-    def _decode_changes(self, messages: Messages, snapshot: Snapshot) -> dict[str, LoggedChanges]:
+    def _decode_changes(
+        self, messages: Messages, snapshot: Snapshot
+    ) -> tuple[dict[str, Changes], dict[str, LoggedChanges]]:
+        """Return by table the changes that views need, and all changes."""
         xids = snapshot.widen_xids(messages.read_xids())
         candidates = np.concatenate([np.array(self._invisible_xids, np.int64), xids])
         self._invisible_xids = candidates[~snapshot.is_visible(candidates)].tolist()
@@ -252,7 +258,7 @@ class PostgresSession(SourceSession):
         indexed, schema = IndexedMessages.build(messages), self._monitor.schema
         self._check_relations(indexed)
         self._check_altered_tables(indexed)
-        changes, transaction_indexes = {}, np.cumsum(messages.kinds == BEGIN)
+        changes, logged, transaction_indexes = {}, {}, np.cumsum(messages.kinds == BEGIN)
         for name, table_log in self._table_logs.items():
             leaf_oids = {leaf.oid for leaf in schema.catalog.tables[name].leaves}
             wire_changes = table_log.extract_changes(
@@ -265,9 +271,13 @@ class PostgresSession(SourceSession):
                 moved_rows.track_changes(wire_changes, change_xids)
             if wire_changes.truncate:
                 change_xids = np.append(change_xids, xids[transaction_indexes[wire_changes.truncation_index]])
-            changes[name] = LoggedChanges(wire_changes.decode(table_log.decoder), change_xids)
+            logged[name] = LoggedChanges(wire_changes.decode(table_log.decoder), change_xids)
             table_log.check_enum_labels(wire_changes, schema.catalog)
-        return changes
+            is_insert = messages.kinds[wire_changes.message_indexes] == INSERT
+            needed = filter_changes(table_log.decoder.table, logged[name].changes, is_insert)
+            if len(needed) or needed.truncate:
+                changes[name] = needed
+        return changes, logged
 
     def _check_relations(self, indexed: IndexedMessages) -> None:
         """Detect a partition that was added and removed between two readings of the catalog."""
@@ -288,7 +298,7 @@ class PostgresSession(SourceSession):
             for _, relation in indexed.relations:
                 if relation.oid in leaf_oids:
                     with self._pool.acquire_reserved() as connection:
-                        self._monitor.check_column_order(connection, relation, column_names)
+                        self._monitor.check_column_order(connection, name, relation, column_names)
 
     def _is_published(self, oid: int) -> bool:
         with self._pool.acquire_reserved() as connection:
@@ -313,6 +323,12 @@ class PostgresSession(SourceSession):
         state_update = None if state == self._stored_state else StateUpdate(state, is_snapshot=True)
         self._stored_state = state
         return LogBatch(changes, self._checkpoint, state_update)
+
+
+def _list_membership_oids(schema: CapturedSchema) -> set[tuple[str, int]]:
+    """Return each captured table's row in the publication, which a change of its filter replaces."""
+    memberships = {name: schema.catalog.tables[name].membership for name in schema.columns}
+    return {(name, membership.oid if membership else 0) for name, membership in memberships.items()}
 
 
 def _decode_token(checkpoint: Checkpoint) -> ResumeToken:

@@ -68,7 +68,9 @@ class SnapshotReader:
         # A partition that was attached after the snapshot may have had rows in it.
         is_partitioned = catalog.tables[table.name].root.kind == "p"
         self._scope = f"tableoid IN ({', '.join(map(str, oids))})" if is_partitioned else "true"
-        self._predicate = format_predicate(connection, table, self._decoder.column_types)
+        predicate = format_predicate(connection, table, self._decoder.column_types)
+        # The log has no changes to the rows that the publication omits, so those cannot be made exact.
+        self._predicate = f"{predicate} AND {catalog.get_filter(table.name).condition}"
 
     def fetch_rows(self, keys: pa.Table, is_filtered: bool = False) -> pa.Table:
         """Return at least the rows that have one of `keys` and, if `is_filtered`, pass the predicate."""

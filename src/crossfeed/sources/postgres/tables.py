@@ -91,6 +91,14 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
                 f"{prefix} has the key column {column_name!r}, which cannot be read: {reason}",
                 "Set REPLICA IDENTITY USING INDEX to a unique index on other NOT NULL columns.",
             )
+    declared = connection.context.config.tables.get(name)
+    for column_name, sql_type in declared.columns.items() if declared else ():
+        column_type = catalog.resolve_column_types(name).get(column_name)
+        if column_type is None or column_type.sql_type != sql_type:
+            raise ConfigError(
+                f"{prefix} has no column {column_name!r} that can be read as {sql_type}",
+                f"Under tables.{name}.columns, declare only numeric columns, as DECIMAL(precision, scale).",
+            )
     _check_replica_identity(prefix, table)
     return table
 

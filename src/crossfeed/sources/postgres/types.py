@@ -100,6 +100,10 @@ def resolve_type(oid: int, modifier: int, types: Mapping[int, CatalogType]) -> C
     return ColumnType(normalize_type(f"{element.sql_type}[]"), "array", element)
 
 
+def is_decimal_type(sql_type: str) -> bool:
+    return sql_type.startswith("DECIMAL(") and sql_type.endswith(")")
+
+
 def find_base_type(oid: int, types: Mapping[int, CatalogType]) -> CatalogType:
     """Return the type `oid`, or the type on which that domain is based."""
     return find_base_type(types[oid].base_oid, types) if types[oid].kind == "d" else types[oid]

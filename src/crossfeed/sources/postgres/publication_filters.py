@@ -1,0 +1,104 @@
+"""Column lists and row filters in the publication, for `filter_publication = true`.
+
+PostgreSQL accepts any of them, and then fails each UPDATE and DELETE unless the list includes the replica
+identity and the filter uses only that identity. So only those that satisfy this today are made.
+
+Replacing one gives the table a new row in the publication, as does removing the table and adding it later,
+which loses changes. To tell the two apart, the same transaction records the replacement in the publication's
+comment.
+"""
+
+import logging
+from collections.abc import Sequence
+
+import msgspec
+import psycopg
+from msgspec.structs import replace
+from psycopg import sql
+
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.postgres.catalog import Catalog, PublishedFilter, fetch_catalog
+from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.names import get_object_name, quote_table_name
+from crossfeed.sources.postgres.predicates import format_predicate
+from crossfeed.sources.postgres.profile import has_partial_updates
+from crossfeed.sources.warehouse import join_identifiers
+
+FILTERS_VERSION = 150000
+"""The first server version that has column lists and row filters."""
+
+_FIRST_USER_OID = 16384
+_MEMBERSHIP_QUERY = """
+SELECT r.oid::int8 FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
+WHERE pubname = %s AND prrelid = %s
+"""
+_logger = logging.getLogger(__name__)
+
+
+def update_filters(connection: Connection, tables: Sequence[TableSchema]) -> None:
+    """Give each of the published `tables` the filter that the configuration asks for, or none."""
+    catalog = fetch_catalog(connection, [table.name for table in tables]).catalog
+    membership_oids = {name: item.membership.oid for name, item in catalog.tables.items() if item.membership}
+    filters = {oid: catalog.get_filter(name) for name, oid in membership_oids.items()}
+    for table in tables:
+        if table.name not in membership_oids:
+            continue
+        current = filters.pop(oid := membership_oids[table.name])
+        chosen = PublishedFilter(current.first_oid)
+        if connection.context.config.filter_publication:
+            chosen = _choose_filter(connection, catalog, table, chosen)
+        if chosen != current:
+            try:
+                oid = _replace_filter(connection, catalog, table, chosen, filters)
+            except psycopg.errors.FeatureNotSupported as error:  # A user-defined collation, for example.
+                _logger.warning("%s has no row filter: %s", table.label, error.diag.message_detail)
+                connection.query("ROLLBACK")
+                chosen = replace(chosen, condition="true")
+                if chosen != current:
+                    oid = _replace_filter(connection, catalog, table, chosen, filters)
+        filters[oid] = chosen
+
+
+def _choose_filter(
+    connection: Connection, catalog: Catalog, table: TableSchema, unfiltered: PublishedFilter
+) -> PublishedFilter:
+    catalog_table = catalog.tables[table.name]
+    root, columns = catalog_table.root, catalog_table.columns
+    if root.kind == "p" or any(column.generated for column in columns.values()):
+        return unfiltered
+    is_full = root.replica_identity == "f"
+    identity = set(columns if is_full else root.identity_key)
+    listed = identity | set(table.arrow_schema.names)
+    # A row that begins to pass is sent as an insert, which lacks its unchanged values unless they are logged.
+    can_filter_rows = is_full or not has_partial_updates(catalog, table)
+    types = {
+        name: column_type
+        for name, column_type in catalog.resolve_column_types(table.name).items()
+        if can_filter_rows and name in identity and columns[name].type_oid < _FIRST_USER_OID
+    }
+    return replace(
+        unfiltered,
+        columns=() if listed == set(columns) else tuple(sorted(listed)),
+        condition=format_predicate(connection, table, types),
+    )
+
+
+def _replace_filter(
+    connection: Connection,
+    catalog: Catalog,
+    table: TableSchema,
+    new: PublishedFilter,
+    other_filters: dict[int, PublishedFilter],
+) -> int:
+    """Return the OID of the table's new row in the publication."""
+    name, quoted_table = get_object_name(connection.context), quote_table_name(table.name)
+    column_list = f"({join_identifiers(new.columns)})" if new.columns else ""
+    row_filter = f"WHERE ({new.condition})" if new.condition != "true" else ""
+    connection.query(
+        f"BEGIN; ALTER PUBLICATION {name} DROP TABLE ONLY {quoted_table}; "
+        f"ALTER PUBLICATION {name} ADD TABLE ONLY {quoted_table} {column_list} {row_filter}"
+    )
+    [(oid,)] = connection.query(_MEMBERSHIP_QUERY, [name, catalog.tables[table.name].root.oid])
+    comment = sql.Literal(msgspec.json.encode(other_filters | {oid: new}).decode())
+    connection.query(f"COMMENT ON PUBLICATION {name} IS {comment.as_string(connection)}; COMMIT")
+    return oid
