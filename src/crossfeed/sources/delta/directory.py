@@ -2,6 +2,7 @@
 
 import io
 import re
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cached_property
@@ -147,11 +148,13 @@ class StoredFile(io.RawIOBase):
         self._directory = directory
         self._position = 0
         self._tail = b""
+        self._lock = threading.Lock()  # deltalake's file claims to be closed while another thread reads.
 
     def fetch_range(self, offset: int, byte_count: int) -> bytes:
         """Read from the store. Thread-safe."""
         byte_count = min(byte_count, self.size - offset)
-        data = self._directory.send_request(lambda: self._file.read_at(byte_count, offset))
+        with self._lock:
+            data = self._directory.send_request(lambda: self._file.read_at(byte_count, offset))
         self._directory.context.record_bytes(len(data))
         return data
 

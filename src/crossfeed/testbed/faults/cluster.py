@@ -46,7 +46,7 @@ class LocalCluster:
     With a `packet_filter`, MinIO has four nodes and every host can be partitioned. Without, it has one.
 
     Attributes:
-        nodes: By group: `coordinator`, `worker`, `compactor`, `gateway`, `query` if any, and `capture-SOURCE`.
+        nodes: By group: `coordinator`, `worker`, `compactor`, `gateway`, `query` and `capture-SOURCE`.
     """
 
     def __init__(
