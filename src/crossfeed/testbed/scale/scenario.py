@@ -13,10 +13,12 @@ import msgspec
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
+from crossfeed.testbed.limits import QueryLimits
 from crossfeed.testbed.load.generator import LoadRates
 
+SourceRole = Literal["erp", "tms", "crm", "warehouse"]
 NodeRole = Literal["coordinator", "capture", "worker", "compactor", "query", "gateway"]
-Role = Literal["director", "analysts", "etcd", "bucket", "erp", "tms", "crm", "warehouse", NodeRole]
+Role = Literal["director", "analysts", "etcd", "bucket", SourceRole, NodeRole]
 Count = Annotated[int, msgspec.Meta(ge=1)]
 
 SOURCE_TABLES = {table.source: table for table in TABLES.values()}
@@ -64,6 +66,7 @@ class Scenario(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         groups: Without the role `capture`, each source shard's host runs its capture.
         sample_count: How many versions are checked under load. The last version is always checked.
         start_delay_seconds: The time that hosts get to start their writers, once the view is served.
+        limits: By source, query limits in place of the defaults.
         settings: Further keys of the pipeline's configuration, by section.
     """
 
@@ -79,6 +82,7 @@ class Scenario(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     start_delay_seconds: float = 10.0
     seed: int = 1
     view_sql: str = _VIEW_SQL
+    limits: dict[SourceRole, QueryLimits] = {}
     settings: dict[str, dict[str, int | float | str]] = {}
 
 

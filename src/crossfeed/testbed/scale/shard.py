@@ -121,7 +121,7 @@ class SourceShardRunner:
             if member.number == 0:
                 load_address = member.address._replace(port=member.address.port + LOAD_PORT_OFFSET)
                 bucket = MinioServer(self._directory)
-                self._start_server(bucket, WAREHOUSE_LIMITS)
+                self._start_server(bucket)
                 context.resources.enter_context(Proxy(bucket.port, _get_bind_address(load_address)))
                 context.publish_value(member, "started", True)
             context.fetch_value(self._members[member.role][0], "started", bool)
@@ -129,21 +129,22 @@ class SourceShardRunner:
             return get_source_url(member)
         cache_divisor = _CACHE_DIVISOR * len(self._members[member.role])
         server = build_server(member.role, self._directory, self._scenario.size, cache_divisor)
-        self._start_server(server, DEFAULT_LIMITS[member.role])
+        self._start_server(server)
         if member.role != "erp":
             return server.url
         with psycopg.connect(server.url, autocommit=True) as connection:
             connection.execute("CREATE DATABASE erp")
         return f"{server.url.rpartition('/')[0]}/erp"
 
-    def _start_server(self, server: Server, limits: QueryLimits) -> None:
+    def _start_server(self, server: Server) -> None:
         context, member = self._context, self._member
         context.resources.callback(server.discard)
         server.start()
         proxy = Proxy(
             server.port, _get_bind_address(member.address), PROXY_PROTOCOLS.get(member.role, "other")
         )
-        context.resources.enter_context(proxy).set_limits(limits)
+        limits = DEFAULT_LIMITS | {"warehouse": WAREHOUSE_LIMITS} | self._scenario.limits
+        context.resources.enter_context(proxy).set_limits(limits[member.role])
         context.usage.process_ids[member.name] = server.pid
         context.usage.counters[member.name] = lambda: {
             "egress bytes": proxy.get_byte_counts().from_server,
