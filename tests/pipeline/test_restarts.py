@@ -68,7 +68,7 @@ def test_compaction_and_garbage_collection_remove_old_objects(environment):
 
     with Pipeline(environment.config_path) as pipeline:
         log = SampleLog(environment, pipeline)
-        with environment.create_load(LoadRates(orders=1000, fanout_interval_seconds=1)):
+        with environment.create_load(LoadRates(orders=4000, fanout_interval_seconds=1)):
             log.read_new_versions("freight", 3)
             old_names = list_changing_objects()
             assert old_names

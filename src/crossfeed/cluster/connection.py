@@ -42,7 +42,7 @@ _DECODER = msgspec.msgpack.Decoder(_Envelope)
 
 
 class Connection:
-    """Both ends send heartbeats, and close the connection when the other has been silent for too long.
+    """Both ends send a frame every other interval or more, and close when the other is silent for too long.
 
     Requests have no timeout of their own: they fail when the connection closes. Closing also cancels
     the handlers that are running for it.
@@ -59,6 +59,7 @@ class Connection:
         self._request_ids = itertools.count(1)
         self._replies: dict[int, asyncio.Future[Message]] = {}
         self._silent_interval_count = 0
+        self._has_sent_recently = False
         self._tasks: set[asyncio.Task[None]] = set()
         self._start_task(self._read_frames())
         self._start_task(self._exchange_heartbeats())
@@ -105,12 +106,16 @@ class Connection:
         if not self._writer.is_closing():
             header = b"" if envelope is None else msgspec.msgpack.encode(envelope)
             prefix = _FRAME_PREFIX.pack(len(header), sum(buffer.size for buffer in payload))
+            self._has_sent_recently = True
             self._writer.write(b"".join([prefix, header, *payload]))
 
     async def _exchange_heartbeats(self) -> None:
         # Counting intervals instead of seconds keeps a stall of this process from looking like the peer's.
         while self._silent_interval_count * HEARTBEAT_INTERVAL < SILENCE_TIMEOUT:
-            self._send(None)
+            if self._has_sent_recently:
+                self._has_sent_recently = False
+            else:
+                self._send(None)
             await asyncio.sleep(HEARTBEAT_INTERVAL)
             self._silent_interval_count += 1
         _logger.warning("%s has been silent for %.0f s", self.peer_name, SILENCE_TIMEOUT)

@@ -1,6 +1,7 @@
 """The loop that produces the versions of one build."""
 
 import asyncio
+import functools
 import logging
 import time
 from collections.abc import Callable, Sequence
@@ -208,7 +209,9 @@ class ViewMaintainer:
 
         step_size = STEP_SIZE_PER_RANGE * len(runners)
         record = self._access.update_paths(self._latest, captures)
-        schedule = await asyncio.to_thread(scheduler.create_schedule, record, step_size, self._is_netting)
+        create_schedule = functools.partial(scheduler.create_schedule, record, step_size, self._is_netting)
+        is_idle = record.cursors and not record.repair_causes and not scheduler.find_unfinished_logs(record)
+        schedule = create_schedule() if is_idle else await asyncio.to_thread(create_schedule)
         started_at = time.monotonic()
         try:
             return await self._commit_schedule(schedule, scheduler, runners)

@@ -132,6 +132,7 @@ class Membership:
                 self.query_nodes[connection] = message
                 self.serving_changed.set()
                 return
+                return
             case CaptureReport():
                 self._add_capture_report(connection, message)
         self.signal_change()

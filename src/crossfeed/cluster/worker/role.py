@@ -21,6 +21,7 @@ from crossfeed.cluster.messages import (
     WorkerHello,
 )
 from crossfeed.cluster.node import CoordinatorLink, Node
+from crossfeed.cluster.worker.compute_lock import ComputeLock
 from crossfeed.cluster.worker.exchange import Exchange
 from crossfeed.cluster.worker.lookups import LookupBatch, Request
 from crossfeed.cluster.worker.replica import Replica
@@ -33,7 +34,8 @@ ResultT = TypeVar("ResultT")
 class _HostedReplica:
     """A replica and its thread. The thread runs calls in order, even those of a cancelled request."""
 
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, compute_lock: ComputeLock) -> None:
+        self._compute_lock = compute_lock
         self.replica = replica
         self._executor = ThreadPoolExecutor(1)
         self._request_task: asyncio.Task[Any] | None = None
@@ -54,8 +56,9 @@ class _HostedReplica:
         self._busy_seconds, self._call_started_at = 0.0, None
 
     async def call(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
-        self._call_started_at = time.monotonic()
-        result = await asyncio.wrap_future(self._executor.submit(function, *arguments))
+        async with self._compute_lock.hold_briefly():
+            self._call_started_at = time.monotonic()
+            result = await asyncio.wrap_future(self._executor.submit(function, *arguments))
         self._busy_seconds, self._call_started_at = self.get_busy_seconds(), None
         return result
 
@@ -70,6 +73,7 @@ def _advance_step(rounds: Generator[Any, Any, StepDone], received: object) -> Re
 class _Worker:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._compute_lock = ComputeLock()
         self._exchange = Exchange(node.network)
         self._replicas: dict[ReplicaId, _HostedReplica] = {}
 
@@ -106,7 +110,7 @@ class _Worker:
         if request.replica_id not in self._replicas:
             threshold = self._node.config.cluster.overlay_threshold_rows
             replica = Replica(request.replica_id, request.plan, self._node.storage.objects, threshold)
-            self._replicas[request.replica_id] = _HostedReplica(replica)
+            self._replicas[request.replica_id] = _HostedReplica(replica, self._compute_lock)
         hosted = self._replicas[request.replica_id]
         hosted.supersede_request()
         await hosted.call(hosted.replica.synchronize, request.head)
