@@ -20,9 +20,11 @@ analyst_count = 20
 size = { orders = 20000, shipments = 6000 }
 load = { orders = 300, shipments = 100, fanout_interval_seconds = 10, rate_card_interval_seconds = 20 }
 settings.cluster = { version_interval_seconds = 0.5, overlay_threshold_rows = 1000 }
+settings.gateway = { shard_count = 2 }
+limits.warehouse = { queries_per_second = 5500 }
 groups = [
     { roles = { director = 1, etcd = 1, coordinator = 1, compactor = 1, gateway = 1, analysts = 1 } },
-    { host_count = 2, roles = { erp = 1, tms = 1, bucket = 1, worker = 1 } },
+    { host_count = 2, roles = { erp = 1, tms = 1, bucket = 1, worker = 1, query = 1 } },
     { roles = { crm = 1, warehouse = 2, worker = 1 } },
 ]
 outages = [

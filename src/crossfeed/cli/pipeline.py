@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 import typer
 
 from crossfeed.cli.options import DEFAULT_GATEWAY_ADDRESS, ConfigPath, WorkerCount
-from crossfeed.model.addresses import parse_address
+from crossfeed.model.addresses import parse_address, raise_connection_limit
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
 from crossfeed.monitoring.logs import configure_logging
 
@@ -120,6 +120,7 @@ def run_node(
     configure_logging(process_name, config.monitoring.log_format)
     logging.getLogger("crossfeed").setLevel(config.monitoring.log_level.upper())
     set_arena_directory(config.local_directory)
+    raise_connection_limit()
     threading.excepthook = _exit_on_thread_error
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
     storage = asyncio.run(retry_transient_errors(lambda: asyncio.to_thread(open_storage, config)))

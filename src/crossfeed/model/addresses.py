@@ -1,6 +1,7 @@
 """TCP addresses."""
 
 import ipaddress
+import resource
 from typing import NamedTuple
 
 from crossfeed.model.errors import ConfigError
@@ -19,6 +20,12 @@ class Address(NamedTuple):
             return ipaddress.ip_address(self.host).is_loopback
         except ValueError:
             return self.host == "localhost"
+
+
+def raise_connection_limit() -> None:
+    """The usual soft limit of 1,024 open files is less than the connections of a large cluster."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def parse_address(text: str) -> Address:

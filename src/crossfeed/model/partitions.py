@@ -8,7 +8,7 @@ PARTITION_COUNT = 1 << PARTITION_BITS
 PARTITION_COLUMN = "partition"
 
 
-class PartitionRange(msgspec.Struct, frozen=True, array_like=True):
+class PartitionRange(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The partitions from `start` up to, but excluding, `end`."""
 
     start: int = 0

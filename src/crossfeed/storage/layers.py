@@ -37,7 +37,7 @@ class PieceKind(IntEnum):
     DELETED = 2
 
 
-class Piece(msgspec.Struct, frozen=True, array_like=True):
+class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A table of one relation's delta, for the rows within `partitions`."""
 
     relation: str

@@ -24,6 +24,7 @@ class ComputeLock:
     async def hold_briefly(self) -> AsyncIterator[None]:
         await self._lock.acquire()
         loop, deadline = asyncio.get_running_loop(), time.monotonic() + _MAX_HOLD_SECONDS
+        timer: asyncio.TimerHandle | None
 
         def check_holder(previous_cpu_time: float) -> None:
             nonlocal timer
@@ -34,7 +35,7 @@ class ComputeLock:
                 timer = None
                 self._lock.release()
 
-        timer: asyncio.TimerHandle | None = loop.call_later(_CHECK_INTERVAL, check_holder, time.process_time())
+        timer = loop.call_later(_CHECK_INTERVAL, check_holder, time.process_time())
         try:
             yield
         finally:

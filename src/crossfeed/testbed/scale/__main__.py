@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from crossfeed.model.addresses import raise_connection_limit
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
 from crossfeed.testbed.scale.host import run_host
 from crossfeed.testbed.scale.scenario import assign_roles, read_scenario
@@ -25,6 +26,7 @@ def run_scenario(
 ) -> None:
     """Run this host's part of a scenario. The stores have no passwords, so use a private network."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    raise_connection_limit()
     try:
         hosts = host_list.read_text("utf-8-sig").split()
         if host not in hosts:

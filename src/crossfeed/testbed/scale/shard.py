@@ -30,7 +30,7 @@ from crossfeed.testbed.freight.environment import (
 )
 from crossfeed.testbed.freight.loader import load_dataset
 from crossfeed.testbed.freight.tables import RATES, SHIPMENTS, TIERS
-from crossfeed.testbed.limits import WAREHOUSE_LIMITS, QueryLimits
+from crossfeed.testbed.limits import WAREHOUSE_LIMITS
 from crossfeed.testbed.load.generator import LoadGenerator, TableLoad
 from crossfeed.testbed.oracle import Oracle, SourceShard
 from crossfeed.testbed.progress import ProgressPrinter
