@@ -57,11 +57,25 @@ def test_status_follows_changes_an_outage_and_a_stop(tmp_path):
             execute_sql(server.url, "INSERT INTO orders SELECT generate_series(1, 1000)")
             wait_until(lambda: fetch_metrics(page_url)["crossfeed_capture_changes_total", "0", "erp"] == 1000)
             metrics = fetch_metrics(page_url)
-            byte_count = metrics["crossfeed_capture_written_bytes_total", "0", "erp"]
-            assert byte_count > 1000
-            assert metrics["crossfeed_capture_written_cost_total", "0", "erp"] == pytest.approx(
-                2e-9 * byte_count
+            for link in ("source", "forwarded"):
+                byte_count = metrics["crossfeed_egress_bytes_total", "log", link, "0", "erp"]
+                assert byte_count > 1000
+                assert metrics["crossfeed_egress_cost_total", "log", link, "0", "erp"] == pytest.approx(
+                    2e-9 * byte_count
+                )
+            assert metrics["crossfeed_egress_queries_total", "backfill", "0", "erp"] > 0
+            [source] = json.loads(run_command("status", config_path, "--json").stdout)["sources"]
+            assert source["source_cost"] == pytest.approx(
+                2e-9 * sum(item["source_byte_count"] for item in source["egress"])
             )
+            wait_until(
+                lambda: fetch_metrics(page_url).get(
+                    ("crossfeed_mirror_access_path", "mirror", "erp.orders", "ids")
+                )
+            )
+            page = urllib3.request("GET", page_url).data.decode()
+            assert "<td>erp.orders</td><td>mirror</td>" in page
+            assert "<td>erp</td><td>backfill</td>" in page
 
             server.stop()
             wait_until(lambda: "has stopped: source 'erp'" in fetch_health(page_url, "fresh")[1])

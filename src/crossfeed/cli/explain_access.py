@@ -36,7 +36,7 @@ def format_egress(config: Config, captures: Sequence[CaptureStatus]) -> Iterator
     yield "actual egress since each capture started"
     for capture in captures:
         price = config.sources[capture.source].egress_cost_per_gb if capture.source in config.sources else 0
-        daily = _format_size(capture.written_bytes_per_second * _SECONDS_PER_DAY, price)
+        daily = _format_size(capture.forwarded_bytes_per_second * _SECONDS_PER_DAY, price)
         yield f"  {capture.source} shard {capture.shard}: capture now forwards {daily} a day"
         for total in capture.egress:
             yield (

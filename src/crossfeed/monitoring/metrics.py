@@ -8,7 +8,8 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from crossfeed.monitoring.report import PipelineStatus, ViewState
+from crossfeed.model.access import ACCESS_PATHS
+from crossfeed.monitoring.report import PipelineStatus, ViewState, compute_cost
 
 _ROLES = ("coordinator", "capture", "worker", "gateway", "compactor")
 _Sample = tuple[Sequence[object], float | None]
@@ -45,6 +46,8 @@ class _StatusCollector(Collector):
         if status.is_running:
             yield from self._collect_views()
             yield from self._collect_sources()
+            yield from self._collect_egress()
+            yield from self._collect_mirrors()
             yield from self._collect_exports()
             counts = Counter(node.role for node in status.nodes)
             roles = (*_ROLES, "exporter") if status.exports else _ROLES
@@ -113,6 +116,41 @@ class _StatusCollector(Collector):
             [([item.view_name], item.error is not None) for item in self._status.exports],
         )
 
+    def _collect_mirrors(self) -> Iterator[Metric]:
+        published = [view for view in self._status.views if view.version is not None]
+        reports = {(view.name, report.table): report for view in published for report in view.access}
+        yield _build_metric(
+            "mirror_access_path",
+            "1 for the access path of a view's mirror of a table.",
+            ["view", "table", "path"],
+            [([*key, path], report.path == path) for key, report in reports.items() for path in ACCESS_PATHS],
+        )
+        sizes = [(key, report.byte_count) for key, report in reports.items()]
+        yield _build_metric(
+            "mirror_bytes", "The size that max_mirror_bytes limits.", ["view", "table"], sizes
+        )
+
+    def _collect_egress(self) -> Iterator[Metric]:
+        queries: list[_Sample] = []
+        sizes: list[_Sample] = []
+        costs: list[_Sample] = []
+        for item in self._status.sources:
+            for total in item.egress:
+                key = [item.source, item.shard, total.cause]
+                queries.append((key, total.query_count))
+                for link, size in (
+                    ("source", total.source_byte_count),
+                    ("forwarded", total.forwarded_byte_count),
+                ):
+                    sizes.append(([*key, link], size))
+                    costs.append(([*key, link], compute_cost(size, item.cost_per_gb)))
+        labels = ["source", "shard", "cause"]
+        yield _build_metric("egress_queries_total", "Requests to the source.", labels, queries)
+        yield _build_metric("egress_bytes_total", "Bytes into and out of capture.", [*labels, "link"], sizes)
+        yield _build_metric(
+            "egress_cost_total", "Their price at egress_cost_per_gb.", [*labels, "link"], costs
+        )
+
     def _collect_sources(self) -> Iterator[Metric]:
         sources, labels = self._status.sources, ["source", "shard"]
         yield _build_metric(
@@ -124,8 +162,6 @@ class _StatusCollector(Collector):
         for name, help_text, attribute in (
             ("capture_lag_seconds", "How far the stored log is behind the source.", "lag_seconds"),
             ("capture_changes_total", "Row changes read from the log.", "change_count"),
-            ("capture_written_bytes_total", "Bytes written to the object store.", "written_byte_count"),
-            ("capture_written_cost_total", "Those bytes, priced at egress_cost_per_gb.", "cost"),
         ):
             samples = [([item.source, item.shard], getattr(item, attribute)) for item in sources]
             yield _build_metric(name, help_text, labels, samples)

@@ -36,7 +36,7 @@ class HistoryPoint:
     time: float
     lag_seconds: dict[str, float]
     changes_per_second: dict[str, float]
-    written_bytes_per_second: dict[str, float]
+    forwarded_bytes_per_second: dict[str, float]
 
     @staticmethod
     def from_status(status: PipelineStatus) -> "HistoryPoint":
@@ -45,7 +45,7 @@ class HistoryPoint:
             point.lag_seconds[item.source] = max(point.lag_seconds.get(item.source, 0.0), item.lag_seconds)
         for capture in status.sources:
             point.changes_per_second[capture.source] += capture.changes_per_second
-            point.written_bytes_per_second[capture.source] += capture.written_bytes_per_second
+            point.forwarded_bytes_per_second[capture.source] += capture.forwarded_bytes_per_second
         return point
 
 

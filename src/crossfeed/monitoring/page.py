@@ -100,11 +100,11 @@ def _add_charts(parent: Element, sources: Sequence[str], history: Sequence[Histo
     charts = _add(parent, "div", css_class="charts")
     lags = [(point.time, point.lag_seconds) for point in history]
     change_rates = [(point.time, point.changes_per_second) for point in history]
-    byte_rates = [(point.time, point.written_bytes_per_second) for point in history]
+    byte_rates = [(point.time, point.forwarded_bytes_per_second) for point in history]
     _add_chart(charts, "Lag of committed versions", sources, lags, lambda value: f"{value:g} s")
     _add_chart(charts, "Changes captured per second", sources, change_rates, lambda value: f"{value:,.8g}")
     # A backfill writes hundreds of times more than the log, which a linear axis would draw as zero.
-    _add_chart(charts, "Bytes written per second (log scale)", sources, byte_rates, format_bytes, True)
+    _add_chart(charts, "Bytes forwarded per second (log scale)", sources, byte_rates, format_bytes, True)
     legend = _add(parent, "p", css_class="legend")
     for index, source in enumerate(sources):
         _add(legend, "span", source, f"color{index % _COLOR_COUNT}")

@@ -52,9 +52,9 @@ class CaptureStatus(msgspec.Struct, frozen=True):
 
     Attributes:
         lag_seconds: How far the stored log is behind the source. None before the first checkpoint.
-        written_byte_count: Compressed log segments, backfill chunks and connector state, as sent to the
-            object store. It excludes the traffic from the source to capture.
-        cost: The price of `written_byte_count` at the source's `egress_cost_per_gb`.
+        source_cost: The price of the bytes in `egress` from the source to capture.
+        forwarded_cost: The same for the bytes from capture to the rest of the pipeline. Only one of the two
+            is billed: this one if capture runs in the source's network.
     """
 
     source: str
@@ -63,10 +63,13 @@ class CaptureStatus(msgspec.Struct, frozen=True):
     lag_seconds: float | None
     change_count: int
     changes_per_second: float
-    written_byte_count: int
-    written_bytes_per_second: float
-    cost: float
-    egress: tuple[EgressTotal, ...] = ()
+    egress: tuple[EgressTotal, ...]
+    queries_per_second: float
+    source_bytes_per_second: float
+    forwarded_bytes_per_second: float
+    cost_per_gb: float
+    source_cost: float
+    forwarded_cost: float
 
 
 class ExportStatus(msgspec.Struct, frozen=True):
@@ -118,6 +121,10 @@ class PipelineStatus(msgspec.Struct, frozen=True):
                 if item.lag_seconds > MAX_LAG_SECONDS and not view.error
             ]
         return problems if self.views else ["the coordinator is starting"]
+
+
+def compute_cost(byte_count: float, cost_per_gb: float) -> float:
+    return byte_count / 1e9 * cost_per_gb
 
 
 def encode_status(status: PipelineStatus) -> bytes:

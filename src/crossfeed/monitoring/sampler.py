@@ -17,13 +17,14 @@ from crossfeed.monitoring.report import (
     NodeStatus,
     ShardPosition,
     ViewState,
+    compute_cost,
 )
 from crossfeed.storage.export_record import ExportRecord
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _RATE_WINDOW_SECONDS = 10.0
 _BACKFILL_WINDOW_SECONDS = 120.0
-_BYTES_PER_GB = 1e9
+_EGRESS_FIELDS = ("query_count", "source_byte_count", "forwarded_byte_count")
 
 
 class RateEstimator:
@@ -71,10 +72,7 @@ class StatusSampler:
 
     def __init__(self, config: Config) -> None:
         self._config = config
-        self._change_rates: dict[ShardId, RateEstimator] = defaultdict(
-            lambda: RateEstimator(_RATE_WINDOW_SECONDS)
-        )
-        self._byte_rates: dict[ShardId, RateEstimator] = defaultdict(
+        self._rates: dict[tuple[ShardId, str], RateEstimator] = defaultdict(
             lambda: RateEstimator(_RATE_WINDOW_SECONDS)
         )
         self._backfill_rates: dict[int, RateEstimator] = defaultdict(
@@ -127,21 +125,26 @@ class StatusSampler:
             report, source = membership.captures.get(shard_id), self._config.sources.get(shard_id.source)
             counters = report.counters if report else CaptureCounters()
             has_checkpoint = report is not None and report.record.checkpoint is not None
+            totals = {name: sum(getattr(item, name) for item in counters.egress) for name in _EGRESS_FIELDS}
             # Before the first report the totals are unknown, and must not count as zero in a rate.
-            change_rate = self._change_rates[shard_id].add_sample(now, counters.change_count) if report else 0
-            byte_rate = (
-                self._byte_rates[shard_id].add_sample(now, counters.written_byte_count) if report else 0
-            )
+            rates = {
+                name: round(self._rates[shard_id, name].add_sample(now, total), 1) if report else 0.0
+                for name, total in (totals | {"change_count": counters.change_count}).items()
+            }
+            cost_per_gb = source.egress_cost_per_gb if source else 0.0
             yield CaptureStatus(
                 *shard_id,
                 membership.get_capture_error(shard_id),
                 round(max(now - report.record.complete_at, 0.0), 3) if report and has_checkpoint else None,
                 counters.change_count,
-                round(change_rate, 1),
-                counters.written_byte_count,
-                round(byte_rate, 1),
-                counters.written_byte_count / _BYTES_PER_GB * (source.egress_cost_per_gb if source else 0.0),
+                rates["change_count"],
                 counters.egress,
+                rates["query_count"],
+                rates["source_byte_count"],
+                rates["forwarded_byte_count"],
+                cost_per_gb,
+                compute_cost(totals["source_byte_count"], cost_per_gb),
+                compute_cost(totals["forwarded_byte_count"], cost_per_gb),
             )
 
 

@@ -1,15 +1,17 @@
 """A status as tables of plain text, which the terminal and the page both show."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from crossfeed.monitoring.report import BackfillProgress, BuildStatus, PipelineStatus
+from crossfeed.model.status import EgressTotal
+from crossfeed.monitoring.report import BackfillProgress, BuildStatus, PipelineStatus, compute_cost
 
 _SECONDS_PER_30_DAYS = 30 * 86400
 BYTES_NOTE = (
-    "Written: compressed bytes that capture has sent to storage since its process started. They are the "
-    "billed egress if capture runs in its source's network. Traffic from a source to capture is not "
-    "measured. Costs use egress_cost_per_gb, and 30 days at the current rate."
+    "Read: bytes from the source to capture. Forwarded: bytes from capture to storage and workers. The "
+    "forwarded bytes are billed if capture runs in its source's network, and the read bytes otherwise. Costs "
+    "use egress_cost_per_gb, and 30 days at the current rates."
 )
 
 
@@ -49,7 +51,17 @@ def format_backfill(progress: BackfillProgress) -> str:
 def build_tables(status: PipelineStatus) -> list[TextTable]:
     """Return the tables that have rows."""
     view_headers = ("View", "Version", "Source", "Status", "Lag", "Position")
-    source_headers = ("Source", "Capture lag", "Changes/s", "Written/s", "Written", "Cost", "Cost/30 days")
+    source_headers = (
+        "Source",
+        "Capture lag",
+        "Changes/s",
+        "Queries/s",
+        "Read/s",
+        "Forwarded/s",
+        "Cost/30 days",
+    )
+    egress_headers = ("Source", "Cause", "Queries", "Read", "Forwarded", "Cost, read / forwarded")
+    access_headers = ("View", "Table", "Path", "Rows", "Size", "Recent batches", "Hit rate", "Reason")
     errors = [(f"view {view.name}", view.error) for view in status.views if view.error and status.is_running]
     errors += [(f"source {item.source}/{item.shard}", item.error) for item in status.sources if item.error]
     errors += [(f"export of {item.view_name}", item.error) for item in status.exports if item.error]
@@ -58,6 +70,10 @@ def build_tables(status: PipelineStatus) -> list[TextTable]:
         TextTable("Errors", ("Subject", "Cause"), list(errors)),
         TextTable("Views", view_headers, [row for view in status.views for row in _list_view_rows(view)]),
         TextTable("Sources", source_headers, list(_list_source_rows(status))),
+        TextTable(
+            "Mirrors", access_headers, [row for view in status.views for row in _list_access_rows(view)]
+        ),
+        TextTable("Egress", egress_headers, list(_list_egress_rows(status))),
         TextTable("Exports", export_headers, list(_list_export_rows(status))),
         TextTable(
             "Nodes", ("Role", "Address", "Detail"), [(n.role, n.address, n.detail) for n in status.nodes]
@@ -96,15 +112,40 @@ def _list_export_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
 
 def _list_source_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
     for item in status.sources:
-        costs = ("", "")
-        if item.cost:
-            cost_per_second = item.cost / item.written_byte_count * item.written_bytes_per_second
-            costs = (f"{item.cost:,.4f}", f"{cost_per_second * _SECONDS_PER_30_DAYS:,.2f}")
+        rates = (item.source_bytes_per_second, item.forwarded_bytes_per_second)
+        costs = (f"{compute_cost(rate * _SECONDS_PER_30_DAYS, item.cost_per_gb):,.2f}" for rate in rates)
         yield (
             f"{item.source}/{item.shard}",
             "" if item.lag_seconds is None else format_duration(item.lag_seconds),
             f"{item.changes_per_second:,.0f}",
-            format_bytes(item.written_bytes_per_second),
-            format_bytes(item.written_byte_count),
-            *costs,
+            f"{item.queries_per_second:,.0f}",
+            *map(format_bytes, rates),
+            " / ".join(costs) if item.cost_per_gb else "",
+        )
+
+
+def _list_egress_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
+    """Yield a row for each source and cause, summed over the shards."""
+    groups: dict[tuple[str, str, float], list[EgressTotal]] = defaultdict(list)
+    for item in status.sources:
+        for total in item.egress:
+            groups[item.source, total.cause, item.cost_per_gb].append(total)
+    for (source, cause, cost_per_gb), totals in groups.items():
+        sizes = (sum(t.source_byte_count for t in totals), sum(t.forwarded_byte_count for t in totals))
+        costs = " / ".join(f"{compute_cost(size, cost_per_gb):,.4f}" for size in sizes) if cost_per_gb else ""
+        yield (source, cause, f"{sum(t.query_count for t in totals):,}", *map(format_bytes, sizes), costs)
+
+
+def _list_access_rows(view: BuildStatus) -> Iterator[tuple[str, ...]]:
+    for index, report in enumerate(view.access):
+        lookups = report.lookups
+        yield (
+            "" if index else view.name,
+            report.table,
+            report.path,
+            f"{report.row_count:,}",
+            format_bytes(report.byte_count),
+            ", ".join(f"{count:,} {kind}" for kind, count in sorted(report.batch_counts.items())),
+            f"{1 - lookups.miss_count / lookups.probe_count:.1%}" if lookups.probe_count else "",
+            report.reason,
         )
