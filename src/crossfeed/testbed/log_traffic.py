@@ -1,6 +1,7 @@
 """Recognizes the connections that carry a source's change log, from their unencrypted bytes."""
 
 import re
+import time
 from typing import Any
 
 from crossfeed.testbed.mongo_wire import decode_body, is_handshake, pop_message
@@ -19,23 +20,27 @@ class LogTrafficDetector:
 
     A MongoDB driver reads a change stream through any pooled connection, so `is_log` changes with
     each request, and the detectors of one server share `change_stream_cursor_ids`.
+
+    Attributes:
+        log_age_seconds: How far a change stream's last reply is behind the present, if that was measured.
     """
 
     def __init__(self, change_stream_cursor_ids: set[int]) -> None:
         self.is_log = False
+        self.log_age_seconds = 0.0
         self._cursor_ids = change_stream_cursor_ids
         self._is_mongo = False
         self._request_byte_count = 0
         self._request_buffer = bytearray()
-        self._response_buffer: bytearray | None = None  # Set while a change stream is being opened.
+        self._response_buffer: bytearray | None = None  # Set while a reply must be decoded.
 
-    def observe_request(self, data: bytes) -> None:
+    def observe_request(self, data: bytes, measures_age: bool) -> None:
         if self._request_byte_count == 0:
             self._is_mongo = is_handshake(data)
         if self._is_mongo:
             self._request_buffer += data
             while message := pop_message(self._request_buffer):
-                self._observe_mongo_command(decode_body(message))
+                self._observe_mongo_command(decode_body(message), measures_age)
         elif not self.is_log and self._request_byte_count < _MAX_HANDSHAKE_BYTES:
             self._request_buffer = self._request_buffer[-_MAX_STREAM_COMMAND_BYTES:] + data
             self.is_log = _STREAM_COMMAND.search(self._request_buffer) is not None
@@ -50,10 +55,18 @@ class LogTrafficDetector:
             self._response_buffer = None
             if "cursor" in reply:
                 self._cursor_ids.add(reply["cursor"]["id"])
+                # The token is in hex. It has a type tag, and then the seconds of its cluster time.
+                if (
+                    self.is_log
+                    and (token := reply["cursor"].get("postBatchResumeToken"))
+                    and reply["cursor"].get("nextBatch")
+                ):
+                    self.log_age_seconds = max(time.time() - int(token["_data"][2:10], 16) - 1, 0.0)
 
-    def _observe_mongo_command(self, command: Any) -> None:
+    def _observe_mongo_command(self, command: Any, measures_age: bool) -> None:
         opens_stream = any("$changeStream" in stage for stage in command.get("pipeline", ()))
-        self._response_buffer = bytearray() if opens_stream else None
         # Opening a stream with batchSize 0 returns the current position and no events.
         returns_events = opens_stream and command.get("cursor", {}).get("batchSize") != 0
         self.is_log = returns_events or command.get("getMore") in self._cursor_ids
+        self._response_buffer = bytearray() if opens_stream or (self.is_log and measures_age) else None
+        self.log_age_seconds = 0.0

@@ -189,9 +189,14 @@ class _ServerEndpoint(_Endpoint):
         self.gate.record_reply()
         self.detector.observe_response(data)
         super().data_received(data)
+        if self.detector.log_age_seconds:
+            self.forward_queue()
 
     def _get_delay(self) -> float:
-        return self.relay.delay_seconds if self.detector.is_log or not self.relay.log_only else 0
+        if not self.relay.log_only:
+            return self.relay.delay_seconds
+        # A change stream is pulled. The full delay on each reply would limit it to one batch per delay.
+        return max(self.relay.delay_seconds - self.detector.log_age_seconds, 0) if self.detector.is_log else 0
 
     def _count_bytes(self, byte_count: int) -> None:
         self.relay.bytes_from_server += byte_count
@@ -215,7 +220,9 @@ class _ClientEndpoint(_Endpoint):
                 self.detector.is_log = False
                 self.peer.data_received(decision.data)
             else:
-                self.detector.observe_request(decision.data)
+                self.detector.observe_request(
+                    decision.data, self.relay.log_only and self.relay.delay_seconds > 0
+                )
                 super().data_received(decision.data)
 
     def connection_lost(self, error: Exception | None) -> None:

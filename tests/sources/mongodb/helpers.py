@@ -1,3 +1,4 @@
+import time
 from contextlib import ExitStack, contextmanager, suppress
 
 import pymongo
@@ -73,3 +74,24 @@ def read_snapshot(collection, checkpoint):
         "atClusterTime": Timestamp(*map(int, checkpoint.position.text.split("."))),
     }
     return list(collection.database.cursor_command("find", collection.name, readConcern=read_concern))
+
+
+def assert_backlog_is_replayed(collection, replica):
+    """Write for several seconds, so that the log needs several slices, and then read every event."""
+    count, started_at = 0, time.monotonic()
+    with collection.database.client.start_session() as session:
+        while count < 150_000 or time.monotonic() - started_at < 3:
+            documents = [{"_id": key, "region": 0} for key in range(count, count + 3001)]
+            session.with_transaction(
+                lambda _, documents=documents: collection.insert_many(documents, session=session)
+            )
+            count += len(documents)
+    head, keys = replica.session.fetch_head(), []
+    while True:
+        batch = replica.session.read_log(0.01)
+        keys += [int(key) for changes in batch.changes.values() for key in changes.rows["_id"].to_pylist()]
+        if batch.checkpoint:
+            assert len(keys) % 3001 == 0
+            if batch.checkpoint.position.log_offset >= head:
+                break
+    assert keys == list(range(count))

@@ -5,7 +5,14 @@ from bson import Decimal128, Int64
 
 from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.testbed.proxy import Proxy
-from tests.sources.mongodb.helpers import COLUMNS, build_replica, get_rows, get_url, read_snapshot
+from tests.sources.mongodb.helpers import (
+    COLUMNS,
+    assert_backlog_is_replayed,
+    build_replica,
+    get_rows,
+    get_url,
+    read_snapshot,
+)
 
 
 @pytest.fixture
@@ -217,3 +224,11 @@ def test_added_table_ignores_its_earlier_events(database, replica):
     with extended:
         extended.backfill()
         assert set(get_rows(extended, "events")) == {"kept"}
+
+
+def test_backlog_is_read_in_slices_with_every_event_once_and_in_order(database):
+    with build_replica(get_url(database)) as replica:
+        replica.backfill()
+        killed_count = database.command("serverStatus")["metrics"]["commands"]["killCursors"]["total"]
+        assert_backlog_is_replayed(database.shipments, replica)
+        assert database.command("serverStatus")["metrics"]["commands"]["killCursors"]["total"] > killed_count

@@ -23,6 +23,7 @@ from tests.pipeline.checks import wait_until
 from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.mongodb.helpers import (
     FAST_JOURNAL,
+    assert_backlog_is_replayed,
     build_replica,
     build_source,
     get_url,
@@ -173,6 +174,12 @@ def test_every_position_equals_a_snapshot_under_transactions_and_migrations(data
                 replica.reopen()
             if round_number >= 60 and migration_count >= 4:
                 break
+
+
+def test_backlog_has_every_event_once_and_in_order(database):
+    with build_replica(get_url(database), COLUMNS) as replica:
+        replica.backfill()
+        assert_backlog_is_replayed(database.shipments, replica)
 
 
 def test_no_position_includes_a_transaction_that_one_shard_has_not_logged(cluster, database):

@@ -116,6 +116,7 @@ class Client:
     def __init__(self, context: ShardContext[MongoConfig]) -> None:
         self.label = context.label
         self.config = context.config
+        self.last_head = 0
         self._context = context
         self._router_address: tuple[str, int | None] | None = None
         try:
@@ -218,7 +219,8 @@ class Client:
             query = {"find": "crossfeed", "filter": {"_id": {"$in": []}}, "maxTimeMS": TIMEOUT_MS}
             reply = self.run_command(query | {"readConcern": {"level": "linearizable"}})
         no_op_time = reply["operationTime"]
-        return (no_op_time.time << 32 | no_op_time.inc) - 1
+        self.last_head = head = (no_op_time.time << 32 | no_op_time.inc) - 1
+        return head
 
     def _select_server(self, servers: list[ServerDescription]) -> list[ServerDescription]:
         """Keep to one mongos while it is available, because a cursor exists only where it was opened."""
@@ -298,12 +300,10 @@ class Cursor:
         client: Client,
         command: dict[str, Any],
         database_name: str | None = None,
-        **get_more_options: int,
     ) -> None:
         self._client = client
         self._database_name = database_name
         self._command = command
-        self._get_more_options = get_more_options
         self._session = client.start_session()
         self.is_exhausted = False
 
@@ -317,15 +317,22 @@ class Cursor:
         """Release the session. The server discards an open cursor when the client closes."""
         self._session.end_session()
 
-    def fetch_batch(self) -> CursorBatch:
-        reply = self._client.run_command(self._command, self._session, self._database_name)
+    def kill(self) -> bool:
+        """Discard the cursor, which has fetched a batch. Return whether the server still had it."""
+        with self:
+            command = {"killCursors": self._command["collection"], "cursors": [self._command["getMore"]]}
+            return bool(
+                self._client.run_command(command, self._session, self._database_name)["cursorsKilled"]
+            )
+
+    def fetch_batch(self, **options: int) -> CursorBatch:
+        reply = self._client.run_command(self._command | options, self._session, self._database_name)
         cursor_id, namespace, first_batch, next_batch, token = RawValues.from_document(
             reply["cursor"].raw
         ).find_fields(["id", "ns", "firstBatch", "nextBatch", "postBatchResumeToken"])
         self._command = {
             "getMore": Int64(cursor_id.get_python(0)),
             "collection": namespace.get_python(0).partition(".")[2],
-            **self._get_more_options,
         }
         self.is_exhausted = self._command["getMore"] == 0
         batch = first_batch if first_batch.types[0] == raw_bson.ARRAY else next_batch

@@ -181,11 +181,12 @@ class History:
             {"$changeStream": {"startAtOperationTime": to_timestamp(event_time), "showExpandedEvents": True}},
             {"$project": {"clusterTime": 1}},
         ]
-        command = {"aggregate": 1, "pipeline": pipeline, "cursor": {"batchSize": 1}}
+        command = {"aggregate": 1, "pipeline": pipeline, "cursor": {"batchSize": 0}}
         try:
-            with Cursor(self._client, command, batchSize=1, maxTimeMS=100) as cursor:
+            with Cursor(self._client, command) as cursor:
+                cursor.fetch_batch()
                 while True:
-                    batch = cursor.fetch_batch()
+                    batch = cursor.fetch_batch(batchSize=1, maxTimeMS=100)
                     if len(batch.documents):
                         return batch.documents.get_python(0)["clusterTime"] == to_timestamp(event_time)
                     if batch.token_time > event_time:

@@ -24,7 +24,7 @@ from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.errors import LogGapError
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.sources.base import LogBatch
-from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time, to_timestamp
+from crossfeed.sources.mongodb.client import Client, format_cluster_time
 from crossfeed.sources.mongodb.decoder import DdlEvent, decode_events
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout
@@ -32,12 +32,11 @@ from crossfeed.sources.mongodb.pending_reads import PendingReads
 from crossfeed.sources.mongodb.pipeline import build_pipeline
 from crossfeed.sources.mongodb.raw_bson import RawValues
 from crossfeed.sources.mongodb.sharding import CommitBarrier
+from crossfeed.sources.mongodb.stream import ChangeStream
 
 MAX_BATCH_BYTES = 64 * 2**20
-_REPLY_EVENT_COUNT = 10_000
-_LARGE_REPLY_BYTES = 2**20
 _POLL_INTERVAL_SECONDS = 0.1
-_SERVER_WAIT_MS = 5
+_DEADLINE_TOLERANCE_SECONDS = 0.01
 
 
 @dataclass(frozen=True)
@@ -74,7 +73,6 @@ class LogReader:
         self._layouts = layouts
         self._history = history
         self._generation = generation
-        self._use_post_images = use_post_images
         self._pending_reads = PendingReads(client, layouts)
         self._rows: dict[str, list[_BufferedChanges]] = defaultdict(list)
         self._ddl_events: list[DdlEvent] = []
@@ -85,60 +83,45 @@ class LogReader:
         self._complete_time = start_time
         self._returned_time = start_time
         self._last_event_time = start_time
-        self._open_stream()
+        self._is_idle = False
+        options: dict[str, Any] = {"showExpandedEvents": True}
+        if use_post_images:
+            options["fullDocument"] = "whenAvailable"
+        if self._barrier:
+            options["showCommitTimestamp"] = True
+        stages = build_pipeline(list(layouts.values()), client.database_name)
+        self._stream = ChangeStream(client, options, stages, self._stream_time)
 
     def close(self) -> None:
-        self._cursor.close()
+        self._stream.close()
 
     def read_batch(self, duration: float) -> LogBatch:
         deadline = time.monotonic() + duration
         while True:
-            has_backlog = self._fetch_events()
+            # A waiting getMore returns at the first event, which under load would cost a round trip for each.
+            has_backlog = self._fetch_events(deadline - time.monotonic() if self._is_idle else 0.0)
             remaining = deadline - time.monotonic()
-            if remaining <= 0 or self._buffered_bytes >= MAX_BATCH_BYTES:
+            if remaining <= _DEADLINE_TOLERANCE_SECONDS or self._buffered_bytes >= MAX_BATCH_BYTES:
                 return self._build_batch()
-            if not has_backlog:
-                # A waiting getMore returns at the first event, which would cost a round trip for each.
+            if not has_backlog and not self._is_idle:
                 time.sleep(min(remaining, _POLL_INTERVAL_SECONDS))
 
-    def _open_stream(self) -> None:
-        options: dict[str, Any] = {
-            "startAtOperationTime": to_timestamp(self._stream_time + 1),
-            "showExpandedEvents": True,
-        }
-        if self._use_post_images:
-            options["fullDocument"] = "whenAvailable"
-        if self._barrier:
-            options["showCommitTimestamp"] = True
-        stages = build_pipeline(list(self._layouts.values()), self._client.database_name)
-        command = {
-            "aggregate": 1,
-            "pipeline": [{"$changeStream": options}, *stages],
-            "cursor": {"batchSize": 0},
-        }
-        self._cursor = Cursor(self._client, command, batchSize=_REPLY_EVENT_COUNT, maxTimeMS=_SERVER_WAIT_MS)
-        self._cursor.fetch_batch()
-
-    def _fetch_events(self) -> bool:
+    def _fetch_events(self, wait_seconds: float) -> bool:
         """Buffer one reply. Return whether the next one should be requested at once."""
-        process_ids = self._client.list_process_ids()
-        batch = self._cursor.fetch_batch()
-        self._history.record_processes(process_ids)
+        batch, has_backlog = self._stream.fetch_reply(wait_seconds)
+        self._history.record_processes(self._stream.process_ids)
         if len(batch.documents):
             self._buffer_events(batch.documents)
             self._buffered_bytes += batch.byte_count
-        # dropDatabase ends the stream. It is alone at its time, and follows a drop of each collection.
-        self._stream_time = max(self._stream_time, batch.token_time - (not self._cursor.is_exhausted))
+        self._stream_time = max(self._stream_time, batch.token_time - 1)
         complete_time = self._barrier.advance(self._stream_time) if self._barrier else self._stream_time
         self._complete_time = max(self._complete_time, complete_time)
-        if self._cursor.is_exhausted:
-            self._cursor.close()
-            self._open_stream()
-            return True
-        if not self._barrier and not len(batch.documents) and self._last_event_time > self._complete_time:
+        self._is_idle = not self._barrier and not len(batch.documents)
+        if self._is_idle and not has_backlog and self._last_event_time > self._complete_time:
+            self._is_idle = False
             self._client.fetch_head()  # Its no-op completes the held-back events.
             return True
-        return batch.byte_count >= _LARGE_REPLY_BYTES
+        return has_backlog
 
     def _buffer_events(self, documents: RawValues) -> None:
         row_events, ddl_events = decode_events(list(self._layouts.values()), documents)

@@ -108,7 +108,7 @@ class MongoSession(SourceSession):
         self._client = client
         self._chunk_row_count = request.chunk_row_count
         checkpoint = request.checkpoint
-        self._opened_at = self._last_head = client.fetch_head()
+        self._opened_at = client.fetch_head()
         self._history_seconds = 0
         self._history_checked_at = 0
         self._derived_layouts: dict[TableSchema, CollectionLayout] = {}
@@ -138,8 +138,7 @@ class MongoSession(SourceSession):
         return self._log.read_batch(duration)
 
     def fetch_head(self) -> LogOffset:
-        self._last_head = head = self._client.fetch_head()
-        return (self._generation, head)
+        return (self._generation, self._client.fetch_head())
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         # The log omits a new table's events from before this session, so its chunks must include them.
@@ -154,7 +153,7 @@ class MongoSession(SourceSession):
         """The server keeps a fixed window of history, whatever its clients need."""
         if oldest_offset is None:
             return None
-        head_seconds = self._last_head >> 32
+        head_seconds = self._client.last_head >> 32
         if head_seconds >= self._history_checked_at + _HISTORY_CHECK_INTERVAL_SECONDS:
             self._history_seconds = fetch_history_seconds(self._client)
             self._history_checked_at = head_seconds
