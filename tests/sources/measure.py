@@ -11,7 +11,6 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
-import hiredis
 import numpy as np
 import pyarrow as pa
 
@@ -43,15 +42,19 @@ def measure_work(source, name):
     yield work
     seconds, cpu_seconds = time.monotonic() - started_at, time.process_time() - cpu_seconds
     queries, size = (
-        sum(getattr(t, field) for t in source.context.meter.get_totals()) - sum(getattr(t, field) for t in totals)
+        sum(getattr(t, field) for t in source.context.meter.get_totals())
+        - sum(getattr(t, field) for t in totals)
         for field in ("query_count", "source_byte_count")
     )
-    forwarded = sum(len(compress_table(encode_changes(c))) for batch in work.batches for c in batch.changes.values())
+    forwarded = sum(
+        len(compress_table(encode_changes(c))) for batch in work.batches for c in batch.changes.values()
+    )
     forwarded += sum(len(batch.state_update.data) for batch in work.batches if batch.state_update)
     count, unit = (work.count, "row") if work.count else (seconds, "s")
     print(
         f"{name:22} {seconds:6.2f} s {work.count / seconds:9,.0f} rows/s {queries:5} queries; per {unit}: "
-        f"{1e6 * cpu_seconds / count:.2f} µs CPU, {size / count:.1f} B read, {forwarded / count:.1f} B forwarded",
+        f"{1e6 * cpu_seconds / count:.2f} µs CPU, {size / count:.1f} B read, "
+        f"{forwarded / count:.1f} B forwarded",
         flush=True,
     )
 
@@ -62,7 +65,9 @@ def read_log(session, work, is_finished=None):
     while True:
         work.batches.append(batch := session.read_log(BATCH_SECONDS))
         work.count += sum(map(len, batch.changes.values()))
-        if batch.checkpoint and (is_finished() if is_finished else batch.checkpoint.position.log_offset >= head):
+        if batch.checkpoint and (
+            is_finished() if is_finished else batch.checkpoint.position.log_offset >= head
+        ):
             return batch.checkpoint
 
 
@@ -75,7 +80,9 @@ def open_measured_session(source, table_name):
         with measure_work(source, "backfill") as work:
             descriptors = session.plan_backfill(table, wait_for_checkpoint(session))
             thread_count = source.context.config.backfill_parallelism
-            chunks = map_in_threads(functools.partial(session.read_chunk, table), descriptors, thread_count, 16)
+            chunks = map_in_threads(
+                functools.partial(session.read_chunk, table), descriptors, thread_count, 16
+            )
             work.count = sum(chunk.rows.num_rows for chunk in chunks)
         with measure_work(source, "idle log") as work:
             read_log(session, work, lambda: len(work.batches) >= 15)
@@ -95,7 +102,9 @@ def measure_mongodb(row_count, directory):
                 load.wait_until_finished()
             with measure_work(source, "backlog") as work:
                 checkpoint = read_log(session, work)
-            keys = pa.concat_tables(b.changes["shipments"].rows for b in work.batches if b.changes)["_id"].unique()
+            keys = pa.concat_tables(b.changes["shipments"].rows for b in work.batches if b.changes)[
+                "_id"
+            ].unique()
             with measure_work(source, "lookup by _id") as work:
                 session.look_up_rows(table, pa.table({"_id": keys[:100_000]}), checkpoint.position)
                 work.count = len(keys[:100_000])
@@ -106,13 +115,17 @@ def measure_valkey(row_count, directory):
         for part in np.array_split(keys, len(keys) // 10_000 + 1):
             pipeline = client.pipeline(transaction=False)
             for key in part.tolist():
-                pipeline.execute_command("HSET", f"tier:{key}", "tier", TIER_NAMES[key % 4], "credit_limit", credit_limit)
+                pipeline.execute_command(
+                    "HSET", f"tier:{key}", "tier", TIER_NAMES[key % 4], "credit_limit", credit_limit
+                )
             pipeline.execute()
 
     columns = {"customer_id": "BIGINT", "tier": "VARCHAR", "credit_limit": "BIGINT"}
     with valkey.build_server(directory, {"repl-timeout": 600}) as server, valkey.connect(server) as client:
         write_tiers(client, np.arange(row_count), 1000)
-        source = valkey.build_source(server.url, {"tiers": {"key_pattern": "tier:{customer_id}", "columns": columns}})
+        source = valkey.build_source(
+            server.url, {"tiers": {"key_pattern": "tier:{customer_id}", "columns": columns}}
+        )
         with open_measured_session(source, "tiers") as (session, _):
             write_tiers(client, np.random.default_rng(1).permutation(row_count), 2000)
             with measure_work(source, "backlog") as work:

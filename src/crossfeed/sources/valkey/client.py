@@ -3,14 +3,16 @@
 import threading
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from itertools import islice, repeat
 from typing import Any
 
 import hiredis
 
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.connection import Connection, Request
+from crossfeed.sources.valkey.packed_values import pack_fields
 from crossfeed.sources.valkey.table_copy import UNKNOWN, Value
-from crossfeed.sources.valkey.table_layout import TableLayout, pack_fields
+from crossfeed.sources.valkey.table_layout import TableLayout
 
 _REPLICATION_INFO_REQUEST = ("INFO", "replication")
 
@@ -51,9 +53,8 @@ class Client:
         """Return the replies to `requests`. Raises for the first error reply."""
         with self._lock:
             replies = self.connection.execute_pipeline(requests)
-        for request, reply in zip(requests, replies, strict=True):
-            if isinstance(reply, hiredis.ReplyError):
-                raise self.connection.translate_error_reply(request[0], str(reply))
+        for request, error in _list_errors(requests, replies):
+            raise self.connection.translate_error_reply(request[0], error)
         return replies
 
     def fetch_info(self, section: str) -> dict[str, str]:
@@ -84,25 +85,35 @@ class Client:
                 requests.append(("MGET", *table_keys))
                 continue
             if layout.fields:
-                requests += [("HMGET", key, *layout.fields) for key in table_keys]
+                requests += zip(repeat("HMGET"), table_keys, *map(repeat, layout.fields), strict=False)
             if checks_existence or not layout.fields:
                 requests += [("HLEN", key) for key in table_keys]
         requests += [_REPLICATION_INFO_REQUEST, ("EXEC",), _REPLICATION_INFO_REQUEST]
         *_, results, later_info = self.execute_pipeline(requests)
-        for request, result in zip(requests[1:], results, strict=False):
-            if isinstance(result, hiredis.ReplyError) and not str(result).startswith("WRONGTYPE"):
-                raise self.connection.translate_error_reply(request[0], str(result))
+        for request, error in _list_errors(requests[1:], results):
+            if not error.startswith("WRONGTYPE"):
+                raise self.connection.translate_error_reply(request[0], error)
         remaining = iter(results)
         values: dict[TableLayout, list[Value]] = {}
         for layout, table_keys in keys.items():
             if not layout.is_hash:
                 values[layout] = next(remaining)
                 continue
-            rows: list = [next(remaining) if layout.fields else [] for _ in table_keys]
-            has_lengths = checks_existence or not layout.fields
-            lengths = [next(remaining) if has_lengths else None for _ in table_keys]
-            values[layout] = list(map(_pack_hash, rows, lengths))
+            rows: list = list(islice(remaining if layout.fields else repeat([]), len(table_keys)))
+            if checks_existence or not layout.fields:
+                values[layout] = list(map(_pack_hash, rows, remaining))
+            elif set(map(type, rows)) != {list} or [None] * len(layout.fields) in rows:
+                values[layout] = list(map(_pack_hash, rows, repeat(None)))
+            else:
+                values[layout] = list(map(pack_fields, rows))
         return KeyRead(values, _parse_info(next(remaining)), _parse_info(later_info))
+
+
+def _list_errors(requests: Sequence[Request], replies: Sequence[Any]) -> list[tuple[Request, str]]:
+    if hiredis.ReplyError not in map(type, replies):
+        return []
+    pairs = zip(requests, replies, strict=False)
+    return [(request, str(reply)) for request, reply in pairs if isinstance(reply, hiredis.ReplyError)]
 
 
 def _pack_hash(fields: list | hiredis.ReplyError, length: int | hiredis.ReplyError | None) -> Value:

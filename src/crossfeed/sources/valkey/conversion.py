@@ -5,6 +5,7 @@ a cast counts only if the text also has a form that the type holds exactly.
 """
 
 import re
+from contextlib import suppress
 from decimal import Decimal, InvalidOperation
 from functools import cache
 
@@ -47,6 +48,8 @@ def convert_values(values: pa.Array, sql_type: str, *, is_key: bool) -> pa.Array
     texts = _decode_utf8(values)
     if sql_type == "VARCHAR":
         return texts
+    if (integers := _parse_canonical_integers(texts, get_arrow_type(sql_type))) is not None:
+        return integers
     condition = "text = value::VARCHAR" if is_key else _build_exactness_condition(sql_type)
     with _get_database().cursor() as cursor:
         cursor.register("texts", pa.table({"text": texts}))
@@ -61,6 +64,14 @@ def convert_values(values: pa.Array, sql_type: str, *, is_key: bool) -> pa.Array
         if not (may_have_exponent and _is_same_number(texts[index].as_py(), converted[index].as_py())):
             raise ConversionError(index)
     return converted
+
+
+def _parse_canonical_integers(texts: pa.Array, arrow_type: pa.DataType) -> pa.Array | None:
+    """The common case, for which Arrow is several times faster than a query."""
+    with suppress(pa.ArrowInvalid):
+        if pa.types.is_integer(arrow_type) and (integers := texts.cast(arrow_type)).cast(texts.type) == texts:
+            return integers
+    return None
 
 
 @cache

@@ -189,8 +189,7 @@ class Follower:
         if self._stream.offset != offset:
             raise TransientError(f"{self._client.connection.label}: no command ends at offset {offset}.")
         for table, values in read.values.items():
-            for key, value in values.items():
-                table.set(key, value)
+            table.update(values)
             if table.scan is read.finished_scan:
                 table.scan = None
 

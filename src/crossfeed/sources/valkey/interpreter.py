@@ -12,9 +12,9 @@ command, it may have changed any key, so every table is scanned again.
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from typing import Any
 
+from crossfeed.sources.valkey.packed_values import pack_fields, unpack_fields
 from crossfeed.sources.valkey.stream import Command
 from crossfeed.sources.valkey.table_copy import UNKNOWN, TableCopy, Value
-from crossfeed.sources.valkey.table_layout import pack_fields, unpack_fields
 
 Handler = Callable[[Command], None]
 
@@ -70,8 +70,8 @@ class Interpreter:
             b"INCR DECR INCRBY DECRBY": self._increment_string,
             b"APPEND": self._append_string,
             b"SETRANGE": self._set_string_range,
-            b"HSET HMSET HSETNX": lambda command: self._set_fields(command[1], command[2:]),
-            b"HSETEX": lambda command: self._set_fields(command[1], _get_field_arguments(command, 2)),
+            b"HSET HMSET HSETNX": self._set_fields,
+            b"HSETEX": lambda command: self._set_fields(command[:2] + _get_field_arguments(command, 2)),
             b"HDEL": lambda command: self._delete_fields(command[1], command[2:]),
             b"HGETDEL": lambda command: self._delete_fields(command[1], _get_field_arguments(command, 1)),
             b"HINCRBY": self._increment_field,
@@ -187,12 +187,16 @@ class Interpreter:
             command[1], lambda value: value[:start].ljust(start, b"\0") + part + value[start + len(part) :]
         )
 
-    def _set_fields(self, key: bytes, names_and_values: Sequence[bytes]) -> None:
+    def _set_fields(self, command: Command) -> None:
+        key = command[1]
         for table in self._match_tables(self._hash_tables, key):
+            if command[2::2] == table.field_names:
+                table.set(key, pack_fields(command[3::2]))
+                continue
             fields = _load_fields(table, key)
-            for index in range(0, len(names_and_values), 2):
-                if (field_index := table.field_indexes.get(names_and_values[index])) is not None:
-                    fields[field_index] = names_and_values[index + 1]
+            for index in range(2, len(command), 2):
+                if (field_index := table.field_indexes.get(command[index])) is not None:
+                    fields[field_index] = command[index + 1]
             _store_fields(table, key, fields)
 
     def _increment_field(self, command: Command) -> None:

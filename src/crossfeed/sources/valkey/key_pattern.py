@@ -27,11 +27,12 @@ class KeyPattern:
     def __init__(self, text: str, column_types: Mapping[str, str]) -> None:
         """Raises `ValueError` with the cause if `text` is invalid."""
         names: list[str] = []
-        regex, glob = "(?s)", ""
+        regex, glob, literal_sizes = "(?s)", "", [0]
         for literal, name, format_spec, conversion in string.Formatter().parse(text):
             # Both `re` and Arrow's RE2 read \xNN as one byte of a binary string.
             regex += "".join(f"\\x{byte:02x}" for byte in literal.encode())
             glob += re.sub(r"[*?\[\]\\]", r"\\\g<0>", literal)
+            literal_sizes[-1] += len(literal.encode())
             if name is None:
                 continue
             if format_spec or conversion:
@@ -47,6 +48,7 @@ class KeyPattern:
             regex += f"(?P<column{len(names)}>{_HYPHENATED_SHAPES.get(sql_type, '')}{character}*?)"
             glob += "*"
             names.append(name)
+            literal_sizes.append(0)
         if not names:
             raise ValueError("it has no {column} placeholder")
         self.text = text
@@ -54,8 +56,13 @@ class KeyPattern:
         self.glob = glob.encode()
         self.match = re.compile(regex.encode()).fullmatch
         self._regex = regex
+        self._literal_sizes = literal_sizes
 
     def split_keys(self, keys: pa.Array) -> dict[str, pa.Array]:
         """Return the bytes of each placeholder in the binary array `keys`, which all match."""
+        if len(self.column_names) == 1:
+            prefix_size, suffix_size = self._literal_sizes
+            values = pc.binary_replace_slice(keys, 0, prefix_size, b"")
+            return {self.column_names[0]: pc.binary_slice(values, 0, -suffix_size) if suffix_size else values}
         groups = pc.extract_regex(keys, rf"\A{self._regex}\z")
         return dict(zip(self.column_names, groups.flatten(), strict=True))

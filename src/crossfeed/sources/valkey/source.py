@@ -14,6 +14,7 @@ from crossfeed.model.positions import Position
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
 from crossfeed.sources.valkey.client import Client
+from crossfeed.sources.valkey.packed_values import pack_fields, unpack_columns
 from crossfeed.sources.valkey.session import ValkeySession
 from crossfeed.sources.valkey.stream import HANDSHAKE_REQUEST
 from crossfeed.sources.valkey.table_layout import TableLayout
@@ -60,6 +61,9 @@ class ValkeySource(Source[ValkeyConfig]):
             info = client.fetch_info("replication")
         prefix, head = f"{info['master_replid']}:", int(info["master_repl_offset"])
         return lambda later: later.text.startswith(prefix) and later.offset >= head
+
+    def compile_kernels(self) -> None:
+        unpack_columns(pa.array([pack_fields([None])], pa.large_binary()), 1)
 
     def _resolve_table_name(self, name: str) -> str:
         declared = self.context.config.tables

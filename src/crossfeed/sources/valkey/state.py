@@ -8,8 +8,9 @@ import pyarrow as pa
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.sources.base import StateUpdate
+from crossfeed.sources.valkey.packed_values import pack_fields, unpack_fields
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
-from crossfeed.sources.valkey.table_layout import TableLayout, pack_fields, unpack_fields
+from crossfeed.sources.valkey.table_layout import TableLayout
 
 _FORMAT_VERSION = 1
 # Each increment is an object to store and to fetch at a restart, so it counts as at least this size.

@@ -2,7 +2,9 @@
 
 from dataclasses import dataclass
 from enum import Enum
-from typing import Literal
+from itertools import compress, repeat
+from operator import is_
+from typing import Literal, cast
 
 from crossfeed.sources.valkey.table_layout import TableLayout
 
@@ -40,6 +42,7 @@ class TableCopy:
     def __init__(self, layout: TableLayout) -> None:
         self.layout = layout
         self.match = layout.pattern.match
+        self.field_names = list(layout.fields)
         self.field_indexes = {field: index for index, field in enumerate(layout.fields)}
         self.committed: dict[bytes, bytes] = {}
         self.unknown_keys: set[bytes] = set()
@@ -64,6 +67,15 @@ class TableCopy:
             self.unknown_keys.discard(key)
             self._overlay[key] = value
 
+    def update(self, values: dict[bytes, Value]) -> None:
+        if UNKNOWN in values.values():
+            for key, value in values.items():
+                self.set(key, value)
+        else:
+            if self.unknown_keys:
+                self.unknown_keys.difference_update(values)
+            self._overlay.update(cast(Difference, values))
+
     def clear(self) -> None:
         """Remove every key."""
         self._overlay = {}
@@ -78,6 +90,8 @@ class TableCopy:
 
     def compute_difference(self) -> Difference:
         """Return the keys whose value differs from `committed`, with their new values."""
+        if not self.committed and None not in self._overlay.values():
+            return self._overlay.copy()
         get_committed = self.committed.get
         difference = {key: value for key, value in self._overlay.items() if get_committed(key) != value}
         if self._is_cleared:
@@ -88,8 +102,6 @@ class TableCopy:
         """Apply `difference` to `committed`, and drop the overlay."""
         self._overlay = {}
         self._is_cleared = False
-        for key, value in difference.items():
-            if value is None:
-                del self.committed[key]
-            else:
-                self.committed[key] = value
+        self.committed.update(cast(dict[bytes, bytes], difference))
+        for key in compress(difference, map(is_, difference.values(), repeat(None))):
+            del self.committed[key]

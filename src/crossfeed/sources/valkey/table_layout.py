@@ -6,7 +6,6 @@ of a hash's captured fields.
 
 from collections.abc import Sequence
 
-import msgspec
 import pyarrow as pa
 
 from crossfeed.config.sources import ValkeyConfig
@@ -15,9 +14,7 @@ from crossfeed.model.schema import Column, TableSchema
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.conversion import ConversionError, convert_values
 from crossfeed.sources.valkey.key_pattern import KeyPattern
-
-pack_fields = msgspec.msgpack.encode
-unpack_fields = msgspec.msgpack.decode
+from crossfeed.sources.valkey.packed_values import unpack_columns
 
 _MAX_QUOTED_LENGTH = 100
 
@@ -63,12 +60,9 @@ class TableLayout:
     def build_rows(self, keys: Sequence[bytes], packed_values: Sequence[bytes | None]) -> pa.Table:
         """Return one row per key. A packed value of None gives NULL in every non-key column."""
         raw_columns = self.pattern.split_keys(pa.array(keys, pa.large_binary()))
-        if self.is_hash:
-            null_fields = [None] * len(self.fields)
-            rows = [null_fields if packed is None else unpack_fields(packed) for packed in packed_values]
-        for index, field in enumerate(self.fields):
-            values = [row[index] for row in rows] if self.is_hash else packed_values
-            raw_columns[field.decode()] = pa.array(values, pa.large_binary())
+        packed = pa.array(packed_values, pa.large_binary())
+        fields = unpack_columns(packed, len(self.fields)) if self.is_hash else [packed] * len(self.fields)
+        raw_columns.update(zip(map(bytes.decode, self.fields), fields, strict=True))
         arrays = []
         for column in self.schema.columns:
             raw_values = raw_columns[column.name]
