@@ -13,10 +13,10 @@ def plant_early_acknowledgement():
 
     store_batch = CaptureSession._store_batch
 
-    def acknowledge_then_store(self, batch):
+    def acknowledge_then_store(self, batch, *arguments):
         if batch.checkpoint:
             self.source_session.acknowledge(batch.checkpoint)
-        return store_batch(self, batch)
+        return store_batch(self, batch, *arguments)
 
     CaptureSession._store_batch = acknowledge_then_store
     slot.check_slot = lambda connection, lsn: lsn

@@ -16,7 +16,7 @@ from crossfeed.model.status import EgressTotal, SnapshotId
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import ManifestRef
-from crossfeed.storage.records import CaptureRecord, ShardId, ViewRecord, get_view_key
+from crossfeed.storage.records import CaptureRecord, Catalog, ShardId, ViewRecord, get_view_key
 from crossfeed.storage.segments import Segment
 from crossfeed.storage.serving_records import QueryShard
 
@@ -101,6 +101,22 @@ class CaptureReport(_Message, frozen=True):
     backfill_errors: dict[int, str] = {}
     history_start: LogOffset | None = None
     segments: dict[str, Segment] = {}
+
+
+class ReadViews(_Message, frozen=True):
+    """Capture asks the coordinator for its part of the view records. It has `catalog_revision` already."""
+
+    shard_id: ShardId
+    catalog_revision: int
+
+
+class ViewsRead(_Message, frozen=True):
+    """`revision` is the highest among the catalog and the records. `catalog` is None if it is unchanged."""
+
+    revision: int
+    catalog_revision: int
+    catalog: Catalog | None
+    records: list[ViewRecord]
 
 
 class LookUpRows(_Message, frozen=True):
@@ -348,6 +364,8 @@ Message = (
     | LeaseOverdue
     | CompactorHello
     | CaptureReport
+    | ReadViews
+    | ViewsRead
     | LookUpRows
     | RowsFound
     | GatewayReport

@@ -98,6 +98,11 @@ class CoordinatorLink:
         if self._connection:
             self._connection.notify(message)
 
+    async def request(self, message: Message, reply_type: type[ResultT]) -> ResultT:
+        if self._connection is None:
+            raise TransientError("there is no connection to the coordinator")
+        return await self._connection.request(message, reply_type)
+
     async def run(self) -> None:
         connected_epoch, delay = 0, 0.2
         while True:

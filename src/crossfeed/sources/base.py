@@ -133,8 +133,8 @@ class SessionRequest:
 class SourceSession(ABC):
     """An open log, with the reads that are tied to its positions.
 
-    One thread calls `read_log`, `acknowledge` and `try_end_backfill`. After the first checkpoint, other
-    threads call the other methods concurrently.
+    One thread calls `read_log`, `retain_history` and `try_end_backfill`, while the previous batch may not
+    be durable yet. After the first checkpoint, other threads call the other methods concurrently.
     """
 
     @abstractmethod

@@ -24,13 +24,14 @@ from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.storage.manifest import ManifestRef
-from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.metadata_store import Entry, MetadataStore
 from crossfeed.storage.segments import Stream
 
 FORMAT_VERSION = 1
 """The version of all records and objects, including the hash of keys."""
 
 PIPELINE_KEY = "pipeline"
+VIEWS_PREFIX = "views/"
 CATALOG_KEY = "views/catalog"
 VIEW_RECORD_PREFIX = "views/builds/"
 CAPTURE_RECORD_PREFIX = "captures/"
@@ -367,9 +368,13 @@ class ViewSnapshot:
 
 
 def read_view_snapshot(metadata: MetadataStore) -> ViewSnapshot:
-    entries = metadata.get_prefix("views/")
-    catalog_entry = entries.pop(CATALOG_KEY, None)
-    records = [msgspec.msgpack.decode(entry.value, type=ViewRecord) for entry in entries.values()]
+    return decode_view_snapshot(metadata.get_prefix(VIEWS_PREFIX))
+
+
+def decode_view_snapshot(entries: dict[str, Entry]) -> ViewSnapshot:
+    catalog_entry = entries.get(CATALOG_KEY)
+    values = [entry.value for key, entry in entries.items() if key != CATALOG_KEY]
+    records = [msgspec.msgpack.decode(value, type=ViewRecord) for value in values]
     return ViewSnapshot(
         msgspec.msgpack.decode(catalog_entry.value, type=Catalog) if catalog_entry else Catalog(),
         {record.build: record for record in records},

@@ -24,10 +24,11 @@ from crossfeed.cluster.capture.session import CaptureSession
 from crossfeed.cluster.capture.suspensions import Suspensions
 from crossfeed.cluster.catalog import find_reconfigured_mirrors
 from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
-from crossfeed.cluster.messages import CaptureReport
+from crossfeed.cluster.messages import CaptureReport, ReadViews, ViewsRead
 from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
+from crossfeed.cluster.view_relay import ViewFollower
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import (
     ConfigError,
@@ -41,7 +42,7 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.owned_record import OwnedRecord
-from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot, read_view_snapshot
+from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Stream
 
 _TRANSIENT_RETRY_DELAY = 0.5
@@ -71,6 +72,7 @@ class _ActiveCapture:
         report: Callable[[CaptureReport], None],
         totals: CaptureTotals,
         lookups: LookupService,
+        request_views: Callable[[ReadViews], ViewsRead],
     ) -> None:
         self._node = node
         self._watcher = watcher
@@ -94,7 +96,8 @@ class _ActiveCapture:
             CaptureRecord,
             lambda stored: replace(stored, writer=stored.writer + 1) if stored else empty,
         )
-        self._views = read_view_snapshot(node.storage.metadata)
+        self._view_follower = ViewFollower(node.storage.metadata, shard_id, request_views)
+        self._views = self._view_follower.views
 
     def run(self) -> None:
         threading.Thread(target=self._maintain_periodically, daemon=True).start()
@@ -162,9 +165,7 @@ class _ActiveCapture:
             while True:
                 self._lease.check()
                 session.capture_batch(interval, views)
-                self._complete_at, self._last_success_at = session.complete_at, time.monotonic()
                 self._suspensions.observe_changes(session.changed_at)
-                self._send_report(None)
                 if views is not self._views:
                     views = self._views
                     if self._follow_config(views):
@@ -181,13 +182,15 @@ class _ActiveCapture:
         self, tables: list[TableSchema], requests: list[BackfillRequest], views: ViewSnapshot
     ) -> Iterator[CaptureSession]:
         store = self._node.storage.objects
-        session = CaptureSession(self._source, store, self._record, tables, requests, views, self._totals)
+        session = CaptureSession(
+            self._source, store, self._record, tables, requests, views, self._totals, self._report_progress
+        )
         self._lookups.session = session
         try:
             yield session
         finally:
-            self._lookups.session = None
             session.close()
+            self._lookups.session = None
 
     def _get_tables(self, views: ViewSnapshot) -> list[TableSchema]:
         if definition := self._find_conflict(self._config, views):
@@ -237,6 +240,10 @@ class _ActiveCapture:
         self._record.write(abandon_log(record, "no view read the source for a time"))
         _logger.info("no view reads %s, so its log has been released", self._source.context.label)
 
+    def _report_progress(self, complete_at: float) -> None:
+        self._complete_at, self._last_success_at = complete_at, time.monotonic()
+        self._send_report(None)
+
     def _send_report(self, error: str | None, is_blocked: bool = False) -> None:
         self._errors.set_error(error)
         record = self._record.value
@@ -263,7 +270,7 @@ class _ActiveCapture:
         collected_at, collected_state = 0.0, None
         while not self._has_stopped.wait(_CATALOG_POLL_INTERVAL * scale):
             try:
-                self._views = read_view_snapshot(storage.metadata)
+                self._views = self._view_follower.refresh_views()
                 record = self._record.value
                 state = (
                     record.writer,
@@ -302,11 +309,14 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
         last_report = report
         loop.call_soon_threadsafe(link.notify, report)
 
+    def request_views(request: ReadViews) -> ViewsRead:
+        return asyncio.run_coroutine_threadsafe(link.request(request, ViewsRead), loop).result()
+
     async def hand_over_if_partitioned(lease: Lease) -> None:
         # If the standby is partitioned from the coordinator too, each captures for this long in turn.
         await asyncio.sleep(_HANDOVER_TIMEOUT)
         while not (node.config.metadata and link.is_partitioned):
-            await asyncio.sleep(0.2)
+            await asyncio.sleep(0.5)
         _logger.warning("handing over, because this process cannot reach the coordinator")
         lease.abandon()
 
@@ -320,7 +330,9 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
             )
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:
-                return _ActiveCapture(node, watcher, shard_id, lease, send_report, totals, lookups).run()
+                return _ActiveCapture(
+                    node, watcher, shard_id, lease, send_report, totals, lookups, request_views
+                ).run()
             except (FencedError, TransientError) as error:
                 _logger.warning("waiting as a standby: %s", error)
             finally:

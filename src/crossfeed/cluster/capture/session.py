@@ -3,12 +3,16 @@
 Order of durability: a segment is written, then registered by a compare-and-swap, and only then
 acknowledged to the source. A crash at any point resumes at a checkpoint that the source still has, and
 segments written after that checkpoint are never registered. So each change is in the log exactly once.
+
+A second thread makes each batch durable while the next one is read. A write begins only after the one before
+it has succeeded, so the order above holds.
 """
 
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 
 from msgspec.structs import replace
 
@@ -40,16 +44,18 @@ from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, ViewSnap
 from crossfeed.storage.segments import Segment, Stream, write_segment
 
 _HEAD_PROBE_INTERVAL = 0.5
+_IDLE_REPORT_INTERVAL = 1.0
 _READ_THREAD_COUNT = 32
 
 
 class CaptureSession:
     """Captures `tables`, and runs the backfills of `requests`. New ones start at the first checkpoint.
 
+    `report_progress` is called by one thread at a time, with a Unix time such that the durable checkpoint
+    includes every commit made before it. That comes from probes of the log's head, not the source's clock.
+
     Attributes:
         changed_at: By table name, the monotonic time at which the log last had a change to it.
-        complete_at: A Unix time such that the durable checkpoint includes every commit made before it.
-            It comes from probes of the log's head, so it does not depend on the source's clock.
         history_start: The last result of `SourceSession.retain_history`.
     """
 
@@ -62,6 +68,7 @@ class CaptureSession:
         requests: Sequence[BackfillRequest],
         views: ViewSnapshot,
         totals: CaptureTotals,
+        report_progress: Callable[[float], None],
     ) -> None:
         self.tables = tables
         self.requests = requests
@@ -69,6 +76,10 @@ class CaptureSession:
         self.history_start: LogOffset | None = None
         self.unreported_segments: dict[str, Segment] = {}
         self._totals = totals
+        self._report_progress = report_progress
+        self._reported_at = 0.0
+        self._writer = ThreadPoolExecutor(1, "segment-writer")
+        self._pending_write: Future[None] | None = None
         self._first_views = views
         self._source = source
         self._shard_id = ShardId(source.context.source_name, source.context.shard)
@@ -86,7 +97,7 @@ class CaptureSession:
         # This write fails in a fenced process, before it can take the source's log from its successor.
         record.write(assign_next_writer(replace(value, source_type=source_type)))
         value = record.value
-        self.complete_at = value.complete_at if value.checkpoint else time.time()
+        self._complete_at = value.complete_at if value.checkpoint else time.time()
         self._next_sequence = value.log.next_sequence
         state_names = map(value.state.get_name, range(value.state.first_sequence, value.state.next_sequence))
         state = list(
@@ -105,29 +116,31 @@ class CaptureSession:
         )
 
     def capture_batch(self, duration: float, views: ViewSnapshot) -> None:
-        """Read the log for about `duration` seconds, and make all progress durable."""
+        """Read the log for about `duration` seconds, and begin to make that batch durable."""
         batch = self.source_session.read_log(duration)
+        if self._pending_write:
+            self._pending_write.result()
         if self._background_error:
             raise self._background_error
         self.changed_at |= dict.fromkeys(batch.changes, time.monotonic())
-        record = self._store_batch(batch)
         self._totals.change_count += sum(map(len, batch.changes.values()))
-        if batch.checkpoint is None:
-            return
-        if not self._has_checkpoint:
-            record = add_backfills(record, self._shard_id, self.requests)
-        record = release_consumed(record, views, self._shard_id)
-        record = self._advance_backfills(record, batch.checkpoint.position.log_offset, views)
-        if record != self._record.value:
-            self._record.write(replace(record, complete_at=self.complete_at))
-        self.source_session.acknowledge(batch.checkpoint)
-        self.history_start = self.source_session.retain_history(
-            views.find_oldest_lookup_offset(self._shard_id)
-        )
-        if not self._has_checkpoint:
-            self._has_checkpoint = True
-            self._start_thread(self._probe_head)
-            self._start_thread(lambda: self._run_backfills(record.backfills))
+        record, reported = self._record.value, (self._complete_at, self.history_start)
+        segment_name = None
+        ends_transaction = batch.checkpoint is not None and self._next_sequence > record.log.next_sequence
+        if batch.changes or ends_transaction:
+            segment_name = record.log.get_name(self._next_sequence)
+            self._next_sequence += 1
+        if batch.checkpoint:
+            log = replace(record.log, next_sequence=self._next_sequence)
+            record = self._advance_record(replace(record, log=log, checkpoint=batch.checkpoint), views)
+        is_first_checkpoint = batch.checkpoint is not None and not self._has_checkpoint
+        if segment_name or batch.state_update or is_first_checkpoint or record != self._record.value:
+            self._pending_write = self._writer.submit(self._store_batch, batch, segment_name, record)
+        elif (
+            reported != (self._complete_at, self.history_start)
+            or time.monotonic() - self._reported_at > _IDLE_REPORT_INTERVAL
+        ):
+            self._send_report()
 
     def has_reached(self, position: Position) -> bool:
         """Return whether this session has stored a checkpoint at or after `position`, in the same log."""
@@ -141,28 +154,45 @@ class CaptureSession:
         )
 
     def close(self) -> None:
+        """Wait for the last write, which must not overlap the next session's."""
         self._is_closed.set()
+        self._writer.shutdown()
         self.source_session.close()
 
-    def _store_batch(self, batch: LogBatch) -> CaptureRecord:
-        """Write the batch's objects, and return the record that registers all objects written so far."""
-        record = self._record.value
-        position = batch.checkpoint.position if batch.checkpoint else None
-        while position and self._head_probes and self._head_probes[0][1] <= position.log_offset:
-            self.complete_at = self._head_probes.popleft()[0]
-        ends_transaction = position is not None and self._next_sequence > record.log.next_sequence
-        if batch.changes or ends_transaction:
-            name = record.log.get_name(self._next_sequence)
-            self.unreported_segments[name] = write_segment(
-                self._store, name, batch.changes, position, self.complete_at
-            )
-            self._next_sequence += 1
-        return replace(
-            record,
-            log=replace(record.log, next_sequence=self._next_sequence),
-            state=self._store_state(record.state, batch.state_update) if batch.state_update else record.state,
-            checkpoint=batch.checkpoint,
+    def _advance_record(self, record: CaptureRecord, views: ViewSnapshot) -> CaptureRecord:
+        """Apply all that follows from the new checkpoint in `record`."""
+        assert record.checkpoint is not None
+        offset = record.checkpoint.position.log_offset
+        while self._head_probes and self._head_probes[0][1] <= offset:
+            self._complete_at = self._head_probes.popleft()[0]
+        self.history_start = self.source_session.retain_history(
+            views.find_oldest_lookup_offset(self._shard_id)
         )
+        if not self._has_checkpoint:
+            record = add_backfills(record, self._shard_id, self.requests)
+        return self._advance_backfills(release_consumed(record, views, self._shard_id), offset, views)
+
+    def _store_batch(self, batch: LogBatch, segment_name: str | None, record: CaptureRecord) -> None:
+        """Write the batch's objects and, at a checkpoint, the `record` that registers them."""
+        if segment_name:
+            position = batch.checkpoint.position if batch.checkpoint else None
+            segment = write_segment(self._store, segment_name, batch.changes, position, self._complete_at)
+            self.unreported_segments[segment_name] = segment
+        if batch.state_update:
+            record = replace(record, state=self._store_state(record.state, batch.state_update))
+        if batch.checkpoint:
+            if record != self._record.value:
+                self._record.write(replace(record, complete_at=self._complete_at))
+            self.source_session.acknowledge(batch.checkpoint)
+            if not self._has_checkpoint:
+                self._has_checkpoint = True
+                self._start_thread(self._probe_head)
+                self._start_thread(lambda: self._run_backfills(record.backfills))
+        self._send_report()
+
+    def _send_report(self) -> None:
+        self._reported_at = time.monotonic()
+        self._report_progress(self._complete_at)
 
     def _store_state(self, stream: Stream, update: StateUpdate) -> Stream:
         self._store.put(stream.get_name(stream.next_sequence), encode_header(update.data))

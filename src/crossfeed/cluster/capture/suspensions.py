@@ -44,7 +44,7 @@ class Suspensions:
                 self._by_request[request] = _Suspension(error, backoff)
 
     def clear(self) -> None:
-        self._by_request.clear()
+        self._by_request = {}  # Another thread may be in `list_errors`.
 
     def observe_changes(self, changed_at: Mapping[str, float]) -> None:
         """`changed_at` has, by table name, the monotonic time of the last change in the log."""

@@ -15,9 +15,10 @@ from crossfeed.cluster.coordinator.query_nodes import QueryNodeCoordinator
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, HANDOVER_DELAY, Lease
-from crossfeed.cluster.messages import CaptureReport, LeaseOverdue, LookUpRows, Message
+from crossfeed.cluster.messages import CaptureReport, LeaseOverdue, LookUpRows, Message, ReadViews
 from crossfeed.cluster.node import Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.cluster.view_relay import ViewRelay
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
 from crossfeed.storage.owned_record import OwnedRecord
@@ -193,12 +194,15 @@ async def run_coordinator(
     membership: Membership | None = None
     connections: set[Connection] = set()
     segments = SegmentCache(node.storage.objects)
+    view_relay = ViewRelay(node.storage.metadata)
 
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> Message | None:
         if membership is None:
             connection.close()
         elif isinstance(message, LookUpRows):
             return await membership.relay_lookup(message)
+        elif isinstance(message, ReadViews):
+            return await view_relay.read_views(message)
         else:
             connections.add(connection)
             if isinstance(message, CaptureReport):

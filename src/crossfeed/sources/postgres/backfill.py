@@ -6,7 +6,6 @@ their quality affects only the sizes of the chunks.
 """
 
 import itertools
-import time
 from collections.abc import Iterator
 
 import msgspec
@@ -27,7 +26,8 @@ _SAMPLE_PAGES_PER_CHUNK = 20
 _DENSITY_SAMPLE_PAGES = 200
 _MAX_CHUNK_BYTES = 256 << 20
 _DECODE_BYTES = 4 << 20
-_READ_INTERVAL_SECONDS = 0.002
+_READ_INTERVAL_SECONDS = 0.005
+_CANCELLATION_CHECK_SECONDS = 0.2
 _SILENCE_TIMEOUT_SECONDS = 30
 _COPY_HEADER_SIZE = 19
 _SIZE_QUERY = """
@@ -108,14 +108,14 @@ def copy_rows(
     stream = CopyStream(connection)
     header_size = _COPY_HEADER_SIZE
     while not stream.has_ended:
-        has_more = stream.receive()
+        stream.receive()
         # The last message may be the trailer, so it is never decoded as a row.
         if stream.has_ended or (stream.byte_count >= _DECODE_BYTES and stream.message_count > 1):
             yield _decode_rows(stream, decoder, header_size)
             header_size = 0
             stream.discard(stream.message_count - 1)
-        elif not has_more:
-            time.sleep(_READ_INTERVAL_SECONDS)
+        else:
+            stream.wait_for_input(_READ_INTERVAL_SECONDS, _CANCELLATION_CHECK_SECONDS)
         connection.check_deadline(stream.last_receive_time + silence_timeout)
     connection.query("COMMIT")
 

@@ -17,8 +17,8 @@ from numpy.typing import NDArray
 
 from crossfeed.sources.postgres.connection import Connection
 
-_NO_MESSAGE, _COPY_ENDED, _CONNECTION_FAILED, _BUFFER_FULL = 0, -1, -2, -3
-_MAX_BYTES_PER_CALL = 4 << 20
+_NO_MESSAGE, _COPY_ENDED, _CONNECTION_FAILED, _BUFFER_FULL, _LIMIT_REACHED = 0, -1, -2, -3, -4
+MAX_BYTES_PER_CALL = 4 << 20
 
 # Symbols looked up in psycopg's extension module resolve to the libpq that owns its connections.
 LIBPQ = ctypes.CDLL(sys.modules[psycopg.pq.PGconn.__module__].__file__)
@@ -57,32 +57,35 @@ class CopyStream:
     def byte_count(self) -> int:
         return int(self._offsets[self.message_count])
 
-    def receive(self) -> bool:
-        """Append messages without blocking. Return whether more input is available immediately."""
-        previous_count = self.message_count
-        while True:
+    def wait_for_input(self, min_seconds: float, max_seconds: float) -> None:
+        time.sleep(min(min_seconds, max_seconds))
+        if max_seconds > min_seconds:
+            self._poller.poll(1000 * (max_seconds - min_seconds))
+
+    def receive(self) -> None:
+        """Append the messages that have arrived, up to a few megabytes, without blocking."""
+        previous_count, limit = self.message_count, self.byte_count + MAX_BYTES_PER_CALL
+        has_input = bool(self._poller.poll(0))
+        status = _BUFFER_FULL
+        # libpq reads at most one TLS record per call, which may not complete a message.
+        while status == _BUFFER_FULL or (status == _NO_MESSAGE and self._poller.poll(0)):
+            self._grow_buffers()
             status, self.message_count = _receive_messages(
                 self._connection.pgconn.pgconn_ptr,
                 self.data,
                 self._offsets,
                 self.message_count,
+                limit,
                 self._pending_message,
                 *_FUNCTIONS,
             )
-            if status != _BUFFER_FULL:
-                break
-            self._grow_buffers()
         if status == _CONNECTION_FAILED:
             raise psycopg.OperationalError(self._connection.pgconn.get_error_message())
         if status == _COPY_ENDED:
             self._connection.read_results()
             self.has_ended = True
-            return False
-        has_more = status != _NO_MESSAGE or bool(self._poller.poll(0))
-        if has_more or self.message_count > previous_count:
+        if has_input or self.message_count > previous_count:
             self.last_receive_time = time.monotonic()
-            self._connection.record_received_bytes()
-        return has_more
 
     def discard(self, message_count: int) -> None:
         """Remove the first `message_count` messages. This overwrites `data`."""
@@ -101,24 +104,33 @@ class CopyStream:
             self._offsets = np.concatenate([self._offsets, np.empty_like(self._offsets)])
 
 
+def compile_receive_kernel() -> None:
+    """A pending message that does not fit makes the loop return before it uses the connection."""
+    _receive_messages(
+        0, np.empty(0, np.uint8), np.zeros(1, np.int64), 0, 0, np.ones(2, np.int64), *_FUNCTIONS
+    )
+
+
 @numba.njit(cache=True, nogil=True)
 def _receive_messages(
     connection: int,
     data: NDArray[np.uint8],
     offsets: NDArray[np.int64],
     count: int,
+    limit: int,
     pending: NDArray[np.int64],
     consume_input: Any,
     get_copy_data: Any,
     free_memory: Any,
     copy_memory: Any,
 ) -> tuple[int, int]:
-    """Return a status, which is positive if input remains, and the new message count."""
-    limit = offsets[count] + _MAX_BYTES_PER_CALL
-    while offsets[count] < limit:
+    """Read the socket until `data` has `limit` bytes. Return a status and the new message count."""
+    while True:
         if pending[1] == 0:
             length = get_copy_data(connection, pending.ctypes.data, 1)
             if length == _NO_MESSAGE:
+                if offsets[count] > limit:
+                    return _LIMIT_REACHED, count
                 if not consume_input(connection):
                     return _CONNECTION_FAILED, count
                 length = get_copy_data(connection, pending.ctypes.data, 1)
@@ -133,4 +145,3 @@ def _receive_messages(
         pending[1] = 0
         count += 1
         offsets[count] = end
-    return 1, count

@@ -13,7 +13,7 @@ from crossfeed.sources.postgres.connection import (
     Connection,
     ConnectionPool,
 )
-from crossfeed.sources.postgres.copy_stream import CopyStream
+from crossfeed.sources.postgres.copy_stream import MAX_BYTES_PER_CALL, CopyStream
 from crossfeed.sources.postgres.names import get_object_name
 from crossfeed.sources.postgres.transactions import format_lsn
 
@@ -58,19 +58,24 @@ class ReplicationStream:
 
     def receive(self, duration: float) -> None:
         """Append to `messages` for `duration` seconds, or until they fill `MAX_BATCH_BYTES`."""
-        deadline = time.monotonic() + duration
-        while self.messages.byte_count < MAX_BATCH_BYTES:
+        deadline, messages = time.monotonic() + duration, self.messages
+        first_byte_count = messages.byte_count
+        while (byte_count := messages.byte_count) < MAX_BATCH_BYTES:
             with self._lock:
                 self._connection.check_deadline(float("inf"))
-                has_more = self.messages.receive()
-            if self.messages.has_ended:
+                messages.receive()
+            if messages.has_ended:
                 raise TransientError(f"{self._pool.context.label}: the server ended the replication stream")
-            remaining = deadline - time.monotonic()
+            remaining, received_count = deadline - time.monotonic(), messages.byte_count - byte_count
             if remaining <= 0:
                 self._check_liveness()
-                return
-            if not has_more:
-                time.sleep(min(remaining, _READ_INTERVAL_SECONDS))
+                break
+            if received_count < MAX_BYTES_PER_CALL:
+                interval = _READ_INTERVAL_SECONDS if received_count else 0
+                messages.wait_for_input(interval, min(remaining, _STATUS_INTERVAL_SECONDS))
+        if messages.byte_count > first_byte_count:
+            with self._lock:
+                self._connection.record_received_bytes()
 
     def acknowledge(self, lsn: int) -> None:
         """Let the server release its log up to `lsn`."""

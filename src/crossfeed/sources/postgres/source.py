@@ -10,6 +10,7 @@ from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Sour
 from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool
+from crossfeed.sources.postgres.copy_stream import compile_receive_kernel
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits
 from crossfeed.sources.postgres.kernels import compile_kernels
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
@@ -56,6 +57,7 @@ class PostgresSource(Source[PostgresConfig]):
 
     def compile_kernels(self) -> None:
         compile_kernels()
+        compile_receive_kernel()
         compile_result_kernel()
 
     def drop(self) -> None:
