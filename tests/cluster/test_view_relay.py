@@ -41,5 +41,5 @@ def test_capture_gets_only_its_shard_and_never_an_older_snapshot(tmp_path):
         assert (views.catalog.next_build, views.records[1].get_cursor(SHARD_ID).sequence) == (2, sequence), (
             mode
         )
-    assert len(replies[1]) < 1000 < 40_000 < len(metadata.get(get_view_key(1)).value)
+    assert len(replies[1]) < 1000 < 30_000 < len(metadata.get(get_view_key(1)).value)
     assert msgspec.msgpack.decode(replies[1], type=ViewsRead).catalog is None

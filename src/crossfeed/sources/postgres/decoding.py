@@ -19,8 +19,6 @@ from crossfeed.sources.postgres.types import ColumnType
 
 _EPOCH_DAYS = 10_957  # From 1970-01-01 to PostgreSQL's epoch, 2000-01-01.
 EPOCH_OFFSETS = {"date": _EPOCH_DAYS, "timestamp": _EPOCH_DAYS * 86_400_000_000}
-_HEX_DIGITS = np.frombuffer(bytes(range(256)).hex().encode(), np.uint16)
-_UUID_DIGIT_INDEXES = np.delete(np.arange(36), [8, 13, 18, 23])
 _ARRAY_HEADER_SIZE = 12
 _MALFORMED = "a value is not in the column type's binary format, so the type has changed"
 _DECIMAL_HINT = (
@@ -180,9 +178,7 @@ def _decode_numeric(fields: Fields, column_type: ColumnType) -> pa.Array:
 
 def _decode_uuid(fields: Fields, column_type: ColumnType) -> pa.Array:
     is_valid = _check_width(fields, 16)
-    values = fields.data[fields.starts[is_valid, None] + np.arange(16)]
-    text = np.full((len(values), 36), ord("-"), np.uint8)
-    text[:, _UUID_DIGIT_INDEXES] = _HEX_DIGITS[values].view(np.uint8)
+    text = kernels.format_uuids(fields.data, fields.starts[is_valid])
     return _build_array(pa.large_string(), is_valid, _build_offsets(is_valid * 36), text.ravel())
 
 

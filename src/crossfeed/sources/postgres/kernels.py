@@ -19,6 +19,8 @@ _NEW_TUPLE, _BINARY_VALUE, _TEXT_VALUE, _UNCHANGED_VALUE, _UPDATE = b"NbtuU"
 _NUMERIC_NEGATIVE = 0x4000
 _POWERS_OF_TEN = np.array([1, 10, 100, 1000, 10000])
 _MAX_DECIMAL_DIGITS = 38
+_HEX_DIGITS = np.array(list(b"0123456789abcdef"), np.uint8)
+_UUID_DIGIT_INDEXES = np.delete(np.arange(36, dtype=np.uint8), [8, 13, 18, 23])
 
 
 @_compile
@@ -56,6 +58,18 @@ def gather_bytes(data: Bytes, starts: Integers, offsets: Integers, out: Bytes) -
         target = out[offsets[row] : offsets[row + 1]]
         for index in range(len(target)):
             target[index] = source[index]
+
+
+@_compile
+def format_uuids(data: Bytes, starts: Integers) -> Bytes:
+    """Return a matrix with the text form of the UUID at each of `starts`."""
+    text = np.full((len(starts), 36), ord("-"), np.uint8)
+    for row in range(len(starts)):
+        for index in range(16):
+            value = data[starts[row] + index]
+            text[row, _UUID_DIGIT_INDEXES[2 * index]] = _HEX_DIGITS[value >> 4]
+            text[row, _UUID_DIGIT_INDEXES[2 * index + 1]] = _HEX_DIGITS[value & 15]
+    return text
 
 
 @_compile
@@ -190,10 +204,12 @@ def split_tuples(
 
 
 def compile_kernels() -> None:
-    """Run each loop of the log's decoder on zero rows."""
+    """Run each loop on zero rows."""
     data, integers, flags = np.empty(0, np.uint8), np.empty(0, np.int64), np.empty(0, np.bool_)
     matrix = np.empty((0, 0), np.int64)
     read_integers(data, integers, flags, 0, integers)
     gather_bytes(data, integers, integers, data)
     read_numerics(data, integers, integers, 0, np.empty((0, 4), np.uint32))
+    format_uuids(data, integers)
+    split_fields(data, integers, integers, integers, integers, integers)
     split_tuples(data, integers, data, integers, matrix, 0, matrix, matrix, flags)
