@@ -34,7 +34,7 @@ TYPES = {
     "rate": "DOUBLE",
     "tier": "VARCHAR",
 }
-WINDOW_SECONDS = 35
+WINDOW_SECONDS = 45
 
 
 def measure_cost(row_count):

@@ -7,6 +7,7 @@ import pytest
 
 from crossfeed.export.data_files import FileLimits
 from crossfeed.export.exporter import TableExporter
+from crossfeed.model.errors import DataError
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_arrow_type, get_carried_type
 from tests.export.readers import (
@@ -136,3 +137,10 @@ def test_infinite_dates_keep_their_order(storage, export):
     TableExporter(storage, "view", export, 1).export_latest_version()
     rows = read_with_deltalake(export, condition="due_date > DATE '9999-01-01'")
     assert count_text_rows(rows) == {("infinity", "infinity"): 1}
+
+
+def test_value_that_cannot_be_converted_stops_the_export(storage, export):
+    view = StoredView(storage, [Column("codes", "INTEGER[]")])
+    view.commit_delta([], [1], {"c0": pa.array(["not a list"], pa.large_string())})
+    with pytest.raises(DataError, match="cannot export column 'codes'"):
+        TableExporter(storage, "view", export, 1).export_latest_version()

@@ -1,5 +1,7 @@
 """The entry point. Commands import what they need when they run, so that each process starts quickly."""
 
+import atexit
+import gc
 import os
 import sys
 
@@ -30,6 +32,8 @@ app.command("fault-test")(faults.run_fault_test)
 def main() -> None:
     # Crossfeed uses no linear algebra, and the library would start a thread per core in every process.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # The interpreter's last garbage collections would visit every object that the libraries have loaded.
+    atexit.register(gc.freeze)
     try:
         app(prog_name="crossfeed")
     except CrossfeedError as error:

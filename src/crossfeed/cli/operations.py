@@ -1,11 +1,21 @@
 """The commands that prepare, inspect and remove a pipeline."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from crossfeed.cli.options import ConfigPath
+
+if TYPE_CHECKING:
+    from crossfeed.config.pipeline import Config
+
+
+def _load_config(path: Path) -> "Config":
+    """Call this before importing a command's code, so that an error in the file is reported quickly."""
+    from crossfeed.config.loader import load_config
+
+    return load_config(path)
 
 
 def initialize_config(
@@ -27,10 +37,10 @@ def initialize_config(
 
 def check_config(config_path: ConfigPath) -> None:
     """Test every prerequisite and print the fix for each problem. Changes no source."""
+    config = _load_config(config_path)
     from crossfeed.cli.check import check_pipeline, print_results
-    from crossfeed.config.loader import load_config
 
-    raise typer.Exit(print_results(check_pipeline(load_config(config_path))))
+    raise typer.Exit(print_results(check_pipeline(config)))
 
 
 def explain_views(
@@ -38,10 +48,10 @@ def explain_views(
     view_name: Annotated[str | None, typer.Argument(metavar="[VIEW]", help="Default: all views.")] = None,
 ) -> None:
     """Print the stored plan of each view, or the plan that the next start would make."""
+    config = _load_config(config_path)
     from crossfeed.cli.explain import format_view_plans
-    from crossfeed.config.loader import load_config
 
-    print(format_view_plans(load_config(config_path), view_name))
+    print(format_view_plans(config, view_name))
 
 
 def show_status(
@@ -50,10 +60,10 @@ def show_status(
     is_watching: Annotated[bool, typer.Option("--watch", help="Update every second until Ctrl-C.")] = False,
 ) -> None:
     """Show views, lag, errors, backfill progress and nodes. Exit with 1 unless every view is up to date."""
+    config = _load_config(config_path)
     from crossfeed.cli.status import print_status
-    from crossfeed.config.loader import load_config
 
-    raise typer.Exit(print_status(load_config(config_path), is_json, is_watching))
+    raise typer.Exit(print_status(config, is_json, is_watching))
 
 
 def drop_pipeline(
@@ -70,12 +80,12 @@ def drop_pipeline(
     is_confirmed: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")] = False,
 ) -> None:
     """Remove a stopped pipeline: its replication slots, publications, records and objects."""
+    config = _load_config(config_path)
     from crossfeed.cli.drop import drop_stored_state
-    from crossfeed.config.loader import load_config
 
     def confirm_removal(description: str) -> None:
         print(description)
         if not is_confirmed:
             typer.confirm("Continue? (--yes skips this question)", abort=True)
 
-    drop_stored_state(load_config(config_path), view_name, abandoned_sources or [], confirm_removal)
+    drop_stored_state(config, view_name, abandoned_sources or [], confirm_removal)

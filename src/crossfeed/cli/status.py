@@ -1,7 +1,7 @@
 """`crossfeed status`: reads what the active coordinator publishes in the metadata store.
 
 The coordinator counts as running only if the entry changes while it is watched, so the result depends
-neither on clocks nor on a route to the coordinator.
+neither on another machine's clock nor on a route to the coordinator.
 """
 
 import time
@@ -19,6 +19,7 @@ from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.monitoring.report import STATUS_KEY, PipelineStatus, decode_status
 from crossfeed.monitoring.sampler import describe_build
 from crossfeed.monitoring.tables import BYTES_NOTE, build_tables
+from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage
 from crossfeed.storage.records import read_view_snapshot
 
@@ -60,6 +61,9 @@ def fetch_status(storage: PipelineStorage) -> PipelineStatus:
     """Wait for the next published status. Without one, return the committed versions."""
     first_entry = storage.metadata.get(STATUS_KEY)
     deadline = time.monotonic() + _UPDATE_TIMEOUT
+    # A metadata file is written on this machine, so the entry's age already shows a stopped pipeline.
+    if first_entry and isinstance(storage.metadata, SqliteMetadataStore):
+        deadline -= max(time.time() - decode_status(first_entry.value).time - _UPDATE_TIMEOUT, 0)
     while time.monotonic() < deadline:
         time.sleep(_POLL_INTERVAL)
         if (entry := storage.metadata.get(STATUS_KEY)) and entry != first_entry:

@@ -4,9 +4,11 @@ import json
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+import duckdb
 import pyarrow as pa
 
 from crossfeed.model.deltas import get_data_name
+from crossfeed.model.errors import DataError
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_arrow_type, quote_identifier
 from crossfeed.sources.warehouse import open_cursor
@@ -42,9 +44,12 @@ class _ExportedType(NamedTuple):
 
 
 class ExportSchema:
-    """Attributes:
-    names: The view's column names.
-    schema_string: The schema as the table's metadata holds it.
+    """The columns of one table.
+
+    Attributes:
+        names: The view's column names.
+        data_names: The names of the same columns in layers.
+        schema_string: The schema as the table's metadata holds it.
     """
 
     def __init__(self, columns: Sequence[Column]) -> None:
@@ -69,7 +74,13 @@ class ExportSchema:
         if values.type == pa.large_string() != exported.arrow:
             with open_cursor() as cursor:
                 cast = f"CAST(CAST(value AS {self._declared_types[name]}) AS {exported.sql})"
-                values = cursor.from_arrow(pa.table({"value": values})).project(cast).to_arrow_table()[0]
+                try:
+                    values = cursor.from_arrow(pa.table({"value": values})).project(cast).to_arrow_table()[0]
+                except duckdb.Error as error:
+                    column_name = self.names[self.data_names.index(name)]
+                    raise DataError(
+                        f"cannot export column {column_name!r} as {exported.sql}: {error}"
+                    ) from None
         return values.cast(exported.arrow)
 
 
