@@ -117,7 +117,7 @@ class Cluster:
 
     async def commit_version(self, groups: Sequence[Sequence[tuple[str, Extent]]]) -> None:
         """Run one step, in which one worker reads each of `groups`."""
-        attempt, base, peers = next(self._attempts), self.manifest.head, list(self._workers)
+        attempt, base, peers = next(self._attempts), self.manifest.head, dict(enumerate(self._workers))
         target = ManifestRef(base.sequence + 1, attempt.get_object_name(1, "manifest"))
         step, replies = Step(self._next_row_id, False, True), []
         for worker, replica_id in zip(self._workers.values(), self._replica_ids, strict=True):

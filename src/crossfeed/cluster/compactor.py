@@ -13,6 +13,8 @@ from crossfeed.cluster.messages import (
 )
 from crossfeed.cluster.mirrors import copy_mirror
 from crossfeed.cluster.node import CoordinatorLink, Node
+from crossfeed.columnar.allocators import start_releasing_free_memory
+from crossfeed.engine.warmup import compile_kernels
 from crossfeed.storage.compaction import merge_layers
 
 
@@ -30,4 +32,6 @@ async def run_compactor(node: Node) -> None:
         )
         return LayersMerged(await asyncio.to_thread(merge_layers, *arguments))
 
+    compile_kernels()
+    start_releasing_free_memory()
     await CoordinatorLink(node, handle_message, CompactorHello).run()

@@ -6,7 +6,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, get_array, get_arrays
+from crossfeed.columnar.arrays import (
+    Indexes,
+    Mask,
+    compare_arrays,
+    get_array,
+    get_arrays,
+    get_values,
+)
 from crossfeed.columnar.hashing import compute_partitions
 from crossfeed.engine.layout import SHARD_COLUMN, RelationLayout
 from crossfeed.engine.relation import UNCHANGED, Relation
@@ -62,15 +69,16 @@ class MirrorResolver:
         self._relation.delete_slots(deleted)
 
         is_added = is_upsert & ~is_identical
-        rows = rows if is_added.all() else rows.filter(is_added)
+        [added] = is_added.nonzero()
+        if len(added) == 0:
+            return
+        rows = rows if len(added) == len(is_added) else rows.take(added)
         columns = {stored: rows.column(name) for name, stored in self._stored_names.items()}
-        columns[PARTITION_COLUMN] = self.compute_partitions(rows)
-        row_ids = self._relation.read_column(self._relation.key_names[0], slots[is_added])
-        new_row_ids = pa.array(allocate_row_ids(row_ids.null_count))
-        columns[self._relation.key_names[0]] = pc.replace_with_mask(row_ids, row_ids.is_null(), new_row_ids)
+        columns[PARTITION_COLUMN] = pa.array(self.compute_partitions(rows))
+        columns[self._relation.key_names[0]] = self._assign_row_ids(slots[added], allocate_row_ids)
         if self._has_shards:
-            columns[SHARD_COLUMN] = np.full(len(changes), shard, np.uint16)[is_added]
-        self._relation.add_rows(pa.table(columns))
+            columns[SHARD_COLUMN] = pa.array(np.full(len(changes), shard, np.uint16)[added])
+        self._relation.add_rows(pa.Table.from_arrays(list(columns.values()), list(columns)))
 
     def find_slots(self, shard: Shards, keys: pa.Table) -> Indexes:
         """Return the slot of each key in `shard`, or -1."""
@@ -79,9 +87,20 @@ class MirrorResolver:
             raise DataError(f"table {self.table.label} has a NULL in its primary key")
         rows, slots = self._relation.probe(self._key_names, key_arrays, UNCHANGED)
         found = np.full(keys.num_rows, -1)
-        in_shard = self._is_in_shard(np.broadcast_to(shard, keys.num_rows)[rows], slots)
-        found[rows[in_shard]] = slots[in_shard]
+        if self._has_shards:
+            in_shard = self._is_in_shard(np.broadcast_to(shard, keys.num_rows)[rows], slots)
+            rows, slots = rows[in_shard], slots[in_shard]
+        found[rows] = slots
         return found
+
+    def _assign_row_ids(self, old_slots: Indexes, allocate_row_ids: Callable[[int], Indexes]) -> pa.Array:
+        """Return the id of the row in each of `old_slots`, or a new id for slot -1."""
+        row_ids = get_values(self._relation.read_column(self._relation.key_names[0], old_slots)).astype(
+            np.int64
+        )
+        [new_rows] = (old_slots < 0).nonzero()
+        row_ids[new_rows] = allocate_row_ids(len(new_rows))
+        return pa.array(row_ids)
 
     def _find_shard_slots(self, shard: Shards) -> Indexes:
         slots = np.flatnonzero(UNCHANGED[self._relation.states])
@@ -113,7 +132,7 @@ class MirrorResolver:
         for name in sorted(self._stored_names, key=lambda name: name in self.table.primary_key):
             if len(candidates):
                 stored = self._relation.read_column(self._stored_names[name], slots[candidates])
-                candidates = candidates[compare_arrays(get_array(rows, name).take(candidates), stored)]
+                candidates = candidates[compare_arrays(get_array(rows, name), stored, candidates)]
         is_identical = np.zeros(len(slots), np.bool_)
         is_identical[candidates] = True
         return is_identical

@@ -1,10 +1,13 @@
 """Compilation of the kernels at start, so that the first update or takeover does not wait for it."""
 
+import gc
+
 import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arena import compile_paging_kernels
 from crossfeed.columnar.arrays import get_arrays
+from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
 from crossfeed.model.changes import Changes
@@ -13,11 +16,15 @@ from crossfeed.storage.encoding import compress_table, decompress_table
 
 def compile_kernels() -> None:
     """Call every kernel once. Numba compiles each for seconds on a new machine, and later loads it."""
-    rows = pa.table({"number": range(32), "text": pa.array(["text"] * 32, pa.large_string())})
-    table, key_names = IndexedTable(rows.schema), ("number", "text")
+    rows = pa.table({"id0": range(32), "text": pa.array(["text"] * 32, pa.large_string())})
+    table, key_names = IndexedTable(rows.schema), ("id0", "text")
     table.create_index(key_names)
     table.insert(rows, 1)
     table.remove(table.probe(key_names, get_arrays(rows, key_names), ANY_STATE)[1])
     collapse_changes(Changes(rows, np.zeros(32, np.uint8), old_keys=rows), ["text"])
     decompress_table(compress_table(rows))
     compile_paging_kernels()
+    DeletedKeys().cancel_rows([(True, rows), (False, rows)])
+    # Imports leave about 140,000 objects, which each full garbage collection would visit.
+    gc.collect()
+    gc.freeze()

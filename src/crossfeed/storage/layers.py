@@ -9,14 +9,12 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
 
 import msgspec
-import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import get_arrays
-from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
+from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.columnar.patches import apply_patches, keep_last_patches
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.deltas import PATCH_SEQUENCE_COLUMN, get_key_names
+from crossfeed.model.deltas import PATCH_SEQUENCE_COLUMN
 from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
@@ -26,6 +24,7 @@ from crossfeed.storage.prefetch import prefetch_extents
 _MAX_PIECE_ROW_COUNT = 500_000
 _TARGET_PIECE_SIZE = 16 << 20
 _TARGET_OBJECT_SIZE = 32 << 20
+_MAX_BATCH_SIZE = 8 << 20  # A fold handles small pieces together, up to this many decoded bytes.
 _READ_THREAD_COUNT = 4
 
 
@@ -80,8 +79,10 @@ class LayerWriter:
 
     def _add_pieces(self, relation: str, kind: PieceKind, tables: Sequence[pa.Table]) -> None:
         table = pa.concat_tables(tables)
-        for start in range(0, table.num_rows, _MAX_PIECE_ROW_COUNT):
-            rows = table.slice(start, _MAX_PIECE_ROW_COUNT)
+        piece_count = max(1, table.get_total_buffer_size() // _TARGET_PIECE_SIZE)
+        row_count = min(1 + table.num_rows // piece_count, _MAX_PIECE_ROW_COUNT)
+        for start in range(0, table.num_rows, row_count):
+            rows = table.slice(start, row_count)
             extent = self._builder.add_table(rows)
             self._pieces.append(Piece(relation, kind, self._partitions, rows.num_rows, extent))
             if self._builder.size >= _TARGET_OBJECT_SIZE:
@@ -127,30 +128,33 @@ class LayerFold:
             for piece in sorted(layer, key=lambda piece: piece.kind)
             if piece.relation == relation and piece.partitions.overlaps(partitions)
         ]
-        self._deleted_keys: IndexedTable | None = None
+        self._deleted_keys = DeletedKeys()
         self._patches: dict[str, pa.Table] = {}
 
     def read_inserted(self) -> Iterator[pa.Table]:
         """Yield the rows that are inserted and not deleted afterwards, with all later patches applied."""
-        tables = map_in_threads(self._read_piece, self._pieces, _READ_THREAD_COUNT)
-        for piece, table in zip(self._pieces, tables, strict=True):
-            if piece.kind == PieceKind.DELETED:
-                self._deleted_keys = self._deleted_keys or IndexedTable(table.schema)
-                self._deleted_keys.insert(table, 1)
-            elif piece.kind == PieceKind.PATCHES:
+        batch: list[tuple[bool, pa.Table]] = []
+        batch_size = 0
+        for piece, table in self._read_pieces():
+            size = table.get_total_buffer_size()
+            if piece.kind == PieceKind.PATCHES or batch_size + size > _MAX_BATCH_SIZE:
+                yield from self._fold_batch(batch)
+                batch, batch_size = [], 0
+            if piece.kind == PieceKind.PATCHES:
                 self._add_patches(table)
-            elif (rows := self._cancel_deleted_rows(table)).num_rows:
-                yield functools.reduce(apply_patches, self._patches.values(), rows)
+            elif table.num_rows:
+                batch.append((piece.kind == PieceKind.DELETED, table))
+                batch_size += size
+        yield from self._fold_batch(batch)
 
     def get_patches(self) -> list[pa.Table]:
         """Return the patches for rows that are older than the layers. Exhaust `read_inserted` first."""
         return list(self._patches.values())
 
     def read_deleted(self) -> Iterator[pa.Table]:
-        """Yield the deleted keys of rows that are older than the layers. Exhaust `read_inserted` first."""
-        keys = self._deleted_keys
-        if keys is not None and len(slots := np.flatnonzero(keys.states)):
-            yield keys.read_rows(keys.schema.names, slots)
+        """Yield the deleted keys of older rows, if any, in one table. Exhaust `read_inserted` first."""
+        if keys := self._deleted_keys.read_remaining():
+            yield keys
 
     def read_all_rows(self) -> Iterator[pa.Table]:
         """Like `read_inserted`, for layers that start from the empty relation."""
@@ -159,6 +163,13 @@ class LayerFold:
             raise DataError(
                 f"the stored relation {self._relation} deletes {keys.num_rows} rows that it lacks"
             )
+
+    def _read_pieces(self) -> Iterator[tuple[Piece, pa.Table]]:
+        # A prefetched piece is small, and handing it to a thread would cost more than decoding it.
+        remote_pieces = [piece for piece in self._pieces if piece.extent not in self._prefetched]
+        remote_tables = map_in_threads(self._read_piece, remote_pieces, _READ_THREAD_COUNT)
+        for piece in self._pieces:
+            yield piece, self._read_piece(piece) if piece.extent in self._prefetched else next(remote_tables)
 
     def _read_piece(self, piece: Piece) -> pa.Table:
         table = read_table(self._store, piece.extent, self._prefetched.get(piece.extent))
@@ -171,14 +182,6 @@ class LayerFold:
         patches = pa.concat_tables([self._patches.get(name, table[:0]), table])
         self._patches[name] = keep_last_patches(patches.sort_by(PATCH_SEQUENCE_COLUMN))
 
-    def _cancel_deleted_rows(self, table: pa.Table) -> pa.Table:
-        if self._deleted_keys is None or table.num_rows == 0:
-            return table
-        key_names = tuple(get_key_names(table.schema))
-        rows, slots = self._deleted_keys.probe(key_names, get_arrays(table, key_names), ANY_STATE)
-        if len(rows) == 0:
-            return table
-        self._deleted_keys.remove(slots)
-        is_kept = np.ones(table.num_rows, np.bool_)
-        is_kept[rows] = False
-        return table.filter(is_kept)
+    def _fold_batch(self, batch: Sequence[tuple[bool, pa.Table]]) -> Iterator[pa.Table]:
+        if batch and (rows := self._deleted_keys.cancel_rows(batch)):
+            yield functools.reduce(apply_patches, self._patches.values(), rows)

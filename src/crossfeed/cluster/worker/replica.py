@@ -13,7 +13,7 @@ from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.relation import Relation
 from crossfeed.engine.routing import Channel
 from crossfeed.model.changes import Changes, concatenate_changes
-from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.model.partitions import split_partitions
@@ -23,12 +23,11 @@ from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_mani
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.segments import read_changes
 
-_READ_THREAD_COUNT = 4
 _MAX_REVERSIBLE_STEP_COUNT = 2
 
 
 class Replica:
-    """One partition range of a view, in memory. For use by one thread at a time.
+    """One partition range of a view. For use by one thread at a time.
 
     The coordinator never announces a commit. The replica keeps an attempt's result as uncommitted, and
     learns the outcome from the manifest that it is next asked to start from.
@@ -63,7 +62,7 @@ class Replica:
 
     @contextmanager
     def _clear_after_internal_error(self) -> Iterator[None]:
-        """An error such as `MemoryError` can leave a row half inserted, which no rollback would undo."""
+        """An error such as `MemoryError` can leave added slots unrecorded, which no rollback would undo."""
         try:
             yield
         except Exception as error:
@@ -135,9 +134,7 @@ class Replica:
     def _read_inputs(self, request: RunStep) -> dict[Channel, Changes]:
         parts = defaultdict(list)
         extents = [extent for _, extent in request.reads]
-        all_changes = map_in_threads(
-            lambda extent: read_changes(self._store, extent), extents, _READ_THREAD_COUNT
-        )
+        all_changes = map_concurrently(lambda extent: read_changes(self._store, extent), extents)
         for (channel, _), changes in zip(request.reads, all_changes, strict=True):
             parts[channel].append(changes.select_columns(self._columns[channel[0]]))
         return {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}

@@ -25,6 +25,7 @@ from crossfeed.cluster.worker.compute_lock import ComputeLock
 from crossfeed.cluster.worker.exchange import Exchange
 from crossfeed.cluster.worker.lookups import LookupBatch, Request
 from crossfeed.cluster.worker.replica import Replica
+from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import TransientError
 
@@ -133,5 +134,6 @@ class _Worker:
 
 
 async def run_worker(node: Node) -> None:
+    start_releasing_free_memory()
     compile_kernels()
     await _Worker(node).run()

@@ -1,0 +1,24 @@
+"""Control of the memory that the process's allocators keep for reuse."""
+
+import threading
+import time
+
+import pyarrow as pa
+
+_RELEASE_INTERVAL = 10.0
+
+
+def start_releasing_free_memory() -> None:
+    """Return freed memory to the kernel periodically, so that the page cache can use it for arenas.
+
+    Otherwise the allocators keep about 300 MB after one large step (journal/worker-state.md).
+    """
+
+    def release_periodically() -> None:
+        while True:
+            time.sleep(_RELEASE_INTERVAL)
+            pool.release_unused()
+
+    # With glibc, the system pool's `release_unused` is `malloc_trim`, which covers NumPy's arrays too.
+    pa.set_memory_pool(pool := pa.system_memory_pool())
+    threading.Thread(target=release_periodically, name="release-memory", daemon=True).start()
