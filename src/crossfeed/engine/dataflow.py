@@ -118,19 +118,8 @@ class Dataflow:
         changes to one key of a shard must be in the inputs of one range.
         """
         self._next_row_id, self._has_uncommitted_step = step.first_row_id, True
-        changes = [(channel, self._collapse(channel[0], part)) for channel, part in inputs.items()]
-        if step.has_partial_moves:
-            changes = yield from self._complete_moves(changes, step)
-        deferred: dict[str, dict[int, Changes]] = defaultdict(dict)
-        for name, owned in (yield from self._exchange_changes(changes, by_old_key=False)).items():
-            resolver = self._resolvers[name]
-            if name in step.partial_accesses:
-                deferred[name] = owned.split_by_shard()
-            elif owned.truncated_shards:
-                for shard, part in owned.split_by_shard().items():
-                    resolver.apply_changes(shard, part, step.is_exact, self._allocate_row_ids)
-            else:
-                resolver.apply_changes(owned.shards, owned.changes, step.is_exact, self._allocate_row_ids)
+        deferred = yield from self._resolve_inputs(step, inputs)
+        del inputs  # Frees a large step's input before the join allocates its output.
 
         lookups = {}
         for names in self._list_levels(step):
@@ -166,6 +155,25 @@ class Dataflow:
         """Must be called when the relations change other than by a step."""
         for operator in self._partial_mirrors.values():
             operator.clear_cache()
+
+    def _resolve_inputs(
+        self, step: Step, inputs: Mapping[Channel, Changes]
+    ) -> Generator[Round, Any, dict[str, dict[int, Changes]]]:
+        """Apply all ranges' changes to the full mirrors. Return those of the partial ones, by shard."""
+        changes = [(channel, self._collapse(channel[0], part)) for channel, part in inputs.items()]
+        if step.has_partial_moves:
+            changes = yield from self._complete_moves(changes, step)
+        deferred: dict[str, dict[int, Changes]] = defaultdict(dict)
+        for name, owned in (yield from self._exchange_changes(changes, by_old_key=False)).items():
+            resolver = self._resolvers[name]
+            if name in step.partial_accesses:
+                deferred[name] = owned.split_by_shard()
+            elif owned.truncated_shards:
+                for shard, part in owned.split_by_shard().items():
+                    resolver.apply_changes(shard, part, step.is_exact, self._allocate_row_ids)
+            else:
+                resolver.apply_changes(owned.shards, owned.changes, step.is_exact, self._allocate_row_ids)
+        return deferred
 
     def _list_levels(self, step: Step) -> list[list[str]]:
         """Group the relations, in dependency order, by the rounds of exchange that must precede them."""

@@ -113,7 +113,7 @@ class DeltaJoin:
                     if join.kind == "left" and len(matches[0]):
                         opposite_parts.append(self._pad_unmatched(matches[:-1], opposite_states))
             deleted, added = _concatenate_tuples(deleted_parts), _concatenate_tuples(added_parts)
-        return self._filter_tuples(deleted), self._filter_tuples(added)
+        return self._filter_tuples(deleted, added) if self._stage.filter else (deleted, added)
 
     def has_left_matches(self, right: int, slots: Indexes, count: int) -> bool:
         """Estimate whether `slots` of the input `right` match `count` rows, without visiting many more."""
@@ -146,8 +146,11 @@ class DeltaJoin:
             arrays.update(zip(group, self._relations[index].read_columns(names, tuples[index]), strict=True))
         return arrays
 
-    def _filter_tuples(self, tuples: Tuples) -> Tuples:
-        return _take_tuples(tuples, self._test(self._stage.filter, tuples)) if self._stage.filter else tuples
+    def _filter_tuples(self, deleted: Tuples, added: Tuples) -> tuple[Tuples, Tuples]:
+        # One evaluation for both, because a DuckDB query costs about 2 ms whatever its size.
+        is_kept = self._test(self._stage.filter, _concatenate_tuples([deleted, added]))
+        deleted_count = len(deleted[0])
+        return _take_tuples(deleted, is_kept[:deleted_count]), _take_tuples(added, is_kept[deleted_count:])
 
     def _test(self, condition: Expression | None, tuples: Tuples) -> Mask:
         if condition is None or len(tuples[0]) == 0:

@@ -106,7 +106,8 @@ class Relation(IndexedTable):
             is_key_equal = self.verify_candidates(key_names, keys, rows, slots)
             rows, slots = undecided[rows[is_key_equal]], slots[is_key_equal]
             is_matched[rows[test_pairs(rows, slots)]] = True
-            remaining = np.flatnonzero(has_more & ~is_matched[undecided])
+            if len(remaining := np.flatnonzero(has_more & ~is_matched[undecided])) == 0:
+                break
             undecided, keys, limit = undecided[remaining], [key.take(remaining) for key in keys], limit * 8
         return is_matched
 
@@ -148,7 +149,7 @@ class Relation(IndexedTable):
 
     def _retain_rows(self, slot_lists: Sequence[Indexes], required_state: int) -> None:
         self._uncommitted = []
-        for slots in slot_lists:
+        for slots in filter(len, slot_lists):
             # A slot can be in several lists, and may have been freed through an earlier one.
             states = self.states[slots]
             is_retained = (states & required_state) != 0

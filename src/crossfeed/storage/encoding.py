@@ -17,6 +17,8 @@ _HEADER_PREFIX = struct.Struct("<II")
 _HEADER_READ_SIZE = 16 * 1024
 _TABLE_PREFIX = struct.Struct("<Q")
 _CODEC = pa.Codec("zstd", 1)
+_MIN_PREALLOCATED_SIZE = 1 << 20
+_WRITE_OPTIONS = pa.ipc.IpcWriteOptions(use_threads=False)
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
 
 
@@ -29,12 +31,20 @@ class Extent(msgspec.Struct, frozen=True, array_like=True):
     checksum: int
 
 
+def _write_stream(table: pa.Table, sink: pa.NativeFile) -> pa.NativeFile:
+    with pa.ipc.new_stream(sink, table.schema, options=_WRITE_OPTIONS) as writer:
+        writer.write_table(table)
+    return sink
+
+
 def serialize_table(table: pa.Table) -> pa.Buffer:
     """Return `table` as an Arrow IPC stream."""
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema) as writer:
-        writer.write_table(table)
-    return sink.getvalue()
+    if table.get_total_buffer_size() < _MIN_PREALLOCATED_SIZE:
+        return _write_stream(table, pa.BufferOutputStream()).getvalue()
+    # A growing stream would copy its contents, and touch new pages, each time that it doubles.
+    buffer = pa.allocate_buffer(_write_stream(table, pa.MockOutputStream()).size())
+    _write_stream(table, pa.FixedSizeBufferWriter(buffer))
+    return buffer
 
 
 def deserialize_table(data: bytes | pa.Buffer) -> pa.Table:
