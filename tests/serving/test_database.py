@@ -4,6 +4,7 @@ import itertools
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import numpy as np
 import psycopg
@@ -12,6 +13,8 @@ import pytest
 
 from crossfeed.model.errors import ConfigError, DataError, TransientError
 from crossfeed.model.schema import Column
+from crossfeed.model.types import get_arrow_type
+from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT
 from tests.serving.gateway import (
     apply_delta,
     build_keys,
@@ -316,3 +319,59 @@ def test_overlays_stay_exact_through_rewrites_and_folding(gateway):
             tables.add(database.get_latest_views()["joined"].table)
             if len(tables) > 4:
                 break
+
+
+def test_small_deltas_to_a_large_table_stay_exact_through_merges_and_folding(gateway):
+    database, generator = gateway.database, np.random.default_rng(1)
+    keys = np.arange(2 * SMALL_TABLE_ROW_COUNT)
+    is_present, values, tiers = keys % 9 > 0, keys.copy(), np.zeros(3, np.int64)
+
+    def build_view_rows(keys):
+        return pa.table([keys // 2, keys % 2, values[keys], tiers[keys % 3], keys % 3], list("abcde"))
+
+    columns = [*VALUE_COLUMNS, Column("tier", "BIGINT")]
+    replace_view(database, build_status("numbers"), columns, 2, [build_view_rows(keys[is_present])], ((1,),))
+    sql, tables, pending_counts = "SELECT count(*), sum(value), sum(tier) FROM numbers", set(), []
+    with gateway.connect() as connection, gateway.connect(autocommit=False) as transaction:
+        while len(tables) < 2 or len(pending_counts) < 40:
+            old_totals = transaction.execute(sql).fetchone()
+            changed = np.unique([generator.integers(0, limit, 200) for limit in (500, len(keys))])
+            deleted = build_view_rows(changed[is_present[changed]]).select([0, 1])
+            is_present[changed], values[changed] = generator.random(len(changed)) < 0.8, len(pending_counts)
+            tiers[1] += 1
+            patches = [pa.table({"ref0": [1], "sequence": [1], "c1": tiers[1:2]})]
+            inserted = [build_view_rows(changed[is_present[changed]])]
+            apply_delta(database, build_status("numbers"), deleted, inserted, patches)
+            expected = (is_present.sum(), values[is_present].sum(), tiers[keys[is_present] % 3].sum())
+            assert connection.execute(sql).fetchone() == tuple(map(int, expected))
+            assert transaction.execute(f"{sql} WHERE true").fetchone() == old_totals
+            transaction.commit()
+            tables.add(table := database.get_latest_views()["numbers"].table)
+            pending_counts.append(table.state.pending_count)
+    assert any(pending_counts)
+    wait_until(lambda: not database.get_latest_views()["numbers"].table.state.pending_count)
+
+
+@pytest.mark.parametrize("references", [[3], [1, 5, 2**40], range(2, 14), [*range(2, 14), 2**40]])
+@pytest.mark.parametrize(
+    ("sql_type", "patch_values"),
+    [
+        ("VARCHAR", ["it's \0 \\ \U0001f69a", "", "NULL"]),
+        ("VARCHAR", [None, "gold"]),
+        ("BLOB", [b"\0\xff\\x"]),
+        ("DOUBLE", [0.1, 1e-320, float("-inf")]),
+        ("TIMESTAMP WITH TIME ZONE", [datetime(2024, 11, 3, 5, 30, 0, 1, UTC)]),
+    ],
+)
+def test_each_form_of_overlay_returns_its_values(gateway, references, sql_type, patch_values):
+    keys, arrow_type = [*range(20), 2**40], get_arrow_type(sql_type)
+    rows = pa.table([keys, keys, pa.nulls(len(keys), arrow_type), keys], list("abcd"))
+    columns = [Column("id", "BIGINT"), Column("value", sql_type)]
+    replace_view(gateway.database, build_status("joined"), columns, 1, [rows], ((1,),))
+    expected = dict(zip(references, itertools.cycle(patch_values)))
+    patches = pa.table(
+        {"ref0": references, "sequence": references, "c1": pa.array(expected.values(), arrow_type)}
+    )
+    apply_delta(gateway.database, build_status("joined", 2), rows.select([0])[:0], [], [patches])
+    with gateway.connect() as connection:
+        assert dict(connection.execute("FROM joined").fetchall()) == dict.fromkeys(keys) | expected

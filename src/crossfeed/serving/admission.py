@@ -15,6 +15,7 @@ from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
 
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
+_LOOKUP_SECONDS = 0.03
 
 ResultT = TypeVar("ResultT")
 
@@ -99,11 +100,14 @@ class AdmissionQueue:
 
     A query that has run for `LONG_QUERY_SECONDS` moves to one of `slot_count` further slots, if one is free.
     So short queries wait behind long ones only when those have taken both sets.
+
+    `scan_seconds` totals the time for which finished queries held slots, beyond what a lookup takes.
     """
 
     def __init__(self, slot_count: int) -> None:
         self._lock = threading.Lock()
         self._slot_count = slot_count
+        self.scan_seconds = 0.0
         self._waiters: deque[threading.Event] = deque()
         self._granted_at: dict[threading.Event, float] = {}
 
@@ -123,7 +127,9 @@ class AdmissionQueue:
         finally:
             cancellation.admitted_at = math.inf
             with self._lock:
-                if self._granted_at.pop(granted, None) is None:
+                if granted_at := self._granted_at.pop(granted, None):
+                    self.scan_seconds += max(time.monotonic() - granted_at - _LOOKUP_SECONDS, 0)
+                else:
                     self._waiters.remove(granted)
             self._grant_slots()
 

@@ -16,12 +16,13 @@ stay in the new table's overlays.
 import itertools
 import queue
 from collections.abc import Iterator
+from dataclasses import replace
 
 import duckdb
 import pyarrow as pa
 
 from crossfeed.serving.overlays import find_differing_entries
-from crossfeed.serving.tables import StoredTable
+from crossfeed.serving.tables import StoredTable, TableState
 
 _MIN_DEAD_ROW_COUNT = 500_000
 _ROWS_PER_RANGE = 1_000_000
@@ -31,13 +32,9 @@ _MAX_CATCH_UP_ROUNDS = 5
 _FINAL_KEY_COUNT = 200_000
 
 
-def needs_compaction(connection: duckdb.DuckDBPyConnection, table: StoredTable) -> bool:
+def needs_compaction(state: TableState) -> bool:
     """Return whether more than a third of the stored rows are deleted."""
-    [(live_count, stored_count)] = connection.execute(
-        f"SELECT (SELECT count(*) FROM {table.name}), estimated_size FROM duckdb_tables() "
-        f"WHERE schema_name || '.' || table_name = '{table.name}'"
-    ).fetchall()
-    return bool(stored_count - live_count > max(live_count // 2, _MIN_DEAD_ROW_COUNT))
+    return state.dead_count > max(state.row_count // 2, _MIN_DEAD_ROW_COUNT)
 
 
 class Compaction:
@@ -58,14 +55,11 @@ class Compaction:
         Each transaction sorts one range of the first key column, which bounds the memory.
         """
         self.target.create(connection)
-        entries = self.source.get_overlay_entries()
-        self.target.write_overlays(connection, entries)
-        self.target.set_overlay_entries(entries)
-        source = self.source.name
-        [(row_count,)] = connection.execute(f"SELECT count(*) FROM {source}").fetchall()
-        range_count = min(row_count // _ROWS_PER_RANGE + 1, _MAX_RANGE_COUNT)
+        entries = [overlay.entries for overlay in self.source.state.overlays]
+        self.target.state = self.target.write_overlays(connection, self.target.state, entries)
+        range_count = min(max(self.source.state.row_count // _ROWS_PER_RANGE, 0) + 1, _MAX_RANGE_COUNT)
         sample = connection.execute(
-            f"SELECT k0 FROM {source} USING SAMPLE {range_count * 100} ROWS"
+            f"SELECT k0 FROM {self.source.name} USING SAMPLE {range_count * 100} ROWS"
         ).fetchall()
         bounds = [-(2**63), *sorted(key for (key,) in sample)[100::100], 2**63]
         for lower, upper in itertools.pairwise(bounds):
@@ -77,13 +71,13 @@ class Compaction:
                 return
             yield
 
-    def finish(self, connection: duckdb.DuckDBPyConnection) -> list[pa.Table]:
-        """Make the tables equal while the writer is locked out. Return the target's new overlay entries."""
+    def finish(self, connection: duckdb.DuckDBPyConnection) -> TableState:
+        """Make the tables equal while the writer is locked out. Return the target's new state."""
         self._catch_up(connection)
-        folded = self.target.get_overlay_entries()
-        entries = list(map(find_differing_entries, self.source.get_overlay_entries(), folded))
-        self.target.write_overlays(connection, entries)
-        return entries
+        current, folded = self.source.state, self.target.state
+        pairs = zip(current.overlays, folded.overlays, strict=True)
+        entries = [find_differing_entries(new.entries, old.entries) for new, old in pairs]
+        return self.target.write_overlays(connection, replace(folded, row_count=current.row_count), entries)
 
     def _catch_up(self, connection: duckdb.DuckDBPyConnection) -> int:
         """Copy the rows of the recorded keys again, and return the number of keys."""

@@ -23,8 +23,7 @@ class ReaderContext:
             raises TransientError, the client's statement fails.
         read_egress: Blocks, and returns the rows of `crossfeed.egress`.
         query_nodes: Set if they hold the rows. The tables of `database` are then empty.
-        view_queue: Admits queries that read views.
-        metadata_queue: Admits the others, so that health checks and `\\d` do not wait behind scans.
+        metadata_queue: Admits queries that read no view, so that health checks do not wait behind scans.
     """
 
     config: GatewayConfig
@@ -34,7 +33,4 @@ class ReaderContext:
     query_nodes: QueryNodeClient | None = None
     result_cache: ResultCache = field(default_factory=ResultCache)
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
-
-    def __post_init__(self) -> None:
-        self.view_queue = AdmissionQueue(self.database.query_limits.slot_count)
-        self.metadata_queue = AdmissionQueue(_METADATA_SLOT_COUNT)
+    metadata_queue: AdmissionQueue = field(default_factory=lambda: AdmissionQueue(_METADATA_SLOT_COUNT))

@@ -2,7 +2,7 @@
 
 A reader must see rows and positions of the same version. Statuses change too often to be written to
 DuckDB, so they live in memory, and an *epoch* links the two. Every transaction that changes rows also
-stores the next epoch number in a table, and registers that epoch's statuses before it commits. A reader
+stores the next epoch number in DuckDB, and registers that epoch's statuses before it commits. A reader
 reads the epoch inside its own snapshot and then looks up the statuses. `set_status` replaces the current
 epoch's statuses, which is valid because the caller guarantees that no row changed. Epochs, and the
 statuses within an epoch, only advance, so a later reader never sees an earlier version.
@@ -16,8 +16,8 @@ writer.
 import itertools
 import logging
 import threading
-import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,17 +29,29 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.status import SnapshotId, ViewStatus
 from crossfeed.model.types import quote_identifier
+from crossfeed.serving.admission import AdmissionQueue
 from crossfeed.serving.cache_errors import translate_write_errors
 from crossfeed.serving.compaction import Compaction, needs_compaction
 from crossfeed.serving.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
 from crossfeed.serving.lexer import fold_case
-from crossfeed.serving.tables import STORAGE_SCHEMA, VIEW_SCHEMA, StoredTable, TableLayout
+from crossfeed.serving.maintenance_timer import MaintenanceTimer
+from crossfeed.serving.tables import (
+    SMALL_TABLE_ROW_COUNT,
+    STORAGE_SCHEMA,
+    VIEW_SCHEMA,
+    StoredTable,
+    TableDelta,
+    TableLayout,
+    TableState,
+)
 
-_EPOCH_TABLE = f"{STORAGE_SCHEMA}.epoch"
+_EPOCH_VIEW = f"{STORAGE_SCHEMA}.epoch"
 _CHECKPOINT_BYTES = 128 * 2**20
 _BYTES_PER_DELETE = 64
-# Overlays slow the queries that use them, but folding one in copies the table.
-_MAX_FOLD_TIME_SHARE = 0.25
+# The least and the greatest share of the time for merging a view's pending changes, and for folding in its
+# overlays, which copies the table.
+_MERGE_TIME_SHARES = (0.03, 1.0)
+_FOLD_TIME_SHARES = (0.01, 0.25)
 
 _logger = logging.getLogger(__name__)
 
@@ -63,15 +75,6 @@ def list_snapshot_ids(views: ViewStates) -> list[SnapshotId]:
     return [state.status.snapshot_id for state in views.values() if state.status.snapshot_id]
 
 
-@dataclass(frozen=True)
-class TableDelta:
-    """A `crossfeed.model.deltas.Delta` in the positional columns of a `TableLayout`."""
-
-    deleted_keys: pa.Table
-    inserted: Sequence[pa.Table] = ()
-    patches: Sequence[pa.Table] = ()
-
-
 class QueryDatabase:
     """The gateway's copy of the views. Each view is changed by one thread at a time.
 
@@ -86,8 +89,15 @@ class QueryDatabase:
             self._instance = open_instance(config, cache_directory)
         self.system_catalog = read_system_catalog(self._instance)
         self.query_limits = get_query_limits(self._instance, config)
+        self.query_queue = queue = AdmissionQueue(self.query_limits.slot_count)
+        self._merge_timers: dict[str, MaintenanceTimer] = defaultdict(
+            lambda: MaintenanceTimer(queue, *_MERGE_TIME_SHARES)
+        )
+        self._fold_timers: dict[str, MaintenanceTimer] = defaultdict(
+            lambda: MaintenanceTimer(queue, *_FOLD_TIME_SHARES)
+        )
         self._writer = self.open_cursor()
-        self._writer.execute(f"CREATE TABLE {_EPOCH_TABLE} AS SELECT 0::BIGINT AS epoch")
+        self._writer.execute(f"CREATE VIEW {_EPOCH_VIEW} AS SELECT 0")
         self._write_lock = threading.Lock()
         self._checkpoint_lock = threading.Lock()
         self._status_lock = threading.Lock()
@@ -120,7 +130,7 @@ class QueryDatabase:
                     table.create(cursor)
                 for rows in table.coalesce_batches(batches):
                     with self._checkpoint_lock, translate_write_errors():
-                        table.insert_rows(cursor, rows)
+                        table.state = table.append_rows(cursor, rows)
                     self._count_unflushed_bytes(rows.nbytes)
             except BaseException:
                 self.drop_table(table)
@@ -131,8 +141,8 @@ class QueryDatabase:
         """Atomically apply `deltas` to a table that has not been exposed."""
         with self._write_lock:
             with self._write_transaction():
-                entries = self._write_deltas(table, deltas)
-            table.set_overlay_entries(entries)
+                state = self._write_deltas(table, deltas)
+            table.state = state
 
     def expose_table(self, status: ViewStatus, table: StoredTable) -> None:
         """Make `table` the view's rows, atomically, and drop its previous table."""
@@ -140,7 +150,7 @@ class QueryDatabase:
         with self._write_lock:
             old_table = self._get_table(status.name)
             with self._write_view(status.name, table, status):
-                table.expose_as(self._writer, status.name, table.get_overlay_entries())
+                self._writer.execute(table.build_view_statement(status.name, table.state))
                 if old_table:
                     old_table.drop(self._writer)
         self._checkpoint_due.set()
@@ -156,18 +166,7 @@ class QueryDatabase:
             table = self._get_table(status.name)
             if table is None:
                 raise ValueError(f"apply_deltas was called for view {status.name!r} before expose_table")
-            compaction = self._compaction if self._compaction and self._compaction.source is table else None
-            changed_keys: list[pa.Table] = []
-            with self._write_view(status.name, table, status):
-                entries = self._write_deltas(table, deltas, changed_keys if compaction else None)
-                if any(
-                    new.num_rows and not old.entries.num_rows
-                    for new, old in zip(entries, table.overlays, strict=True)
-                ):
-                    table.expose_as(self._writer, status.name, entries)
-            table.set_overlay_entries(entries)
-            if compaction and changed_keys:
-                compaction.record_keys(pa.concat_tables(changed_keys))
+            self._update_view(status.name, table, status, deltas)
 
     def remove_view(self, name: str) -> None:
         """Remove the view `name`, if it exists. Open transactions keep it."""
@@ -210,7 +209,7 @@ class QueryDatabase:
         """Begin a read-only transaction on `cursor`, and return the views' states in it. Thread-safe."""
         while True:
             cursor.execute("BEGIN TRANSACTION READ ONLY")
-            [(epoch,)] = cursor.execute(f"FROM {_EPOCH_TABLE}").fetchall()
+            [(epoch,)] = cursor.execute(f"FROM {_EPOCH_VIEW}").fetchall()
             if (views := self._views_by_epoch.get(epoch)) is not None:
                 return views
             cursor.rollback()
@@ -222,26 +221,41 @@ class QueryDatabase:
                     f"the view names {name!r} and {view_name!r} differ only in case", "rename one of them"
                 )
 
+    def _update_view(
+        self, name: str, table: StoredTable, status: ViewStatus | None, deltas: Iterable[TableDelta]
+    ) -> None:
+        """Apply `deltas`, and merge pending changes if that is due. The caller holds `_write_lock`."""
+        compaction = self._compaction if self._compaction and self._compaction.source is table else None
+        changed_keys: list[pa.Table] = []
+        with self._write_view(name, table, status):
+            state = self._write_deltas(table, deltas, changed_keys if compaction else None)
+            if state.pending_count and self._merge_timers[name].is_due():
+                with self._merge_timers[name].measure_work():
+                    state = table.merge_pending(self._writer, state)
+            if (sql := table.build_view_statement(name, state)) != table.build_view_statement(
+                name, table.state
+            ):
+                self._writer.execute(sql)
+        table.state = state
+        if compaction and changed_keys:
+            compaction.record_keys(pa.concat_tables(changed_keys))
+
     def _write_deltas(
         self, table: StoredTable, deltas: Iterable[TableDelta], changed_keys: list[pa.Table] | None = None
-    ) -> list[pa.Table]:
-        """Write `deltas` in the current transaction, and return the table's new overlay entries."""
-        entries = table.get_overlay_entries()
+    ) -> TableState:
+        """Write `deltas` in the current transaction, and return the table's new state."""
+        state = table.state
         for delta in deltas:
-            table.delete_keys(self._writer, table.copy_key_columns(delta.deleted_keys))
-            self._count_unflushed_bytes(delta.deleted_keys.num_rows * _BYTES_PER_DELETE)
-            inserted = list(table.coalesce_batches(delta.inserted))
-            for rows in inserted:
-                table.insert_rows(self._writer, rows)
-                self._count_unflushed_bytes(rows.nbytes)
-            entries = [
-                overlay.compute_entries(old_entries, delta.patches, inserted)
-                for overlay, old_entries in zip(table.overlays, entries, strict=True)
-            ]
+            keys, inserted = (
+                table.copy_key_columns(delta.deleted_keys),
+                list(table.coalesce_batches(delta.inserted)),
+            )
+            state = table.write_delta(self._writer, state, TableDelta(keys, inserted, delta.patches))
+            inserted_bytes = sum(rows.get_total_buffer_size() for rows in inserted)
+            self._count_unflushed_bytes(keys.num_rows * _BYTES_PER_DELETE + inserted_bytes)
             if changed_keys is not None:
-                changed_keys += map(table.copy_key_columns, [delta.deleted_keys, *inserted])
-        table.write_overlays(self._writer, entries)
-        return entries
+                changed_keys += [keys, *map(table.copy_key_columns, inserted)]
+        return state
 
     def _count_unflushed_bytes(self, byte_count: int) -> None:
         self._unflushed_bytes += byte_count
@@ -285,37 +299,42 @@ class QueryDatabase:
 
         with self._write_transaction(commit_epoch):
             yield
-            # An in-place UPDATE would block checkpoints while readers are open.
-            self._writer.execute(f"DELETE FROM {_EPOCH_TABLE}; INSERT INTO {_EPOCH_TABLE} VALUES ({epoch})")
+            self._writer.execute(f"CREATE OR REPLACE VIEW {_EPOCH_VIEW} AS SELECT {epoch}")
 
     def _get_table(self, name: str) -> StoredTable | None:
         state = self.get_latest_views().get(name)
         return state.table if state else None
 
     def _run_maintenance(self) -> None:
-        fold_not_before = 0.0
         while not self._is_closed:
             try:
-                if has_checkpoint := self._checkpoint_due.wait(1.0):
+                if self._checkpoint_due.wait(1.0):
                     self._write_checkpoint()
                 # A table's id rises with each compaction, so no view waits for another twice.
                 tables = [
                     (name, state.table) for name, state in self.get_latest_views().items() if state.table
                 ]
                 for name, table in sorted(tables, key=lambda item: item[1].table_id):
-                    started_at = time.monotonic()
-                    has_overlay = any(entries.num_rows for entries in table.get_overlay_entries())
-                    if self._get_table(name) is table and (
-                        (has_overlay and started_at >= fold_not_before)
-                        or (has_checkpoint and needs_compaction(self._maintainer, table))
-                    ):
-                        self._compact_view(name, table)
-                        fold_not_before = started_at + (time.monotonic() - started_at) / _MAX_FOLD_TIME_SHARE
+                    self._maintain_table(name, table)
             except (duckdb.Error, TransientError) as error:
                 if not self._is_closed:
                     _logger.warning(
                         "maintenance of the gateway's cache failed and will be retried: %s", error
                     )
+
+    def _maintain_table(self, name: str, table: StoredTable) -> None:
+        state, fold_timer = table.state, self._fold_timers[name]
+        has_overlay = any(overlay.entries.num_rows for overlay in state.overlays)
+        is_fold_due = (
+            fold_timer.is_allowed() if state.row_count < SMALL_TABLE_ROW_COUNT else fold_timer.is_due()
+        )
+        if needs_compaction(state) or (has_overlay and is_fold_due):
+            with fold_timer.measure_work():
+                self._compact_view(name, table)
+        elif state.pending_count and self._merge_timers[name].is_due():
+            with self._write_lock:
+                if self._get_table(name) is table:
+                    self._update_view(name, table, None, [])
 
     @translate_write_errors()
     def _write_checkpoint(self) -> None:
@@ -340,10 +359,10 @@ class QueryDatabase:
             with self._write_lock:
                 if self._get_table(name) is source:
                     with self._write_view(name, compaction.target):
-                        entries = compaction.finish(self._writer)
-                        compaction.target.expose_as(self._writer, name, entries)
+                        state = compaction.finish(self._writer)
+                        self._writer.execute(compaction.target.build_view_statement(name, state))
                         source.drop(self._writer)
-                    compaction.target.set_overlay_entries(entries)
+                    compaction.target.state = state
         except duckdb.CatalogException:
             if self._get_table(name) is source:
                 raise

@@ -239,7 +239,7 @@ class SnapshotReader:
     def _hold_slot(
         self, references: QueryReferences, is_continuation: bool = False
     ) -> AbstractContextManager[None]:
-        queue = self._context.view_queue if references.view_names else self._context.metadata_queue
+        queue = self._database.query_queue if references.view_names else self._context.metadata_queue
         return queue.hold_slot(self._cancellation, is_continuation)
 
     @contextmanager

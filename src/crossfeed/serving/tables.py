@@ -1,7 +1,13 @@
-"""The DuckDB table that stores one view's rows under their hidden keys."""
+"""The DuckDB tables that store one view's rows under their hidden keys.
+
+DuckDB deletes by scanning, so the cost of deleting even a few keys follows the table. Changes to a large
+table are therefore *pending* at first: deleted keys go to a table of tombstones, which hide rows of the base
+table, and inserted rows go to a small table of recent rows. A *merge* applies many versions to the base table
+in one scan (journal/gateway-apply.md).
+"""
 
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import duckdb
 import numpy as np
@@ -10,14 +16,13 @@ import pyarrow as pa
 from crossfeed.model.deltas import OverlayColumns, get_data_name, get_reference_name
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.types import quote_identifier
-from crossfeed.serving.overlays import Overlay, execute_with_input
+from crossfeed.serving.overlays import Overlay, OverlayState, execute_with_input
 
 STORAGE_SCHEMA = "storage"
 VIEW_SCHEMA = "public"
+SMALL_TABLE_ROW_COUNT = 500_000
+_ROWS_PER_PENDING_CHANGE = 64
 _INSERT_BYTES = 128 * 2**20
-# DuckDB filters the scan by the set of k0 values only if the join has one equality and its build side has a
-# filter. Hence this always-true filter, and xor for the other key columns (journal/gateway-apply.md).
-_FILTERED_KEYS = "(FROM input_rows WHERE bit_count(k0) <= 64)"
 
 
 @dataclass(frozen=True)
@@ -29,93 +34,132 @@ class TableLayout:
     overlay_columns: OverlayColumns = ()
 
 
+@dataclass(frozen=True)
+class TableDelta:
+    """A `crossfeed.model.deltas.Delta` in the positional columns of a `TableLayout`."""
+
+    deleted_keys: pa.Table
+    inserted: Sequence[pa.Table] = ()
+    patches: Sequence[pa.Table] = ()
+
+
+@dataclass(frozen=True)
+class TableState:
+    """What the writer knows of a table's contents.
+
+    Attributes:
+        dead_count: The rows that have been deleted from the base table.
+        pending_count: The tombstones and recent rows that have been written since the last merge.
+    """
+
+    overlays: tuple[OverlayState, ...]
+    row_count: int = 0
+    dead_count: int = 0
+    pending_count: int = 0
+
+
 class StoredTable:
-    """A table with the columns `k0, k1, ...` (the key), `c0, c1, ...` and `ref0, ref1, ...`."""
+    """Rows with the columns `k0, k1, ...` (the key), `c0, c1, ...` and `ref0, ref1, ...`.
+
+    Methods that write return the new state, which the caller assigns to `state` once it has committed.
+    """
 
     def __init__(self, table_id: int, layout: TableLayout) -> None:
         self.name = f"{STORAGE_SCHEMA}.rows_{table_id}"
         self.table_id = table_id
         self.layout = layout
+        self._recent, self._tombstones = f"{self.name}_recent", f"{self.name}_tombstones"
         keys = [Column(f"k{index}", "BIGINT") for index in range(layout.key_count)]
         data = [Column(get_data_name(index), column.type) for index, column in enumerate(layout.columns)]
         references = [
             Column(get_reference_name(index), "BIGINT") for index in range(len(layout.overlay_columns))
         ]
-        self._stored_columns = [*keys, *data, *references]
+        columns = [*keys, *data, *references]
         self.key_schema = build_arrow_schema(keys)
-        self.row_schema = build_arrow_schema(self._stored_columns)
-        self.overlays = [
+        self.row_schema = build_arrow_schema(columns)
+        self._overlays = [
             Overlay(f"{self.name}_{reference.name}", [reference, *(data[index] for index in indexes)])
             for reference, indexes in zip(references, layout.overlay_columns, strict=True)
         ]
-
-    def get_overlay_entries(self) -> list[pa.Table]:
-        return [overlay.entries for overlay in self.overlays]
-
-    def write_overlays(self, connection: duckdb.DuckDBPyConnection, entries: Sequence[pa.Table]) -> None:
-        """Store each overlay's `entries`. Call `set_overlay_entries` once the transaction has committed."""
-        for overlay, overlay_entries in zip(self.overlays, entries, strict=True):
-            overlay.write_entries(connection, overlay_entries)
-
-    def set_overlay_entries(self, entries: Sequence[pa.Table]) -> None:
-        for overlay, overlay_entries in zip(self.overlays, entries, strict=True):
-            overlay.entries = overlay_entries
+        self._columns_by_table = {self.name: columns, self._recent: columns, self._tombstones: keys}
+        self._columns_by_table |= {overlay.name: overlay.columns for overlay in self._overlays}
+        self.state = TableState(tuple(overlay.empty_state for overlay in self._overlays))
 
     def create(self, connection: duckdb.DuckDBPyConnection) -> None:
-        for name, columns in [
-            (self.name, self._stored_columns),
-            *((o.name, o.columns) for o in self.overlays),
-        ]:
-            definitions = ", ".join(f"{column.name} {column.type}" for column in columns)
-            connection.execute(f"CREATE TABLE {name} ({definitions})")
+        self._create_tables(connection, self._columns_by_table)
 
     def drop(self, connection: duckdb.DuckDBPyConnection) -> None:
-        for name in (self.name, *(overlay.name for overlay in self.overlays)):
+        for name in self._columns_by_table:
             connection.execute(f"DROP TABLE IF EXISTS {name}")
 
-    def build_query(self, rows_sql: str, entries: Sequence[pa.Table]) -> str:
-        """Return a query of the relation `rows_sql` through those overlays that have `entries`."""
-        values = {name: f"t.{name}" for name in self.row_schema.names}
-        joins = []
-        for index, overlay in enumerate(self.overlays):
-            if entries[index].num_rows:
-                joins.append(overlay.build_join(f"o{index}"))
-                for name in overlay.data_names:
-                    values[name] = f"if(o{index}.{overlay.reference_name} IS NULL, t.{name}, o{index}.{name})"
-        select_list = ", ".join(f"{value} AS {name}" for name, value in values.items())
-        return f"SELECT {select_list} FROM {rows_sql} t {' '.join(joins)}"
-
-    def expose_as(
-        self, connection: duckdb.DuckDBPyConnection, view_name: str, entries: Sequence[pa.Table]
-    ) -> None:
-        """Point the SQL view `view_name` at this table and its overlay `entries`, without hidden columns."""
+    def build_view_statement(self, view_name: str, state: TableState) -> str:
+        """Return the SQL that points the view `view_name` at this table, without its hidden columns."""
         select_list = ", ".join(
             f"{get_data_name(index)} AS {quote_identifier(column.name)}"
             for index, column in enumerate(self.layout.columns)
         )
-        connection.execute(
-            f"CREATE OR REPLACE VIEW {VIEW_SCHEMA}.{quote_identifier(view_name)} "
-            f"AS SELECT {select_list} FROM ({self.build_query(self.name, entries)})"
+        query = self._apply_overlays(self._build_live_rows() if state.pending_count else self.name, state)
+        name = f"{VIEW_SCHEMA}.{quote_identifier(view_name)}"
+        return f"CREATE OR REPLACE VIEW {name} AS SELECT {select_list} FROM ({query})"
+
+    def append_rows(self, connection: duckdb.DuckDBPyConnection, rows: pa.Table) -> TableState:
+        """Add `rows`, which have `row_schema`, while no change is pending. INSERT casts the carried types."""
+        execute_with_input(connection, f"INSERT INTO {self.name} FROM input_rows", rows)
+        return replace(self.state, row_count=self.state.row_count + rows.num_rows)
+
+    def write_delta(
+        self, connection: duckdb.DuckDBPyConnection, state: TableState, delta: TableDelta
+    ) -> TableState:
+        """Apply `delta`, whose tables have `key_schema` and `row_schema`."""
+        keys, inserted_count = delta.deleted_keys, sum(rows.num_rows for rows in delta.inserted)
+        change_count = keys.num_rows + inserted_count
+        is_small = state.row_count < SMALL_TABLE_ROW_COUNT
+        max_pending_count = 0 if is_small else state.row_count // _ROWS_PER_PENDING_CHANGE
+        if state.pending_count + change_count > max_pending_count:
+            state = self.merge_pending(connection, state)
+        if change_count > max_pending_count:
+            self.delete_keys(connection, keys)
+            target, state = self.name, replace(state, dead_count=state.dead_count + keys.num_rows)
+        else:
+            sql = f"{self._build_delete(self._recent)}; " if state.pending_count else ""
+            execute_with_input(connection, f"{sql}INSERT INTO {self._tombstones} FROM input_rows", keys)
+            target, state = self._recent, replace(state, pending_count=state.pending_count + change_count)
+        for rows in delta.inserted:
+            execute_with_input(connection, f"INSERT INTO {target} FROM input_rows", rows)
+        entries = [overlay.compute_entries(delta.patches, delta.inserted) for overlay in state.overlays]
+        state = replace(state, row_count=state.row_count + inserted_count - keys.num_rows)
+        return self.write_overlays(connection, state, entries)
+
+    def merge_pending(self, connection: duckdb.DuckDBPyConnection, state: TableState) -> TableState:
+        if not state.pending_count:
+            return state
+        [(deleted_count,)] = connection.execute(self._build_delete(self.name, self._tombstones)).fetchall()
+        connection.execute(f"INSERT INTO {self.name} FROM {self._recent}")
+        self._create_tables(connection, [self._recent, self._tombstones])
+        return replace(state, dead_count=state.dead_count + deleted_count, pending_count=0)
+
+    def write_overlays(
+        self, connection: duckdb.DuckDBPyConnection, state: TableState, entries: Sequence[pa.Table]
+    ) -> TableState:
+        """Store each overlay's `entries`."""
+        changes = zip(self._overlays, state.overlays, entries, strict=True)
+        return replace(
+            state, overlays=tuple(item.write_entries(connection, old, new) for item, old, new in changes)
         )
 
-    def insert_rows(self, connection: duckdb.DuckDBPyConnection, rows: pa.Table) -> None:
-        """Append `rows`, which have `row_schema`. INSERT casts each carried type to the declared one."""
-        execute_with_input(connection, f"INSERT INTO {self.name} FROM input_rows", rows)
-
     def delete_keys(self, connection: duckdb.DuckDBPyConnection, keys: pa.Table) -> None:
-        """Delete the rows with `keys`, which have `key_schema`."""
-        sql = f"DELETE FROM {self.name} t USING {_FILTERED_KEYS} d WHERE {self._build_key_condition()}"
-        execute_with_input(connection, sql, keys)
+        """Delete the rows with `keys`, which have `key_schema`, while no change is pending."""
+        execute_with_input(connection, self._build_delete(self.name), keys)
 
     def copy_rows(self, connection: duckdb.DuckDBPyConnection, source: "StoredTable", condition: str) -> None:
         """Append the rows of `source` that satisfy `condition`, sorted, through this table's overlays."""
-        query = self.build_query(f"(FROM {source.name} WHERE {condition})", self.get_overlay_entries())
+        query = self._apply_overlays(f"(FROM {source._build_live_rows()} WHERE {condition})", self.state)
         connection.execute(f"INSERT INTO {self.name} {query} ORDER BY k0")
 
     def copy_keys(self, connection: duckdb.DuckDBPyConnection, source: "StoredTable", keys: pa.Table) -> None:
         """Like `copy_rows`, for the rows that have `keys`, in which a key may be repeated."""
-        rows_sql = f"(FROM {source.name} t SEMI JOIN {_FILTERED_KEYS} d ON {self._build_key_condition()})"
-        query = self.build_query(rows_sql, self.get_overlay_entries())
+        join = f"SEMI JOIN {_filter_keys('input_rows')} s ON {self._build_key_condition('s')}"
+        query = self._apply_overlays(source._build_live_rows(join), self.state)
         execute_with_input(connection, f"INSERT INTO {self.name} {query}", keys)
 
     def copy_key_columns(self, rows: pa.Table) -> pa.Table:
@@ -132,13 +176,45 @@ class StoredTable:
             if not batch.num_rows:
                 continue
             pending.append(batch.rename_columns(schema.names).cast(schema))
-            pending_bytes += batch.nbytes
+            pending_bytes += batch.get_total_buffer_size()
             if pending_bytes >= _INSERT_BYTES:
                 yield pa.concat_tables(pending)
                 pending, pending_bytes = [], 0
         if pending:
             yield pa.concat_tables(pending)
 
-    def _build_key_condition(self) -> str:
-        other_keys = [f"xor(t.{name}, d.{name}) = 0" for name in self.key_schema.names[1:]]
-        return " AND ".join(["t.k0 = d.k0", *other_keys])
+    def _create_tables(self, connection: duckdb.DuckDBPyConnection, names: Iterable[str]) -> None:
+        for name in names:
+            definitions = ", ".join(f"{item.name} {item.type}" for item in self._columns_by_table[name])
+            connection.execute(f"CREATE OR REPLACE TABLE {name} ({definitions})")
+
+    def _build_live_rows(self, join: str = "") -> str:
+        """Return a subquery of the rows `t` after all pending changes, which also pass `join`."""
+        tombstones = f"ANTI JOIN {self._tombstones} d ON {self._build_key_condition('d')}"
+        return f"(FROM {self.name} t {join} {tombstones} UNION ALL FROM {self._recent} t {join})"
+
+    def _apply_overlays(self, rows_sql: str, state: TableState) -> str:
+        values = {name: f"t.{name}" for name in self.row_schema.names}
+        for overlay in state.overlays:
+            values |= overlay.values
+        select_list = ", ".join(f"{value} AS {name}" for name, value in values.items())
+        return (
+            f"SELECT {select_list} FROM {rows_sql} t {' '.join(overlay.join for overlay in state.overlays)}"
+        )
+
+    def _build_delete(self, table_name: str, keys_name: str = "input_rows") -> str:
+        condition = self._build_key_condition("d")
+        return f"DELETE FROM {table_name} t USING {_filter_keys(keys_name)} d WHERE {condition}"
+
+    def _build_key_condition(self, alias: str) -> str:
+        other_keys = [f"xor(t.{name}, {alias}.{name}) = 0" for name in self.key_schema.names[1:]]
+        return " AND ".join([f"t.k0 = {alias}.k0", *other_keys])
+
+
+def _filter_keys(keys_name: str) -> str:
+    """Add a filter that is always true.
+
+    DuckDB filters a scan by the set of k0 values only if the join has one equality and its build side has a
+    filter. That is also why the other key columns are compared with xor.
+    """
+    return f"(FROM {keys_name} WHERE bit_count(k0) <= 64)"

@@ -8,7 +8,7 @@ import pyarrow as pa
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import Done, FragmentDone, FragmentRows, RunFragment
 from crossfeed.serving.access import check_query
-from crossfeed.serving.admission import AdmissionQueue, Cancellation
+from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.chunks import VECTOR_ROW_COUNT, read_chunk
 from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
@@ -25,7 +25,6 @@ class FragmentServer:
 
     def __init__(self, database: QueryDatabase) -> None:
         self._database = database
-        self._queue = AdmissionQueue(database.query_limits.slot_count)
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "fragment")
         self._loop = asyncio.get_running_loop()
         self._running: dict[tuple[Connection, int], Cancellation] = {}
@@ -59,7 +58,7 @@ class FragmentServer:
     ) -> FragmentDone:
         try:
             snapshots.check_version_reached(request.view_name, request.snapshot_id)
-            with self._queue.hold_slot(cancellation):
+            with self._database.query_queue.hold_slot(cancellation):
                 with self._database.open_parser() as parser, translate_query_errors():
                     check_query(parser, request.sql, [request.view_name], self._database.system_catalog)
                 with (

@@ -64,7 +64,7 @@ class ShardedQuery:
         return f"temp.{table_name}"
 
     def fetch_rows(self, sql: str) -> list[tuple[Any, ...]]:
-        with self.context.view_queue.hold_slot(self.cancellation):
+        with self.context.database.query_queue.hold_slot(self.cancellation):
             return self.cursor.execute(sql).fetchall()
 
     def close(self) -> None:
