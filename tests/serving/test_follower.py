@@ -49,7 +49,9 @@ class Writer:
             writer.add_tables(
                 "view", PieceKind.INSERTED, [keys.append_column("c0", pa.array([value], pa.large_string()))]
             )
-            self._manifest = self._manifest.append_layers(self._storage.objects, name, [writer.finish()])
+            self._manifest = self._manifest.append_layers(
+                self._storage.objects, f"{name}-manifest", [writer.finish()]
+            )
         head = self._manifest.head
         self._record.write(msgspec.structs.replace(record, version=head.sequence, manifest=head))
 
