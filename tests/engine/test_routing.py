@@ -6,6 +6,8 @@ import pytest
 
 from crossfeed.engine.routing import ALL_RANGES, Router, list_hops
 from crossfeed.model.partitions import split_partitions
+from tests.engine.local_cluster import LocalCluster
+from tests.engine.test_hazards import View, upsert
 
 
 @pytest.mark.parametrize("range_count", [1, 2, 12, 13, 16, 23, 50])
@@ -38,3 +40,15 @@ def test_peers_of_a_range_grow_with_the_square_root(range_count):
     for hops in (list_hops(range_count, index) for index in range(range_count)):
         assert sum(len(hop.receivers) for hop in hops) <= 2 * math.sqrt(range_count) + 2
         assert sum(hop.sender_count for hop in hops) <= 3 * math.sqrt(range_count)
+
+
+def test_fan_out_of_a_hot_key_is_shared_evenly():
+    view = View()
+    view.cluster = LocalCluster(view.plan, 16)
+    view.run_step(tiers=[upsert((1, 1, "old"))], orders=[upsert(*((key, 1, "") for key in range(16_000)))])
+    [tiers] = [mirror for mirror in view.plan.mirrors if mirror.table.name == "tiers"]
+    changes = upsert((1, 1, "new")).select_columns(tiers.table.arrow_schema.names)
+    results = view.cluster.run_step({(tiers.name, 0): changes})
+    row_counts = [result.deltas[view.plan.stages[-1].name].inserted.num_rows for result in results]
+    assert sum(row_counts) == 16_000
+    assert max(row_counts) < 1_200

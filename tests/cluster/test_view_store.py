@@ -1,0 +1,78 @@
+"""Concurrent merges and garbage collection, with a real directory and real connections to compactors."""
+
+import asyncio
+
+from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
+from crossfeed.cluster.messages import LayersMerged
+from crossfeed.cluster.network import Network
+from crossfeed.cluster.node import ignore_message
+from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
+from crossfeed.model.partitions import ALL_PARTITIONS
+from crossfeed.storage.encoding import Extent
+from crossfeed.storage.layers import Piece, PieceKind
+from crossfeed.storage.manifest import read_manifest
+from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import ViewDefinition
+from tests.planner.catalog import plan_sql
+
+DEFINITION = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
+
+
+def test_later_layers_are_merged_during_a_long_merge_and_only_live_objects_remain(tmp_path):
+    objects = LocalObjectStore(tmp_path)
+    storage = PipelineStorage("pipeline", SqliteMetadataStore(tmp_path / "metadata"), objects)
+    membership = Membership(range_count=1, standby_count=0, shrink_delay=0)
+    store = ViewStore(storage, claim_view_record(storage, DEFINITION, 1), DEFINITION.plan, membership)
+    first_merge_may_end, merges, commit_count = asyncio.Event(), [], 0
+
+    def write_layer(name, first_commit, count):
+        """A layer stands for `count` commits from `first_commit` on."""
+        objects.put(name, b"")
+        return (Piece("view", PieceKind.INSERTED, ALL_PARTITIONS, count, Extent(name, first_commit, 0, 0)),)
+
+    async def merge_layers(connection, message, payload):
+        merges.append(message)
+        if len(merges) == 1:
+            await first_merge_may_end.wait()
+        row_count = sum(piece.row_count for [piece] in message.layers)
+        return LayersMerged(write_layer(message.name_prefix, message.layers[0][0].extent.offset, row_count))
+
+    async def fail_merge(connection, message, payload):
+        raise TransientError("this compactor cannot reach the bucket")
+
+    async def commit_layer():
+        nonlocal commit_count
+        with store.start_attempt() as attempt:
+            layer = write_layer(attempt.get_object_name(1, "step"), commit_count, 1)
+            await store.commit_layers(store.record, store.get_target(attempt, 1), [layer])
+        commit_count += 1
+
+    def read_committed():
+        return read_manifest(objects, store.record.manifest)
+
+    async def run_commits():
+        network = Network(ClusterConfig(), "pipeline")
+        for handler in (fail_merge, merge_layers):
+            address = await network.listen(Address("127.0.0.1", 0), None, handler)
+            membership.compactors.append(await network.connect(address, ignore_message))
+        write_layer("views/builds/1/0-1-orphan", 0, 0)
+        background = asyncio.gather(store.compact_continuously(), store.collect_garbage_continuously(list))
+        async with asyncio.timeout(120):
+            while len(merges) < 3:
+                await commit_layer()
+                await store.commit_finished_merge()
+            first_merge_may_end.set()
+            while read_committed().get_object_names() != set(objects.list_names("views")):
+                await store.commit_finished_merge()
+                await asyncio.sleep(0.2)
+        background.cancel()
+
+    asyncio.run(run_commits())
+    pieces = [piece for [piece] in read_committed().layers]
+    assert len(pieces) < 100
+    assert [p.extent.offset + index for p in pieces for index in range(p.row_count)] == [*range(commit_count)]
