@@ -2,29 +2,36 @@
 
 `live` runs a whole pipeline, idle and then at a fixed rate, and checks the view against the table.
 `saturated` runs capture alone, on a backfill and on a backlog, beside pg_recvlogical on the same backlog.
+`lookups` times the connector's lookups, each at a new position, while the table changes.
 
     python benchmarks/capture.py --help
 """
 
+import itertools
 import json
 import re
 import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
 import psutil
 import psycopg
+import pyarrow as pa
 import typer
 
 from crossfeed.cluster.catalog import store_catalog
 from crossfeed.config.loader import load_config
+from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.postgres.transactions import parse_lsn
+from crossfeed.sources.registry import create_source
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CaptureRecord, ShardId
@@ -252,6 +259,34 @@ def measure_live(
         time.sleep(3)
         with measure_cost("idle, per second", seconds):
             time.sleep(seconds)
+
+
+@app.command("lookups")
+def measure_lookups(
+    workload: str = "orders", rows: int = 1_000_000, rate: int = 40_000, seconds: int = 15
+) -> None:
+    with ExitStack() as stack:
+        setup = Setup(stack, WORKLOADS[workload], rows, None)
+        source = create_source("erp", 0, load_config(setup.config_path).sources["erp"], "0" * 12)
+        table = source.describe_table(["orders"]).schema.select_columns(Workload.outputs.split(", "))
+        session = stack.enter_context(closing(source.open_session(SessionRequest([table]))))
+        keys = pa.table({"id": [key for (key,) in setup.database.execute("SELECT id FROM orders")]})
+        writer = stack.enter_context(ThreadPoolExecutor()).submit(setup.write_changes, rate * seconds, rate)
+        samples, key_counts = defaultdict(list), itertools.cycle([10, 1_000, 10_000])
+        while not writer.done():
+            checkpoint = session.read_log(0.2).checkpoint
+            start = checkpoint and session.retain_history(checkpoint.position.log_offset)
+            if checkpoint and start and start <= checkpoint.position.log_offset:
+                indexes = np.random.default_rng().choice(rows, key_count := next(key_counts), replace=False)
+                started_at, cpu_seconds = time.monotonic(), time.thread_time()
+                with source.context.meter.attribute_to("lookup") as counts:
+                    found = session.look_up_rows(table, keys.take(indexes), checkpoint.position)
+                assert found.num_rows == key_count
+                times = (time.monotonic() - started_at, time.thread_time() - cpu_seconds)
+                samples[key_count].append((*times, counts["source_byte_count"]))
+        for key_count, values in samples.items():
+            elapsed, cpu_seconds, byte_count = np.median(values, axis=0)
+            _print_result(f"{key_count} keys", ms=1e3 * elapsed, cpu_ms=1e3 * cpu_seconds, bytes=byte_count)
 
 
 if __name__ == "__main__":

@@ -101,6 +101,8 @@ class _ActiveCapture:
 
     def run(self) -> None:
         threading.Thread(target=self._maintain_periodically, daemon=True).start()
+        if self._record.value.writer == 0:  # The first batch may have to wait for the compiler.
+            self._send_report(None)
         try:
             while _has_shard(self._seen_config, self._shard_id) or self._record.value.checkpoint:
                 self._lease.check()
@@ -323,7 +325,8 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
     def capture_while_elected() -> None:
         nonlocal last_report
         # A standby imports and compiles the connector now, which would otherwise delay its takeover.
-        SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id).compile_kernels()
+        source = SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id)
+        threading.Thread(target=source.compile_kernels, daemon=True).start()
         while True:
             lease = Lease(
                 node.storage.metadata, f"leases/{shard_id.key}", time_scale=node.config.polling_scale

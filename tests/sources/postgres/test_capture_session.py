@@ -1,0 +1,108 @@
+"""Capture's session and lookup service, on a real source."""
+
+import contextlib
+import threading
+
+import pyarrow as pa
+import pytest
+
+from crossfeed.cluster.capture.counters import CaptureTotals
+from crossfeed.cluster.capture.lookups import LookupService
+from crossfeed.cluster.capture.session import CaptureSession
+from crossfeed.cluster.messages import LookUpRows
+from crossfeed.model.errors import TransientError
+from crossfeed.model.positions import Position
+from crossfeed.storage.encoding import compress_table, decompress_table
+from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.records import CaptureRecord, Catalog, ShardId, ViewSnapshot
+from crossfeed.storage.segments import Stream, read_changes, read_segment
+from tests.sources.postgres.database import wait_until
+
+
+class ViewsWithLookups(ViewSnapshot):
+    def find_oldest_lookup_offset(self, shard_id):
+        return (0, 0)
+
+
+class FailingStore(LocalObjectStore):
+    """While `failure` is an event, a write waits for it and then fails."""
+
+    failure = None
+
+    def put(self, name, data):
+        if failure := self.failure:
+            failure.wait()
+            self.failure = None
+            raise TransientError("the write failed")
+        super().put(name, data)
+
+
+class Capture:
+    def __init__(self, database, directory):
+        self.source, self.table = database.source, database.describe("orders")
+        self.store, self.totals = FailingStore(directory), CaptureTotals()
+        self.totals.meter = self.source.context.meter
+        empty = CaptureRecord(0, Stream("log"), Stream("state"))
+        self.record = OwnedRecord.acquire(
+            SqliteMetadataStore(directory / "metadata"), "key", CaptureRecord, lambda _: empty
+        )
+        self.views = ViewsWithLookups(Catalog(), {})
+
+    def open_session(self):
+        self.session = CaptureSession(
+            self.source, self.store, self.record, [self.table], [], self.views, self.totals, lambda _: None
+        )
+        return contextlib.closing(self.session)
+
+    def run_until(self, predicate):
+        wait_until(lambda: self.session.capture_batch(0.02, self.views) or predicate())
+
+    def catch_up(self):
+        head = Position(*self.session.source_session.fetch_head())
+        self.run_until(lambda: self.session.has_reached(head))
+
+
+def test_batch_that_is_read_during_a_failing_write_is_captured_once(orders, tmp_path):
+    capture = Capture(orders, tmp_path)
+    with capture.open_session():
+        capture.catch_up()
+        capture.store.failure = failure = threading.Event()
+        orders.execute("INSERT INTO orders VALUES (101)")
+        capture.run_until(lambda: capture.totals.change_count)
+        orders.execute("INSERT INTO orders VALUES (102)")
+        threading.Timer(0.5, failure.set).start()
+        with pytest.raises(TransientError, match="the write failed"):
+            capture.catch_up()
+    with capture.open_session():
+        capture.catch_up()
+    log, store = capture.record.value.log, capture.store
+    segments = [read_segment(store, name) for name in sorted(store.list_names(log.prefix))]
+    tables = [read_changes(store, segment.parts["orders"].extent).rows for segment in segments]
+    assert (len(segments), pa.concat_tables(tables)["id"].to_pylist()) == (log.next_sequence, [101, 102])
+
+
+def test_failed_lookups_leave_the_session_running_and_a_reply_has_its_own_cost(orders, tmp_path):
+    capture = Capture(orders, tmp_path)
+    service = LookupService(capture.totals.meter)
+
+    def look_up_rows(position):
+        keys = compress_table(pa.table({"id": [7, 1000]}))
+        return service.look_up_rows(
+            LookUpRows(ShardId("erp", 0), capture.table.select_columns(["note"]), position, keys)
+        )
+
+    with pytest.raises(TransientError, match="no session"):
+        look_up_rows(Position(1, 1))
+    with capture.open_session() as service.session:
+        capture.run_until(lambda: capture.session.history_start)
+        for position in (Position(1, 1), Position(1, 1 << 60), Position(2, 1)):
+            with pytest.raises(TransientError):
+                look_up_rows(position)
+        capture.catch_up()
+        replies = [look_up_rows(capture.record.value.checkpoint.position) for _ in range(2)]
+    assert decompress_table(replies[1].rows).to_pylist() == [{"id": 7, "note": "note 7"}]
+    assert replies[1].query_count == 3 and 0 < replies[1].source_byte_count < 1000
+    [total] = [total for total in capture.totals.get_counters().egress if total.cause == "lookup"]
+    assert total.forwarded_byte_count == sum(len(reply.rows) for reply in replies)
