@@ -71,6 +71,14 @@ SELECT * FROM (SELECT tier, city FROM freight) GROUP BY ALL
 12 SELECT DISTINCT count(*) FROM freight GROUP BY tier ORDER BY count(*)
 SELECT DISTINCT ON (tier) tier, order_id FROM freight ORDER BY tier, order_id DESC LIMIT 3
 SELECT DISTINCT tier, count(*) OVER (PARTITION BY tier) FROM freight
+SELECT count(*) FROM freight WHERE EXISTS (SELECT 1 FROM range(3) WHERE range = order_id)
+SELECT sum((SELECT credit FROM customers c WHERE c.customer_id = f.customer_id)) FROM freight f
+SELECT tier || count(*), count(f.*) FROM freight f GROUP BY tier
+SELECT {tier: tier, n: count(*)}, struct_pack(tier, s := sum(amount)), [min(day), max(day)] FROM freight GROUP BY tier
+SELECT s: sum(amount), amount.max(), list_transform([1, 2], lambda x: x + count(*)) FROM freight
+SELECT tier, lag(sum(amount)) OVER w FROM freight GROUP BY tier WINDOW w AS (ORDER BY min(order_id))
+SELECT CASE WHEN rate > 5 THEN 'high' ELSE 'low' END AS rate, count(*) FROM freight GROUP BY rate
+SELECT extract(hour FROM created_at AT TIME ZONE 'Asia/Tokyo'), to_json(details) ->> 'label', count(*) FROM freight WHERE city ILIKE 'o%' ESCAPE '!' AND day + INTERVAL 1 MONTH NOT BETWEEN DATE '2024-03-01' AND '2024-05-01' AND tier IS DISTINCT FROM E'go\x6cd' GROUP BY 1, 2
 
 -- Top-k
 30 SELECT * FROM freight ORDER BY amount DESC LIMIT 10
@@ -138,6 +146,10 @@ SELECT count(DISTINCT name), count(DISTINCT city) FROM freight JOIN customers US
 SELECT name, order_id FROM customers c ASOF JOIN freight f ON f.order_id <= c.credit WHERE f.is_express
 SELECT j.name, j.amount FROM (freight JOIN customers USING (customer_id, tier)) j WHERE j.amount < 99
 SELECT sum(amount) FROM freight, (SELECT 7 AS weight) details WHERE details.weight = 7
+SELECT count(*) FROM freight CROSS JOIN (customers JOIN (SELECT 3 AS customer_id) USING (customer_id)) WHERE customer_id = 3
+SELECT count(*) FROM customers c TABLESAMPLE 5 ROWS JOIN freight f ON f.order_id = c.credit
+SELECT count(*), max(credit) FROM freight, customers WHERE order_id = credit AND name <> 'name 1'
+SELECT count(*) FROM freight POSITIONAL JOIN range(10) WHERE order_id IS NULL OR order_id < 5
 SELECT tag, count(*) FROM freight, unnest(tags) t(tag) GROUP BY tag
 SELECT count(*) FROM (SELECT 5.0::DOUBLE AS order_id) JOIN freight USING (order_id) WHERE order_id::VARCHAR = '5.0'
 SELECT version, count(*) FROM freight, crossfeed.positions WHERE view_name = 'freight' GROUP BY 1

@@ -117,7 +117,7 @@ class StoredTable:
         max_pending_count = 0 if is_small else state.row_count // _ROWS_PER_PENDING_CHANGE
         if state.pending_count + change_count > max_pending_count:
             state = self.merge_pending(connection, state)
-        if change_count > max_pending_count:
+        if change_count > max_pending_count or not (keys.num_rows or state.pending_count):
             self.delete_keys(connection, keys)
             target, state = self.name, replace(state, dead_count=state.dead_count + keys.num_rows)
         else:

@@ -101,7 +101,8 @@ class PushdownPlanner:
             if select["from_table"] is scan.table and self._finder.is_shippable(conditions, scan):
                 yield from self._push_rows() if aggregates is None else self._push_groups(aggregates)
             pushed += self._select_pushable(conditions)
-            residual = [condition for condition in conditions if condition not in pushed]
+            pushed_ids = set(map(id, pushed))
+            residual = [condition for condition in conditions if id(condition) not in pushed_ids]
             if aggregates is not None and (keys := self._find_used_columns(residual, aggregates)) is not None:
                 query: Node = syntax.build_select(self._table, pushed) | {"select_list": []}
                 yield Pushdown(_add_group_keys(query, keys), _select_columns(keys), residual, aggregates)

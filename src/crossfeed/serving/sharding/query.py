@@ -7,6 +7,7 @@ from typing import Any
 import duckdb
 
 from crossfeed.cluster.messages import RunFragment
+from crossfeed.model.schema import Column
 from crossfeed.serving.access import QueryReferences
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
@@ -46,9 +47,7 @@ class ShardedQuery:
         }
         functions = self.context.database.system_catalog.functions
         try:
-            return QuerySplitter(
-                references.tree_text, self.cursor, view_columns, functions, self
-            ).split_query()
+            return QuerySplitter(references.tree_text, view_columns, functions, self).split_query()
         except RecursionError:
             raise build_split_error() from None
 
@@ -62,6 +61,14 @@ class ShardedQuery:
             summary = f" ({time.monotonic() - started_at:.3f} s)"
         self.explanations.append(f"{table_name}, from every shard{summary}: {fragment.sql}")
         return f"temp.{table_name}"
+
+    def bind_query(self, sql: str) -> list[Column] | None:
+        self.cancellation.raise_if_canceled()
+        try:
+            relation = self.cursor.sql(sql)
+            return [Column(*pair) for pair in zip(relation.columns, map(str, relation.types), strict=True)]
+        except (duckdb.BinderException, duckdb.CatalogException, duckdb.ParserException):
+            return None
 
     def fetch_rows(self, sql: str) -> list[tuple[Any, ...]]:
         with self.context.database.query_queue.hold_slot(self.cancellation):

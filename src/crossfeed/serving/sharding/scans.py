@@ -1,11 +1,9 @@
 """Finds the tables of a query that query nodes can compute shard by shard."""
 
 import re
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
-
-import duckdb
 
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_carried_type
@@ -43,28 +41,20 @@ class Scan:
 class ScanFinder:
     """Analyzes one query, whose references to views all have the schema's name.
 
-    `cursor` has the views' columns and no rows. `clock_keywords` are those that no column can shadow.
+    `bind_query` is that of `FragmentRunner`. `clock_keywords` are those that no column can shadow.
     """
 
     def __init__(
         self,
-        cursor: duckdb.DuckDBPyConnection,
+        bind_query: Callable[[str], list[Column] | None],
         view_columns: Mapping[str, Sequence[Column]],
         functions: FunctionClasses,
         clock_keywords: Collection[str],
     ) -> None:
         self.functions = functions
-        self._cursor = cursor
+        self.bind_query = bind_query
         self._view_columns = view_columns
         self._clock_keywords = clock_keywords
-
-    def bind_query(self, sql: str) -> list[Column] | None:
-        """Return the columns of `sql`, or None if it is not valid outside the query that it is part of."""
-        try:
-            relation = self._cursor.sql(sql)
-            return [Column(*pair) for pair in zip(relation.columns, map(str, relation.types), strict=True)]
-        except (duckdb.BinderException, duckdb.CatalogException, duckdb.ParserException):
-            return None
 
     def list_scans(self, table: Node) -> Iterator[Scan]:
         """Yield the scans that the FROM clause `table` joins."""
@@ -74,8 +64,12 @@ class ScanFinder:
             return
         is_plain = table["ref_type"] in ("REGULAR", "CROSS") and not table.get("sample")
         for side, other_side in (("left", "right"), ("right", "left")):
+            others = list(syntax.walk_tree(table[other_side], syntax.is_query))
             is_preserved = is_plain and table["join_type"] in _PRESERVING_JOIN_TYPES[side]
-            names = [node.get("alias", "") for node in syntax.walk_tree(table[other_side], syntax.is_query)]
+            is_preserved &= not any(node.get("ref_type") == "NATURAL" for node in others)
+            names = [
+                name for node in others for name in (node.get("alias", ""), *node.get("using_columns", ()))
+            ]
             if (side == "right") != (table["join_type"] == "RIGHT"):
                 names += table["using_columns"]
             for scan in self.list_scans(table[side]):

@@ -48,6 +48,7 @@ class ServedViews:
             for build, record in sorted(committed.records.items())
             if record.version
         }
+        self._served: dict[str, ViewRecord] = {}
         self._refresh_lock = asyncio.Lock()
         self._refreshed_at = 0.0
         self._refresh_error: TransientError | None = None
@@ -111,9 +112,11 @@ class ServedViews:
 
     def _serve_record(self, record: ViewRecord, reports: BuildReports, problem: str | None) -> None:
         # Reports of the same version have later `complete_at` times than its stored record.
-        reported = reports.report.record
-        cursors = reported.cursors if reported.version == record.version else record.cursors
-        status = reports.build_status(msgspec.structs.replace(record, cursors=cursors), problem)
+        for known in (self._served.get(record.name), reports.report.record):
+            if known and (known.build, known.version) == (record.build, record.version):
+                record = msgspec.structs.replace(record, cursors=known.cursors)
+        self._served[record.name] = record
+        status = reports.build_status(record, problem)
         state = self._database.get_latest_views().get(record.name)
         if state and state.table and state.table.layout == get_layout(record):
             self._database.set_status(status)

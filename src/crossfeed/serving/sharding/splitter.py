@@ -11,8 +11,6 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol
 
-import duckdb
-
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.access import Node
@@ -47,17 +45,19 @@ class FragmentRunner(Protocol):
     def gather_fragment(self, fragment: Fragment) -> str:
         """Run `fragment` on all shards, and return the SQL name of a table of their rows."""
 
+    def bind_query(self, sql: str) -> list[Column] | None:
+        """Return the columns of `sql`, or None if it is not valid outside the query that it is part of."""
+
     def fetch_rows(self, sql: str) -> list[tuple[Any, ...]]:
         """Run `sql` in the gateway."""
 
 
 class QuerySplitter:
-    """Splits the query `tree_text`, which is valid on `cursor` and reads the views in `view_columns`."""
+    """Splits the query `tree_text`, which is valid and reads the views in `view_columns`."""
 
     def __init__(
         self,
         tree_text: str,
-        cursor: duckdb.DuckDBPyConnection,
         view_columns: Mapping[str, Sequence[Column]],
         functions: FunctionClasses,
         runner: FragmentRunner,
@@ -69,7 +69,7 @@ class QuerySplitter:
                 [node.get("alias", ""), *node.get("column_name_alias", ()), *node.get("aliases", ())]
             )
         self._finder = ScanFinder(
-            cursor, view_columns, functions, CLOCK_KEYWORDS - set(map(fold_case, names))
+            runner.bind_query, view_columns, functions, CLOCK_KEYWORDS - set(map(fold_case, names))
         )
         self._view_names = {fold_case(name): name for name in view_columns}
         self._runner = runner
@@ -79,6 +79,11 @@ class QuerySplitter:
     def split_query(self) -> str:
         """Run the fragments, and return the query that computes the result from theirs."""
         self._fix_column_names()
+        for node in syntax.walk_tree(self._root):
+            # `public.freight.tier` would not refer to the subquery that replaces the view.
+            path = syntax.get_column_path(node) if node.get("class") == "COLUMN_REF" else []
+            if len(path) > 2 and path[0] == VIEW_SCHEMA and path[1] in self._view_names:
+                del node["column_names"][0]
         self._resolve_tables(self._root, {})
         self._replace_scans(self._root, ())
         return syntax.format_query(self._root)
@@ -142,12 +147,6 @@ class QuerySplitter:
             path = [entry["key"]]
         elif qualifiers in ([], [VIEW_SCHEMA]) and name in self._view_names:
             path = [VIEW_SCHEMA, self._view_names[name]]
-            for node in syntax.walk_tree(self._root) if not table["alias"] else ():
-                if len(node.get("column_names", ())) > 2 and syntax.get_column_path(node)[:2] == [
-                    path[0],
-                    name,
-                ]:
-                    del node["column_names"][0]
         else:
             return
         table.update(alias=alias, schema_name="".join(path[:-1]), table_name=path[-1])
@@ -281,10 +280,12 @@ class QuerySplitter:
                 join[side] is scan.table and join["join_type"] in join_types and not scan.table.get("sample")
                 for side, join_types in _REDUCIBLE_JOIN_TYPES.items()
             ):
-                for other in gathered_scans:
+                members = set(map(id, syntax.walk_tree(join, syntax.is_query)))
+                for other in (item for item in gathered_scans if id(item.table) in members):
                     for key, other_key in _list_equal_columns(join, scan, other):
                         query = syntax.parse_template(f"SELECT DISTINCT {quote_identifier(other_key.name)}")
-                        if constants := self._compute_constants(query | {"from_table": other.table}):
+                        query["from_table"] = other.table | {"sample": None}
+                        if constants := self._compute_constants(query):
                             condition = syntax.parse_expression(f"{quote_identifier(key.name)} IN (SELECT 1)")
                             yield condition | {"subquery": {"node": constants}}
 
