@@ -122,9 +122,9 @@ def test_layer_4_only_listed_tables_and_functions_are_readable(secured_gateway, 
 
 
 def test_egress_lists_only_the_sources_of_readable_views(secured_gateway):
-    rows = [("erp", 0, "log", 3, 2**40, 500, 0.25), ("payroll", 1, "backfill", 1, 2, 3, 0.0)]
+    rows = [("erp", 0, "log", 3, 2**40, 500, 0.25, 99.0), ("payroll", 1, "backfill", 1, 2, 3, 0.0, 0.0)]
     secured_gateway.egress_rows = [EgressRow(*row) for row in rows]
-    sql = "SELECT source, shard, cause, queries, source_bytes, forwarded_bytes, cost FROM crossfeed.egress"
+    sql = "FROM crossfeed.egress"
     for user, expected in (("mo", rows), ("intern", rows[:1])):
         with secured_gateway.connect(user=user, password=USERS[user]["password"]) as connection:
             assert connection.execute(sql).fetchall() == expected

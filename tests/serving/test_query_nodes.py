@@ -110,6 +110,8 @@ def test_queries_stay_exact_and_monotonic_while_nodes_fail_and_change(cluster):
         cluster.read_new_versions()
         assert transaction.execute(f"{TOTALS_SQL} WHERE true").fetchone() == pinned_totals
         replicas[0].resume()
+        sql = "SELECT queries, source_bytes, forwarded_bytes FROM crossfeed.egress WHERE cause = 'backfill'"
+        assert all(transaction.execute(f"{sql} AND source = 'erp' AND shard = 0 AND cost >= 0").fetchone())
 
     for process in (replicas[1], replicas[3]):
         cluster.wait_for_replicas()

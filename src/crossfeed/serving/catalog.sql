@@ -40,7 +40,7 @@ FROM (SELECT v, [postgres_catalog.get_shard_status(v, s) FOR s IN v.shards] AS s
 
 CREATE VIEW crossfeed.egress AS SELECT unnest(from_json(coalesce(getvariable('egress'), '[]'), '[{
     "source": "VARCHAR", "shard": "INTEGER", "cause": "VARCHAR", "queries": "BIGINT",
-    "source_bytes": "BIGINT", "forwarded_bytes": "BIGINT", "cost": "DOUBLE"
+    "source_bytes": "BIGINT", "forwarded_bytes": "BIGINT", "cost": "DOUBLE", "source_cost": "DOUBLE"
 }]'), recursive := true);
 
 -- Returns its arguments. reader.py does the waiting.

@@ -4,15 +4,12 @@ from collections.abc import Sequence
 
 import msgspec
 
-from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import TransientError
-from crossfeed.monitoring.report import STATUS_KEY, decode_status
+from crossfeed.monitoring.report import STATUS_KEY, compute_cost, decode_status
 from crossfeed.serving.database import ViewStates
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.startup import Login
 from crossfeed.storage.metadata_store import MetadataStore
-
-_BYTES_PER_GB = 10**9
 
 
 class EgressRow(msgspec.Struct, frozen=True):
@@ -23,14 +20,14 @@ class EgressRow(msgspec.Struct, frozen=True):
     source_bytes: int
     forwarded_bytes: int
     cost: float
+    source_cost: float
 
 
-def read_egress(metadata: MetadataStore, config: Config) -> list[EgressRow]:
+def read_egress(metadata: MetadataStore) -> list[EgressRow]:
     try:
         entry = metadata.get(STATUS_KEY)
     except TransientError as error:
         raise SqlError(SqlState.CANNOT_CONNECT_NOW, error.message) from None
-    prices = {name: source.egress_cost_per_gb for name, source in config.sources.items()}
     return [
         EgressRow(
             capture.source,
@@ -39,7 +36,8 @@ def read_egress(metadata: MetadataStore, config: Config) -> list[EgressRow]:
             total.query_count,
             total.source_byte_count,
             total.forwarded_byte_count,
-            total.forwarded_byte_count / _BYTES_PER_GB * prices.get(capture.source, 0.0),
+            compute_cost(total.forwarded_byte_count, capture.cost_per_gb),
+            compute_cost(total.source_byte_count, capture.cost_per_gb),
         )
         for capture in (decode_status(entry.value).sources if entry else ())
         for total in capture.egress

@@ -37,7 +37,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
     name = "gateway" if is_exclusive else f"gateway-{address.port}"
     acquire_file_lock(config.local_directory / f"{name}.lock", "another gateway")
     database = _open_database(config, name)
-    create_context = partial(ReaderContext, config.gateway, database, partial(read_egress, metadata, config))
+    create_context = partial(ReaderContext, config.gateway, database, partial(read_egress, metadata))
 
     if is_sharded:
         committed = await retry_transient_errors(lambda: asyncio.to_thread(read_view_snapshot, metadata))
