@@ -227,3 +227,16 @@ def test_log_only_delay_holds_change_stream_but_not_queries_on_the_same_pool(mon
             )
             assert reply["cursor"]["postBatchResumeToken"]
         assert log.result()["documentKey"] == {"_id": 0}
+
+
+def test_log_only_delay_does_not_hold_events_that_are_old_enough(mongo_server):
+    with (
+        Proxy(mongo_server.port) as proxy,
+        pymongo.MongoClient(proxy.rewrite_url(mongo_server.url)) as client,
+    ):
+        with client.db.backlog.watch(batch_size=1) as stream:
+        client.db.backlog.insert_many({"_id": index} for index in range(100))
+        proxy.set_delay(2, log_only=True)
+        started_at = time.monotonic()
+        assert [stream.next()["documentKey"]["_id"] for _ in range(100)] == list(range(100))
+        assert time.monotonic() - started_at < TIMEOUT_SECONDS

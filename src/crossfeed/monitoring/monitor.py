@@ -11,6 +11,8 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import msgspec
+
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
@@ -19,7 +21,6 @@ from crossfeed.monitoring.report import STATUS_KEY, NodeStatus, PipelineStatus, 
 from crossfeed.monitoring.sampler import StatusSampler, describe_exports, list_nodes
 from crossfeed.storage.export_record import ExportRecord, read_export_records
 from crossfeed.storage.metadata_store import ABSENT
-from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition
 
@@ -56,6 +57,7 @@ class Monitor:
         self.history: tuple[HistoryPoint, ...] = ()
         self.definitions: tuple[ViewDefinition, ...] = ()
         self._storage = storage
+        self._catalog_revision = ABSENT
         self._export_records: dict[str, ExportRecord] = {}
         self._sampler = StatusSampler(get_config())
         self._get_membership: Callable[[], Membership | None] = lambda: None
@@ -105,7 +107,9 @@ class Monitor:
         """Store the status for `crossfeed status`, and learn the current catalog."""
         metadata = self._storage.metadata
         try:
-            self.definitions = (read_record(metadata, CATALOG_KEY, Catalog) or Catalog()).definitions
+            if (catalog := metadata.get(CATALOG_KEY)) and catalog.revision != self._catalog_revision:
+                self.definitions = msgspec.msgpack.decode(catalog.value, type=Catalog).definitions
+                self._catalog_revision = catalog.revision
             self._export_records = read_export_records(metadata, self.config)
             entry = metadata.get(STATUS_KEY)
             metadata.compare_and_swap(

@@ -36,6 +36,13 @@ def filter_changes(table: TableSchema, changes: Changes, is_insert: Mask) -> Cha
     )
 
 
+def filter_rows(table: TableSchema, rows: pa.Table) -> pa.Table:
+    """Return the complete `rows` that pass `table.predicate`."""
+    if not table.predicate or not rows.num_rows:
+        return rows
+    return rows.filter(~_find_failing_writes(table, Changes.from_rows(rows)))
+
+
 def _find_failing_writes(table: TableSchema, changes: Changes) -> Mask:
     names, types = list_predicate_columns(table.predicate), {c.name: c.type for c in table.columns}
     condition = format_predicate(table.predicate, lambda name: f"c{names.index(name)}::{types[name]}")

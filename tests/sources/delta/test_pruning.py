@@ -62,7 +62,7 @@ def test_lookup_and_predicate_read_only_their_row_groups(lake):
             assert replica.read_pages(table).num_rows == 400_000
         filtered = with_predicate(table, Comparison("id", "<", ("5000",)))
         with meter.attribute_to("lookup") as pruned:
-            assert replica.read_pages(filtered).num_rows == 10_000
+            assert replica.read_pages(filtered).num_rows == 5000
             found = replica.session.look_up_rows(
                 table, pa.table({"id": [77_777]}), replica.checkpoint.position
             )

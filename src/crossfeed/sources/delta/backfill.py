@@ -20,6 +20,7 @@ from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.pruning import build_conditions
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.log_filter import filter_rows
 
 # Each part of a split row group reads the group from its start. With the default chunk size, this factor
 # keeps the usual groups of 2**20 rows whole.
@@ -76,7 +77,7 @@ def read_ranges(
 ) -> pa.Table:
     reader = DataFileReader(directory, table, columns, build_conditions(table))
     parts = read_ahead(reader.read_rows(part.file, part.start, part.stop) for part in ranges)
-    return pa.concat_tables([table.arrow_schema.empty_table(), *parts])
+    return filter_rows(table, pa.concat_tables([table.arrow_schema.empty_table(), *parts]))
 
 
 def _split_files(

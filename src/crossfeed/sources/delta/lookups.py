@@ -57,7 +57,7 @@ def read_page(log: TableLog, table: TableSchema, token: bytes, version: int, pag
         next_token = msgspec.msgpack.encode(
             _PageToken(base.version, following[0].file.path, following[0].start)
         )
-    # A row that has begun to pass the predicate may be in a file that the scan skips.
+    # A row that has begun to pass the predicate was left out of the scan.
     keeps_all_upserts = next_token is None and bool(table.predicate)
     upserts = []
     for changes in read_net_changes(
