@@ -90,6 +90,7 @@ def test_all_problems_of_a_file_are_reported_at_once(tmp_path, text, expected_pa
     ("url", "message"),
     [
         ("./lake/", "views.b.export.url equals views.a.export.url"),
+        ("my lake/b", "contains ' '"),
         ("data", "equals storage.url"),
         ("s3://key:hidden@bucket/b", "contains credentials"),
         ("gs://bucket/b", "must be a directory or s3://bucket/prefix"),

@@ -22,6 +22,7 @@ _MAX_ERROR_COUNT = 20
 _VARIABLE_PATTERN = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
 _URL_UP_TO_PASSWORD_PATTERN = re.compile(r"[a-z+]+://[^:@/]*:")
 _URL_UP_TO_PARAMETER_PATTERN = re.compile(r"[a-z+]+://.*[?&]\w*password=", re.IGNORECASE)
+_PERCENT_ENCODED_PATTERN = re.compile(r'[^!-~]|["#%<>?\\^`{|}]')
 _PATTERN_REQUIREMENTS = {
     "sources": "a source's name has at most 63 ASCII letters, digits, _ and -, and starts with a letter or _",
     "metadata": "must be etcd://HOST:PORT, or etcds://HOST:PORT for TLS",
@@ -137,6 +138,12 @@ def _resolve_paths(config: Config, config_path: Path) -> Config:
     for name, export in config.exports.items():
         section_name, url = f"views.{name}.export", resolve_url(export.url).rstrip("/") or "/"
         check_no_credentials(url, section_name)
+        if character := _PERCENT_ENCODED_PATTERN.search(url):
+            raise ConfigError(
+                f"{config_path}: {section_name}.url is {url}, which contains {character[0]!r}. Polars "
+                "returns deleted rows from a table whose location needs percent-encoding",
+                "Choose a location whose whole path has no spaces, quotes, %, # or non-ASCII characters.",
+            )
         if (other := section_names.setdefault(url, section_name)) != section_name:
             raise ConfigError(
                 f"{config_path}: {section_name}.url equals {other}.url", "Give each table its own location."
