@@ -11,7 +11,6 @@ import pyarrow as pa
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 
-_CHUNK_ROW_COUNT = 500_000
 # A row is a function of its number `n` and its version `v`. Columns that use only `n` are never updated.
 _MACROS = """
 CREATE SCHEMA db;
@@ -162,10 +161,10 @@ class Workload:
         primary_key = tuple(relation.columns[: self.tables[name].key_length])
         return TableDescription(TableSchema("db", name, columns, primary_key), self._count_rows(name))
 
-    def read_chunks(self, name: str) -> Iterator[Changes]:
+    def read_chunks(self, name: str, row_count: int) -> Iterator[Changes]:
         rows = self._read_initial_rows(name).to_arrow_table()
-        for start in range(0, rows.num_rows, _CHUNK_ROW_COUNT):
-            yield Changes.from_rows(rows.slice(start, _CHUNK_ROW_COUNT))
+        for start in range(0, rows.num_rows, row_count):
+            yield Changes.from_rows(rows.slice(start, row_count))
 
     def read_changes(self, name: str, total_count: int) -> tuple[Changes, np.ndarray]:
         """Return the table's share of `total_count` changes, and the ascending index of each among those."""

@@ -13,7 +13,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -159,13 +159,23 @@ class Cluster:
             "per_second": round(row_count / seconds),
             "per_cpu_second": round(row_count / cpu_seconds.sum()) if cpu_seconds.any() else None,
             "anonymous_mb": sum(item.rss - item.shared for item in memory) // 10**6,
-            "resident_mb": sum(item.rss for item in memory) // 10**6,
+            "cache_file_mb": sum(map(measure_cache_files, self._processes[role])) // 10**6,
             "stored_mb": sum(piece.extent.size for layer in self.manifest.layers for piece in layer) // 10**6,
         }
 
 
+def measure_cache_files(process: psutil.Process) -> int:
+    """Return the disk space of the files that `process` has open and that have no name."""
+    sizes = {}
+    for path in Path(f"/proc/{process.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if (status := path.stat()).st_nlink == 0:
+                sizes[status.st_ino] = 512 * status.st_blocks
+    return sum(sizes.values())
+
+
 def write_segments(
-    store: ObjectStore, workload: Workload, plan: Plan, change_count: int, step_size: int
+    store: ObjectStore, workload: Workload, plan: Plan, change_count: int, step_size: int, chunk_size: int
 ) -> tuple[list[Segment], list[Segment]]:
     """Return the backfill's chunks, and the log in segments of `step_size` changes."""
 
@@ -180,7 +190,7 @@ def write_segments(
         for parts, (start, end) in zip(log, itertools.pairwise(indexes.searchsorted(bounds)), strict=True):
             if end > start:
                 parts[mirror.name] = Changes(changes.rows[start:end], changes.operations[start:end])
-    chunks = ({item.name: chunk} for item in plan.mirrors for chunk in workload.read_chunks(item.table.name))
+    chunks = ({m.name: rows} for m in plan.mirrors for rows in workload.read_chunks(m.table.name, chunk_size))
     return list(map_in_threads(write_parts, chunks, 6)), list(map_in_threads(write_parts, log, 6))
 
 
@@ -218,6 +228,7 @@ def run_benchmark(
     rows: Annotated[int, typer.Option(help="Initial rows of the largest table.")] = 6_000_000,
     changes: int = 2_000_000,
     step_size: Annotated[int, typer.Option(help="Changes in one version.")] = 100_000,
+    chunk_size: Annotated[int, typer.Option(help="Rows for each worker in one step of backfill.")] = 500_000,
     rate: Annotated[float, typer.Option(help="Changes per second, on a schedule. 0 is saturation.")] = 0,
     workers: int = 4,
     uniform: Annotated[bool, typer.Option(help="Only updates, of uniformly random rows.")] = False,
@@ -252,7 +263,7 @@ def run_benchmark(
                 await cluster.merge_layers(0, len(cluster.manifest.layers))
 
     async def run_cluster(cluster: Cluster) -> None:
-        segments = write_segments(cluster.store, workload, plan, changes, step_size)
+        segments = write_segments(cluster.store, workload, plan, changes, step_size, chunk_size)
         with ExitStack() as stack:
             await cluster.start(stack, cgroup)
             await run_phases(cluster, *segments)

@@ -100,8 +100,8 @@ def test_error_in_the_middle_of_an_insert_leaves_no_row(tmp_path, monkeypatch):
 def test_version_succeeds_once_the_cache_has_disk_space_again(tmp_path):
     driver = Driver(tmp_path)
     replica = driver.create_replica()
+    driver.run_version(replica, [{1: 0, 2: 0}])
     with use_cache_files(tmp_path):
-        driver.run_version(replica, [{1: 0, 2: 0}])
         with limit_file_size(1 << 20), pytest.raises(TransientError, match="cannot extend a cache file"):
             driver.run_version(replica, [{1: 1, 3: 1}])
         driver.run_version(replica, [{1: 1, 3: 1}])

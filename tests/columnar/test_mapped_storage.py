@@ -131,3 +131,12 @@ def test_insert_that_fails_for_lack_of_disk_space_has_no_effect(padding):
     )
     table.insert(rows[1000:], 1)
     assert read_by_key(table, keys).equals(rows)
+
+
+def test_retries_on_a_full_disk_use_no_more_slots():
+    rows = create_rows(np.arange(100_000), padding=100)
+    table = create_table(rows[:1])
+    for _ in range(10):
+        with limit_file_size(3 << 20), pytest.raises(TransientError):
+            table.insert(rows[1:], 1)
+    assert table.insert(rows[1:], 1).max() == 99_999

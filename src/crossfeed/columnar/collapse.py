@@ -65,7 +65,8 @@ def collapse_changes(changes: Changes, primary_key: Sequence[str], is_filtered: 
     if not changes.unchanged and changes.old_keys is None:
         last_rows = np.zeros(key_count, np.int64)
         np.maximum.at(last_rows, key_ids, np.arange(len(changes)))
-        return changes.take(last_rows)
+        # With the deletes last, the reader of the result can slice the upserts instead of copying them.
+        return changes.take(last_rows.take(changes.operations.take(last_rows).argsort(kind="stable")))
 
     partial_names = list(changes.unchanged)
     unchanged = np.zeros((len(changes), len(partial_names)), np.bool_)

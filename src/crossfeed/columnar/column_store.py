@@ -29,15 +29,19 @@ _HEAP_COMPACTION_SPEED = 4
 
 @numba.njit(cache=True, nogil=True)
 def _build_validity(slots: np.ndarray, null_flags: np.ndarray, bitmap: np.ndarray) -> int:
-    """Fill the words of `bitmap`, and return the number of NULLs. `null_flags` has one row, or none."""
-    valid_count = 0
+    """Return the number of NULLs, and fill `bitmap` if there are any. `null_flags` has one row, or none."""
+    valid_count = sign_bits = 0
+    for row in range(len(slots)):
+        sign_bits |= slots[row]
+    if sign_bits >= 0 and len(null_flags) == 0:
+        return 0
     for index in range(len(bitmap)):
         word = 0
         for bit in range(min(64, len(slots) - 64 * index)):
-            row = np.uint64(64 * index + bit)
-            is_valid = int(slots[row] >= 0)
+            unsigned_row = np.uint64(64 * index + bit)
+            is_valid = int(slots[unsigned_row] >= 0)
             if len(null_flags):
-                is_valid &= ~null_flags[0, row]
+                is_valid &= ~null_flags[0, unsigned_row]
             word |= is_valid << bit
             valid_count += is_valid
         bitmap[index] = word

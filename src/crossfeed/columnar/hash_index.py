@@ -9,7 +9,6 @@ must keep state 0 until a purge that started after its removal has finished. A b
 outdated state, but then it only keeps an entry that it could have dropped.
 """
 
-import functools
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 
@@ -33,6 +32,7 @@ _SCAN_LENGTH = 8  # The entries that a search compares without a branch. As many
 _BATCH_SIZE = 64
 _SIZE_RATIO = 8
 _MIN_RUN_LENGTH = 1024
+_MIN_ARENA_LENGTH = 1 << 16
 _MIN_BACKGROUND_LENGTH = 1 << 20
 _MERGE_EXECUTOR = ThreadPoolExecutor(1, "index-merge")
 
@@ -40,8 +40,11 @@ _MERGE_EXECUTOR = ThreadPoolExecutor(1, "index-merge")
 @numba.njit(cache=True, nogil=True)
 def _merge_entries(
     left: np.ndarray, right: np.ndarray, states: np.ndarray, entries: np.ndarray, bucket_starts: np.ndarray
-) -> int:
-    """Merge the live entries of two sorted arrays that end in sentinels, and return their number."""
+) -> tuple[int, tuple[int, int, int]]:
+    """Merge the live entries of two sorted arrays that end in sentinels.
+
+    Returns their number, and the run's descriptor for `_find_first_entries`.
+    """
     left_address, right_address = get_address(left), get_address(right)
     count, bucket_count = 0, len(bucket_starts) - 1
     total = len(entries) - _SCAN_LENGTH
@@ -65,7 +68,9 @@ def _merge_entries(
     end = 0
     for bucket in range(bucket_count + 1):
         end = bucket_starts[bucket] = max(end, bucket_starts[bucket])
-    return count
+    for index in range(_SCAN_LENGTH):
+        entries[count + index] = _SENTINEL
+    return count, (get_address(entries), get_address(bucket_starts), bucket_count)
 
 
 @numba.njit(cache=True, nogil=True)
@@ -105,11 +110,14 @@ def _collect_slots(
 ) -> int:
     """Fill `matches` with rows and slots as far as it reaches, and return the total number of matches.
 
+    `found` is scratch space, with a row for each run and one more.
     Returns -1 after skipping more than `max_dead_count` entries of removed slots.
     """
     total = dead_count = 0
     for start in range(0, len(hashes), _BATCH_SIZE):
-        batch = hashes[start : start + _BATCH_SIZE]
+        batch = found[len(runs), : len(hashes) - start]
+        for row in range(len(batch)):
+            batch[row] = np.int64(hashes[start + row]) & _HASH_MASK
         for run in range(len(runs)):
             _find_first_entries(runs[run], batch, states, found[run])
         for row in range(len(batch)):
@@ -130,27 +138,34 @@ def _collect_slots(
     return total
 
 
+@numba.njit(cache=True, nogil=True)
+def _build_entries(hashes: np.ndarray, slots: np.ndarray, entries: np.ndarray) -> None:
+    for row in range(len(slots)):
+        entries[row] = (np.int64(hashes[row]) & _HASH_MASK) << 32 | slots[row]
+    for row in range(len(slots), len(entries)):
+        entries[row] = _SENTINEL
+
+
 class _Run:
     """The merged live entries of `left` and `right`, with a directory of equal ranges of hashes."""
 
     def __init__(self, left: np.ndarray, right: np.ndarray, states: States) -> None:
         capacity = len(left) + len(right) - _SCAN_LENGTH
-        self._arena = Arena()
-        self._arena.allocate(8 * capacity)
-        entries = self._arena.data[: 8 * capacity].view(np.int64)
+        self.arena = Arena() if capacity >= _MIN_ARENA_LENGTH else None
+        if self.arena:
+            self.arena.allocate(8 * capacity)
+        entries = (
+            self.arena.data[: 8 * capacity].view(np.int64) if self.arena else np.empty(capacity, np.int64)
+        )
         self._bucket_count = capacity // _ENTRIES_PER_BUCKET
         self._bucket_starts = np.zeros(self._bucket_count + 1, np.int32)
-        self.length = _merge_entries(left, right, states, entries, self._bucket_starts)
+        self.length, self.descriptor = _merge_entries(left, right, states, entries, self._bucket_starts)
         self.entries = entries[: self.length + _SCAN_LENGTH]
-        self.entries[self.length :] = _SENTINEL
-        self._arena.release(self.entries.nbytes, entries.nbytes - self.entries.nbytes)
-        self.descriptor = (entries.ctypes.data, self._bucket_starts.ctypes.data, self._bucket_count)
+        if self.arena:
+            self.arena.release(self.entries.nbytes, entries.nbytes - self.entries.nbytes)
 
-    def prefetch(self, hashes: Indexes) -> None:
-        self._arena.prefetch(hashes, self._find_ranges)
-
-    def _find_ranges(self, hashes: Indexes) -> tuple[Indexes, Indexes]:
-        buckets = hashes * self._bucket_count >> _HASH_BITS
+    def find_ranges(self, hashes: Hashes) -> tuple[Indexes, Indexes]:
+        buckets = (hashes.view(np.int64) & _HASH_MASK) * self._bucket_count >> _HASH_BITS
         entry_size = np.int64(8)
         ends = self._bucket_starts[1:][buckets] * entry_size + 8 * _SCAN_LENGTH
         return self._bucket_starts[buckets] * entry_size, ends
@@ -161,14 +176,10 @@ _NO_ENTRIES = np.full(_SCAN_LENGTH, _SENTINEL)
 
 def _merge_runs(runs: Sequence[_Run], entries: np.ndarray, states: States) -> _Run:
     """Merge sorted `entries` and `runs`, from the last and smallest run to the first."""
-    first = _Run(runs[-1].entries if runs else _NO_ENTRIES, entries, states)
-    return functools.reduce(
-        lambda merged, run: _Run(run.entries, merged.entries, states), runs[-2::-1], first
-    )
-
-
-def _truncate_hashes(hashes: Hashes) -> Indexes:
-    return hashes.view(np.int64) & _HASH_MASK
+    merged = _Run(runs[-1].entries if runs else _NO_ENTRIES, entries, states)
+    for run in runs[-2::-1]:
+        merged = _Run(run.entries, merged.entries, states)
+    return merged
 
 
 class HashIndex:
@@ -177,6 +188,8 @@ class HashIndex:
     def __init__(self) -> None:
         self._runs: list[_Run] = []  # Oldest and largest first.
         self._descriptors = np.empty((0, 3), np.int64)
+        self._found = np.empty((1, _BATCH_SIZE), np.int64)
+        self._entry_count = 0
         self._merge: Future[_Run] | None = None
         self._merged_runs = slice(0, 0)
         self._is_merge_purging = False
@@ -184,7 +197,8 @@ class HashIndex:
 
     def add(self, hashes: Hashes, slots: Indexes, states: States) -> None:
         """Add `slots`, whose `states` are already set."""
-        entries = np.concatenate([_truncate_hashes(hashes) << 32 | slots, _NO_ENTRIES])
+        entries = np.empty(len(slots) + _SCAN_LENGTH, np.int64)
+        _build_entries(hashes, slots, entries)
         entries.sort()
         start, length = len(self._runs), len(slots)
         while start > self._merged_runs.stop and (
@@ -210,7 +224,7 @@ class HashIndex:
             self._replace_runs(merged_runs, merge.result())
             self.is_purging &= not self._is_merge_purging
         if self.is_purging and not self._merge:
-            if self._count_entries() < _MIN_BACKGROUND_LENGTH:
+            if self._entry_count < _MIN_BACKGROUND_LENGTH:
                 self._purge_now(states)
             else:
                 self._start_merge(0, states)
@@ -219,26 +233,27 @@ class HashIndex:
         self, hashes: Hashes, states: States, accepted_states: Mask, limit: int
     ) -> tuple[Indexes, Indexes]:
         """Return `(rows, slots)`: for each of `hashes` in order, up to `limit` slots in an accepted state."""
-        truncated = _truncate_hashes(hashes)
         for run in self._runs:
-            run.prefetch(truncated)
-        capacity, max_dead_count = 2 * len(hashes), self._count_entries() + 16 * len(hashes)
+            if run.arena:
+                run.arena.prefetch(hashes, run.find_ranges)
+        capacity, max_dead_count = 2 * len(hashes), self._entry_count + 16 * len(hashes)
         while True:
-            found, matches = (
-                np.empty((len(self._runs), _BATCH_SIZE), np.int64),
-                np.empty((2, capacity), np.int64),
-            )
+            matches = np.empty((2, capacity), np.int64)
             total = _collect_slots(
-                self._descriptors, truncated, states, accepted_states, limit, max_dead_count, found, matches
+                self._descriptors,
+                hashes,
+                states,
+                accepted_states,
+                limit,
+                max_dead_count,
+                self._found,
+                matches,
             )
             if total < 0:
                 self._purge_now(states)
             elif total <= capacity:
                 return matches[0, :total], matches[1, :total]
             capacity = max(capacity, total)
-
-    def _count_entries(self) -> int:
-        return sum(run.length for run in self._runs)
 
     def _purge_now(self, states: States) -> None:
         self._replace_runs(slice(None), _merge_runs(self._runs, _NO_ENTRIES, states))
@@ -253,4 +268,7 @@ class HashIndex:
     def _replace_runs(self, replaced: slice, run: _Run) -> None:
         runs = self._runs.copy()
         runs[replaced] = [run]
+        if len(self._found) <= len(runs):
+            self._found = np.empty((len(runs) + 1, _BATCH_SIZE), np.int64)
+        self._entry_count = sum([item.length for item in runs])
         self._descriptors, self._runs = np.array([item.descriptor for item in runs]), runs

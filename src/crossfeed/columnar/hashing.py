@@ -72,9 +72,10 @@ def hash_columns(columns: Sequence[pa.Array]) -> Hashes:
         if is_variable_width(column.type):
             _mix_strings(hashes, *get_offsets_and_data(column))
         else:
-            values = get_values(column)
-            words = values.astype(np.uint64) if values.itemsize < 8 else values.view(np.uint64)
-            words.setflags(write=False)
+            words = get_values(column)
+            if words.itemsize != 8:
+                words = words.astype(np.uint64) if words.itemsize < 8 else words.view(np.uint64)
+                words.setflags(write=False)
             _mix_words(hashes, words)
         if column.null_count:
             hashes[~get_validity(column)] = 0

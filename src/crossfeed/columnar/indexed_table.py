@@ -4,11 +4,12 @@ from collections.abc import Sequence
 from functools import reduce
 from itertools import accumulate
 
+import numba
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from crossfeed.columnar.arrays import Indexes, Mask, get_arrays, get_validity
+from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_validity
 from crossfeed.columnar.column_store import create_column_store
 from crossfeed.columnar.hash_index import HashIndex
 from crossfeed.columnar.hashing import Hashes, hash_columns
@@ -20,6 +21,26 @@ NO_SLOTS = np.empty(0, np.int64)
 
 _MAX_REMOVED_SHARE = 1 / 8
 _WRITE_BATCH_SIZE = 16_384  # Keeps the encoded fields in the CPU's cache.
+
+
+@numba.njit(cache=True, nogil=True)
+def _keep_matches(rows: np.ndarray, slots: np.ndarray, is_match: np.ndarray) -> int:
+    """Move the pairs that match to the front, and return their number."""
+    count = 0
+    for index in range(len(rows)):
+        rows[count], slots[count] = rows[index], slots[index]
+        count += is_match[index]
+    return count
+
+
+@numba.njit(cache=True, nogil=True)
+def _map_states(states: np.ndarray, slots: np.ndarray, new_states: np.ndarray, freed: np.ndarray) -> int:
+    count = 0
+    for slot in slots:
+        state = states[slot]
+        states[slot], freed[count] = new_states[state], slot
+        count += (state != 0) & (new_states[state] == 0)
+    return count
 
 
 def _hash_complete_keys(keys: Sequence[pa.Array]) -> tuple[Hashes, Indexes | None]:
@@ -65,15 +86,24 @@ class IndexedTable:
 
     def insert(self, rows: pa.Table, state: int) -> Indexes:
         """Store `rows`, and return their slots. May replace `states` by a longer array."""
-        if rows.num_rows == 0:
-            return NO_SLOTS
+        return self.insert_arrays(self.select_arrays(rows), state) if rows.num_rows else NO_SLOTS
+
+    def select_arrays(self, rows: pa.Table) -> dict[str, pa.Array]:
+        return {name: get_array(rows, name) for name in self._columns}
+
+    def insert_arrays(self, arrays: dict[str, pa.Array], state: int) -> Indexes:
+        """Like `insert`, for the result of `select_arrays` on one row or more."""
         self._collect_garbage()
-        slots = self._allocate_slots(rows.num_rows)
+        slots = self._find_free_slots(len(next(iter(arrays.values()))))
+        for start in range(0, len(slots), _WRITE_BATCH_SIZE):
+            batch = list(arrays.values())
+            if len(slots) > _WRITE_BATCH_SIZE:
+                batch = [array.slice(start, _WRITE_BATCH_SIZE) for array in batch]
+            self._write_records(batch, slots[start : start + _WRITE_BATCH_SIZE])
+        # Only now are the slots taken, so that retries on a full disk do not use up more and more.
+        self._slot_count = max(self._slot_count, int(slots[-1]) + 1)
+        self._free_slots = self._free_slots[len(slots) :]
         try:
-            arrays = dict(zip(self._columns, get_arrays(rows, list(self._columns)), strict=True))
-            for start in range(0, len(slots), _WRITE_BATCH_SIZE):
-                batch = [array.slice(start, _WRITE_BATCH_SIZE) for array in arrays.values()]
-                self._write_records(batch, slots[start : start + _WRITE_BATCH_SIZE])
             self.states[slots] = state
             for key_names, index in self._indexes.items():
                 self._add_to_index(index, [arrays[name] for name in key_names], slots)
@@ -91,6 +121,12 @@ class IndexedTable:
             column.release(slots)
         self.states[slots] = 0
         self._removed_count += len(slots)
+
+    def map_states(self, slots: Indexes, new_states: NDArray[np.uint8]) -> None:
+        """Replace each state of `slots` by `new_states[state]`, and remove those that become 0."""
+        if len(slots):
+            freed = np.empty(len(slots), np.int64)
+            self.remove(freed[: _map_states(self.states, slots, new_states, freed)])
 
     def read_column(self, name: str, slots: Indexes) -> pa.Array:
         """Return the values in `slots`, with NULL for slot -1."""
@@ -117,8 +153,8 @@ class IndexedTable:
     ) -> tuple[Indexes, Indexes]:
         """Return `(rows, slots)`: each row number in `keys`, in order, with each accepted slot of its key."""
         rows, slots = self.find_candidates(key_names, keys, accepted_states, NO_LIMIT)
-        is_match = self.verify_candidates(key_names, keys, rows, slots)
-        return (rows, slots) if np.count_nonzero(is_match) == len(rows) else (rows[is_match], slots[is_match])
+        count = _keep_matches(rows, slots, self.verify_candidates(key_names, keys, rows, slots))
+        return rows[:count], slots[:count]
 
     def find_candidates(
         self,
@@ -138,10 +174,10 @@ class IndexedTable:
         """Return which results of `find_candidates` are not hash collisions."""
         if len(rows) == 0:
             return np.empty(0, np.bool_)
-        pairs = zip(key_names, keys, strict=True)
-        return reduce(
-            np.logical_and, [self._columns[name].match_keys(key, rows, slots) for name, key in pairs]
-        )
+        is_match = self._columns[key_names[0]].match_keys(keys[0], rows, slots)
+        for index in range(1, len(keys)):
+            is_match &= self._columns[key_names[index]].match_keys(keys[index], rows, slots)
+        return is_match
 
     def _write_records(self, arrays: Sequence[pa.Array], slots: Indexes) -> None:
         columns = self._columns.values()
@@ -170,7 +206,7 @@ class IndexedTable:
             self._free_slots = np.concatenate([self._free_slots, self._purged_slots])
             self._purged_slots = np.empty(0, np.int32)
 
-    def _allocate_slots(self, count: int) -> Indexes:
+    def _find_free_slots(self, count: int) -> Indexes:
         reused = self._free_slots[:count]
         start, end = self._slot_count, self._slot_count + count - len(reused)
         if end >= len(self.states):
@@ -180,5 +216,4 @@ class IndexedTable:
             states = np.zeros(capacity, np.uint8)
             states[:start] = self.states[:start]
             self.states = states
-        self._slot_count, self._free_slots = end, self._free_slots[count:]
         return np.concatenate([reused, np.arange(start, end)])

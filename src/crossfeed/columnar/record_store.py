@@ -23,18 +23,11 @@ Words = NDArray[np.int64]
 _BLOCK_BITS = 12
 _BLOCK_SLOT_COUNT = 1 << _BLOCK_BITS
 _BATCH_SIZE = 256  # The records that a kernel prefetches together, and then finds in the L1 cache.
-_BLOCK = np.dtype([("start", np.int64), ("record_size", np.int64)])
-_FIELD = np.dtype(
-    [
-        ("base_value", np.int64),
-        ("stored_bits", np.int64),
-        ("fragment_count", np.int64),
-        # Of each fragment: its offset in the record, its size, and its offset in the field, in bytes.
-        ("offsets", np.int64, 8),
-        ("sizes", np.int64, 8),
-        ("shifts", np.int64, 8),
-    ]
-)
+# Blocks and fields are rows of plain matrices, because Numba is slow to dispatch on structured arrays.
+_START, _RECORD_SIZE = range(2)
+# A field's row ends in three numbers per fragment: its offset in the record, its mask, and its shift in bits.
+_BASE_VALUE, _STORED_BITS, _FRAGMENT_COUNT, _FRAGMENTS = range(4)
+_FIELD_ROW_LENGTH = _FRAGMENTS + 3 * 8
 
 
 @numba.njit(inline="always")
@@ -56,10 +49,10 @@ def _find_missing_bits(
     has_missing_bits = False
     for index in range(len(fields)):
         field = layout[fields[index]]
-        base, bits = _fold_sign(field.base_value), 0
+        base, bits = _fold_sign(field[_BASE_VALUE]), 0
         for row in range(words.shape[1]):
             bits |= _fold_sign(words[index, row]) ^ base
-        missing[index] = bits & ~field.stored_bits
+        missing[index] = bits & ~field[_STORED_BITS]
         has_missing_bits |= missing[index] != 0
     return has_missing_bits
 
@@ -83,20 +76,22 @@ def _transfer_words(
             slot = max(batch[row], 0)
             if slot >> _BLOCK_BITS >= len(blocks):
                 raise IndexError("a slot has never been written")
-            block = blocks[slot >> _BLOCK_BITS]
-            addresses[row] = get_address(data) + block.start + (slot % _BLOCK_SLOT_COUNT) * block.record_size
-            record_sizes[row] = block.record_size
+            block = slot >> _BLOCK_BITS
+            record_size = blocks[block, _RECORD_SIZE]
+            addresses[row] = (
+                get_address(data) + blocks[block, _START] + (slot % _BLOCK_SLOT_COUNT) * record_size
+            )
+            record_sizes[row] = record_size
             prefetch_line(addresses[row])
-            prefetch_line(addresses[row] + block.record_size + 4)
+            prefetch_line(addresses[row] + record_size + 4)
         for index in range(len(fields)):
             field, values = layout[fields[index]], words[index, start : start + _BATCH_SIZE]
-            base = _fold_sign(field.base_value)
+            base = _fold_sign(field[_BASE_VALUE])
             if not is_write:
                 for row in range(len(batch)):
                     values[row] = base
-            for fragment in range(field.fragment_count):
-                offset, size = field.offsets[fragment], field.sizes[fragment]
-                mask, shift = get_byte_mask(size), 8 * field.shifts[fragment]
+            for column in range(_FRAGMENTS, _FRAGMENTS + 3 * field[_FRAGMENT_COUNT], 3):
+                offset, mask, shift = field[column], field[column + 1], field[column + 2]
                 if is_write:
                     for row in range(len(batch)):
                         bits = (_fold_sign(values[row]) ^ base) >> shift & mask
@@ -110,20 +105,30 @@ def _transfer_words(
                     values[row] = _fold_sign(values[row]) & ~(batch[row] >> 63)
 
 
+@numba.njit(cache=True, nogil=True)
+def _has_narrow_block(blocks: np.ndarray, slots: np.ndarray, record_size: int) -> bool:
+    for slot in slots:
+        block = slot >> _BLOCK_BITS
+        if block >= len(blocks) or blocks[block, _RECORD_SIZE] < record_size:
+            return True
+    return False
+
+
 class RecordStore:
-    """A failed write changes no record."""
+    """A failed write changes no record. For use by one thread at a time, even to read."""
 
     def __init__(self) -> None:
         self.record_size = 0
         self._arena = Arena()
-        self._layout = np.zeros(0, _FIELD)
-        self._blocks = np.zeros(1, _BLOCK)
+        self._layout = np.zeros((0, _FIELD_ROW_LENGTH), np.int64)
+        self._blocks = np.zeros((1, 2), np.int64)
+        self._scratch = np.empty((2, _BATCH_SIZE), np.int64)
         self._prefetched_slots: Indexes | None = None
 
     def add_field(self, base_value: int) -> int:
         """Add a field, which has `base_value` in all existing records, and return its number."""
-        self._layout = np.concatenate([self._layout, np.zeros(1, _FIELD)])
-        self._layout["base_value"][-1] = base_value
+        self._layout = np.concatenate([self._layout, np.zeros((1, _FIELD_ROW_LENGTH), np.int64)])
+        self._layout[-1, _BASE_VALUE] = base_value
         return len(self._layout) - 1
 
     def read(self, fields: Indexes, slots: Indexes) -> Words:
@@ -132,7 +137,9 @@ class RecordStore:
             self._arena.prefetch(slots, self._find_ranges)
             self._prefetched_slots = slots
         words = np.empty((len(fields), len(slots)), np.int64)
-        self._transfer(fields, slots, words, is_write=False)
+        _transfer_words(
+            self._arena.data, self._blocks, self._layout, fields, slots, words, self._scratch, False
+        )
         return words
 
     def write(self, fields: Indexes, slots: Indexes, words: Words) -> None:
@@ -141,42 +148,39 @@ class RecordStore:
         if _find_missing_bits(self._layout, fields, words, missing_bits):
             for field, bits in zip(fields, missing_bits, strict=True):
                 self._add_fragments(self._layout[field], bits.tobytes())
-        block_indexes = slots >> _BLOCK_BITS
-        if (added_count := block_indexes.max() + 1 - len(self._blocks)) > 0:
-            self._blocks = np.concatenate([self._blocks, np.zeros(added_count, _BLOCK)])
-        narrow_indexes = block_indexes[self._blocks["record_size"][block_indexes] < self.record_size]
-        if len(narrow_indexes):
-            self._widen_blocks(np.flatnonzero(np.bincount(narrow_indexes)))
+        if _has_narrow_block(self._blocks, slots, self.record_size):
+            self._widen_blocks(np.flatnonzero(np.bincount(slots >> _BLOCK_BITS)))
         self._arena.prefetch(slots, self._find_ranges)
-        self._transfer(fields, slots, words, is_write=True)
-
-    def _transfer(self, fields: Indexes, slots: Indexes, words: Words, is_write: bool) -> None:
-        scratch = np.empty((2, _BATCH_SIZE), np.int64)
-        _transfer_words(self._arena.data, self._blocks, self._layout, fields, slots, words, scratch, is_write)
+        _transfer_words(
+            self._arena.data, self._blocks, self._layout, fields, slots, words, self._scratch, True
+        )
 
     def _find_ranges(self, slots: Indexes) -> tuple[Indexes, Indexes]:
         slots = np.maximum(slots, 0)
-        blocks = self._blocks.take(slots >> _BLOCK_BITS)
-        starts = blocks["start"] + (slots % _BLOCK_SLOT_COUNT) * blocks["record_size"]
+        blocks = self._blocks.take(slots >> _BLOCK_BITS, axis=0)
+        starts = blocks[:, _START] + (slots % _BLOCK_SLOT_COUNT) * blocks[:, _RECORD_SIZE]
         return starts, starts + (self.record_size + 8)
 
     def _find_block_ranges(self, block_indexes: Indexes) -> tuple[Indexes, Indexes]:
-        blocks = self._blocks.take(block_indexes)
-        return blocks["start"].copy(), blocks["start"] + _BLOCK_SLOT_COUNT * blocks["record_size"]
+        blocks = self._blocks.take(block_indexes, axis=0)
+        return blocks[:, _START].copy(), blocks[:, _START] + _BLOCK_SLOT_COUNT * blocks[:, _RECORD_SIZE]
 
-    def _add_fragments(self, field: np.void, missing_bytes: bytes) -> None:
+    def _add_fragments(self, field: np.ndarray, missing_bytes: bytes) -> None:
         for match in re.finditer(rb"[^\0]+", missing_bytes):
-            index, size = field["fragment_count"], len(match[0])
-            field["offsets"][index], field["sizes"][index] = self.record_size, size
-            field["shifts"][index] = match.start()
-            field["stored_bits"] |= np.uint64((256**size - 1) << 8 * match.start()).view(np.int64)
-            field["fragment_count"] += 1
+            size, shift = len(match[0]), 8 * match.start()
+            mask, column = np.int64(get_byte_mask.py_func(size)), _FRAGMENTS + 3 * field[_FRAGMENT_COUNT]
+            field[column : column + 3] = self.record_size, mask, shift
+            field[_STORED_BITS] |= mask << shift
+            field[_FRAGMENT_COUNT] += 1
             self.record_size += size
 
     def _widen_blocks(self, block_indexes: Indexes) -> None:
+        added_count = max(block_indexes[-1] + 1 - len(self._blocks), 0)
+        self._blocks = np.concatenate([self._blocks, np.zeros((added_count, 2), np.int64)])
+        block_indexes = block_indexes[self._blocks[block_indexes, _RECORD_SIZE] < self.record_size]
         self._arena.prefetch(block_indexes, self._find_block_ranges)
         for index in block_indexes:
-            old_start, old_size = self._blocks[index].item()
+            old_start, old_size = self._blocks[index].tolist()
             start = self._arena.allocate(_BLOCK_SLOT_COUNT * self.record_size)
             self._get_block(start, self.record_size)[:, :old_size] = self._get_block(old_start, old_size)
             self._blocks[index] = start, self.record_size

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays
+from crossfeed.columnar.arrays import Indexes, Mask, get_arrays
 from crossfeed.columnar.indexed_table import NO_SLOTS, IndexedTable
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.errors import DataError
@@ -16,6 +16,10 @@ from crossfeed.model.partitions import PARTITION_COLUMN
 # `_HIDDEN` keeps a slot occupied that has none of these.
 _OLD, _NEW, _COMMITTED, _HIDDEN = 1, 2, 4, 8
 _STATES = np.arange(16)
+_STATES_AFTER_COMMIT, _STATES_AFTER_ROLLBACK = (
+    np.where(_STATES & required, _OLD | _NEW | _COMMITTED, 0).astype(np.uint8)
+    for required in (_NEW, _COMMITTED)
+)
 
 BEFORE_STEP = (_STATES & _OLD) != 0
 AFTER_STEP = (_STATES & _NEW) != 0
@@ -47,7 +51,7 @@ class Relation(IndexedTable):
         self.added = self.deleted = NO_SLOTS
         self._uncommitted: list[Indexes] = []
         # The slots and the rows of the step's last insert, which are read again without decoding.
-        self._last_insert: tuple[Indexes, pa.Table] | None = None
+        self._last_insert: tuple[Indexes, dict[str, pa.Array]] | None = None
 
     def load_rows(self, rows: pa.Table) -> None:
         """Add rows of the committed version."""
@@ -55,19 +59,19 @@ class Relation(IndexedTable):
 
     def add_rows(self, rows: pa.Table) -> None:
         if rows.num_rows:
-            rows = rows.combine_chunks()
-            slots = self.insert(rows, _NEW)
+            arrays = self.select_arrays(rows)
+            slots = self.insert_arrays(arrays, _NEW)
             self.added = np.concatenate([self.added, slots]) if len(self.added) else slots
-            self._last_insert = slots, rows
+            self._last_insert = slots, arrays
 
     def read_column(self, name: str, slots: Indexes) -> pa.Array:
         if self._last_insert and slots is self._last_insert[0]:
-            return get_array(self._last_insert[1], name)
+            return self._last_insert[1][name]
         return super().read_column(name, slots)
 
     def read_columns(self, names: Sequence[str], slots: Indexes) -> list[pa.Array]:
         if self._last_insert and slots is self._last_insert[0]:
-            return get_arrays(self._last_insert[1], names)
+            return [self._last_insert[1][name] for name in names]
         return super().read_columns(names, slots)
 
     def delete_slots(self, slots: Indexes) -> None:
@@ -140,18 +144,15 @@ class Relation(IndexedTable):
 
     def commit(self) -> None:
         """Make the result of the ended steps the committed version."""
-        self._retain_rows(self._uncommitted, _NEW)
+        self._retain_rows(self._uncommitted, _STATES_AFTER_COMMIT)
 
     def roll_back(self) -> None:
         """Return to the committed version, also from the middle of a step."""
-        self._retain_rows([*self._uncommitted, self.added, self.deleted], _COMMITTED)
+        self._retain_rows([*self._uncommitted, self.added, self.deleted], _STATES_AFTER_ROLLBACK)
         self.added = self.deleted = NO_SLOTS
 
-    def _retain_rows(self, slot_lists: Sequence[Indexes], required_state: int) -> None:
+    def _retain_rows(self, slot_lists: Sequence[Indexes], new_states: np.ndarray) -> None:
         self._uncommitted = []
-        for slots in filter(len, slot_lists):
+        for slots in slot_lists:
             # A slot can be in several lists, and may have been freed through an earlier one.
-            states = self.states[slots]
-            is_retained = (states & required_state) != 0
-            self.states[slots[is_retained]] = _OLD | _NEW | _COMMITTED
-            self.remove(slots[~is_retained & (states != 0)])
+            self.map_states(slots, new_states)

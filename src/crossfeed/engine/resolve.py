@@ -72,7 +72,7 @@ class MirrorResolver:
         [added] = is_added.nonzero()
         if len(added) == 0:
             return
-        rows = rows if len(added) == len(is_added) else rows.take(added)
+        rows = rows.slice(0, len(added)) if added[-1] < len(added) else rows.take(added)
         columns = {stored: rows.column(name) for name, stored in self._stored_names.items()}
         columns[PARTITION_COLUMN] = pa.array(self.compute_partitions(rows))
         columns[self._relation.key_names[0]] = self._assign_row_ids(slots[added], allocate_row_ids)
