@@ -233,8 +233,8 @@ def test_log_only_delay_does_not_hold_events_that_are_old_enough(mongo_server):
     with (
         Proxy(mongo_server.port) as proxy,
         pymongo.MongoClient(proxy.rewrite_url(mongo_server.url)) as client,
+        client.db.backlog.watch(batch_size=1) as stream,
     ):
-        with client.db.backlog.watch(batch_size=1) as stream:
         client.db.backlog.insert_many({"_id": index} for index in range(100))
         proxy.set_delay(2, log_only=True)
         started_at = time.monotonic()
