@@ -114,7 +114,13 @@ def test_change_of_the_predicate_continues_the_log(orders):
         orders.execute("UPDATE orders SET amount = 0")
         replica.tables["orders"] = with_predicate(replica.tables["orders"], Comparison("id", "<", ("5",)))
         replica.reopen()
-        orders.assert_replicated(replica)
+        replica.catch_up()
+        assert {key: row["amount"] for (key,), row in replica.rows["orders"].items()} == {
+            1: 0,
+            2: 0,
+            3: 0,
+            4: 0,
+        }
 
 
 def test_profile_describes_the_columns_and_the_predicate(database):
