@@ -75,7 +75,7 @@ def format_row(report: BenchmarkReport) -> list[str]:
         f"{sum(sum(shard.refusal_counts.values()) for shard in requests)}",
         f"{report.backfill.seconds:.0f}",
         f"{max(lag.commits.max_seconds for lag in report.lag.values()):.1f}",
-        "exact" if report.verdict.is_passed else "FAILED",
+        "WRONG" if report.verdict.mismatches or report.verdict.position_regressions else "exact",
     ]
 
 

@@ -1,12 +1,13 @@
-"""Prints the figures in docs/repair.md and docs/changing-views.md.
+"""Prints the figures in docs/repair.md and docs/changing-views.md, and those of a large transaction.
 
-python -m tests.rebuild.measure repair|delta-repair|new-view ROW_COUNT
+python -m tests.rebuild.measure repair|delta-repair|new-view|large-transaction ROW_COUNT
 """
 
 import sys
 import tempfile
 import threading
 import time
+from collections import defaultdict
 from contextlib import closing
 from pathlib import Path
 
@@ -213,10 +214,40 @@ def measure_new_view(order_count):
             )
 
 
+def measure_large_transaction(order_count):
+    """Update every order at once. Memory is without mapped files, which the kernel can reclaim."""
+    with (
+        FreightEnvironment(FreightSize(order_count, 1000, max_tiers=1000)) as environment,
+        ObservedPipeline(environment.config_path) as pipeline,
+    ):
+        pipeline.wait_until_served("freight", timeout_seconds=TIMEOUT_SECONDS)
+        memory_samples, sums = defaultdict(list), []
+
+        def sample_pipeline():
+            for role, processes in pipeline.get_role_processes().items():
+                usages = [process.memory_info() for process in processes]
+                memory_samples[role].append(sum(usage.rss - usage.shared for usage in usages))
+            sums.append(pipeline.query("SELECT sum(amount), count(*) FROM freight")[0])
+            return sums[-1] != sums[0]
+
+        time.sleep(10)
+        sample_pipeline()
+        with psycopg.connect(environment.dataset.urls["erp"][0]) as connection:
+            connection.execute("UPDATE orders SET amount = amount + 1")
+        committed_at = time.monotonic()
+        wait_until(sample_pipeline, TIMEOUT_SECONDS)
+        total, row_count = sums[0]
+        assert sums[-1] == (total + row_count, row_count)
+        print(f"atomic in {len(sums)} reads, served after {time.monotonic() - committed_at:.1f} s")
+        for role, sizes in memory_samples.items():
+            print(f"{role}: {sizes[0] / 1e6:,.0f} MB before, at most {max(sizes) / 1e6:,.0f} MB")
+
+
 if __name__ == "__main__":
     measurements = {
         "repair": measure_repair,
         "delta-repair": measure_delta_repair,
         "new-view": measure_new_view,
+        "large-transaction": measure_large_transaction,
     }
     measurements[sys.argv[1]](int(sys.argv[2]))

@@ -34,9 +34,14 @@ _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
 
 @cache
+def _open_database() -> duckdb.DuckDBPyConnection:
+    return duckdb.connect(config={"threads": 1})
+
+
+@cache
 def normalize_type(type_text: str) -> str:
     """Return DuckDB's canonical spelling of `type_text`. Raises `duckdb.Error` for an unknown type."""
-    with duckdb.connect() as connection:
+    with _open_database().cursor() as connection:
         return str(connection.sqltype(type_text))
 
 
