@@ -266,6 +266,7 @@ def measure_serving(
             asyncio.create_task, coroutines + [clients.run_heavy_queries() for _ in range(heavy_clients)]
         )
         due_times = time.monotonic() + np.arange(0, duration, VERSION_INTERVAL)
+        commit_delays = []
         period = round(fanout_interval / VERSION_INTERVAL)
         for index, due_at in enumerate(due_times):
             await asyncio.sleep(due_at - time.monotonic())
@@ -277,6 +278,7 @@ def measure_serving(
             )
             await asyncio.to_thread(view.commit_changes, *changes)
             membership.publish(ViewReport(view.record.value, "", False))
+            commit_delays.append(time.monotonic() - due_at)
             if (index + 1) % (len(due_times) // 6) == 0:
                 print(f"{(index + 1) * VERSION_INTERVAL:.0f} s: {describe_sizes(nodes, config_path.parent)}")
         while len(clients.seen_at) < len(due_times) + 2:
@@ -285,14 +287,17 @@ def measure_serving(
         cores = (get_cpu_seconds(nodes) - cpu_seconds) / duration
         print(f"cores: gateways {cores[:gateways].sum():.2f}, query nodes {cores[gateways:].sum():.2f}")
         print(f"lag: {describe_latencies(clients.seen_at[2:] - due_times)}")
+        print(f"generator's share of that: {describe_latencies(commit_delays)}")
         for name, latencies in sorted(clients.latencies.items()):
             print(f"{name}: {describe_latencies(latencies)}")
         totals = await (await clients.connect()).fetchrow(TOTALS_SQL)
         assert list(map(int, totals)) == view.compute_totals()
         assert not [task.result() for task in tasks if task.done()]
+        for task in tasks:
+            task.cancel()
         for connection in [*membership.gateways, *membership.query_nodes]:
             connection.close()
-        await asyncio.sleep(0.01)
+        await asyncio.sleep(0.05)
 
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
         config_path = Path(directory) / "crossfeed.toml"

@@ -14,7 +14,7 @@ import pytest
 from crossfeed.model.errors import ConfigError, DataError, TransientError
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_arrow_type
-from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT
+from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT, TableDelta
 from tests.serving.gateway import (
     apply_delta,
     build_keys,
@@ -175,7 +175,8 @@ def test_failed_write_changes_nothing(gateway):
     database = gateway.database
     replace_view(database, build_status("numbers"), VALUE_COLUMNS, 2, [build_rows([1], [1], [1])])
     with pytest.raises(TransientError):
-        apply_delta(database, build_status("numbers", 2), build_keys([1], [1]), yield_then_fail())
+        deltas = (TableDelta(build_keys([1], [1]), [rows]) for rows in yield_then_fail())
+        database.apply_deltas(build_status("numbers", 2), deltas)
     with pytest.raises(TransientError):
         replace_view(database, build_status("numbers", 2), VALUE_COLUMNS, 2, yield_then_fail())
     with pytest.raises(DataError):
@@ -222,6 +223,21 @@ def test_compaction_under_writes_keeps_new_rows_and_old_snapshots(gateway):
         assert connection.execute(sql).fetchone() == old_totals
         connection.commit()
         assert connection.execute(sql).fetchone() == (len(keys), int(values.sum()))
+
+
+def test_open_transaction_does_not_keep_new_rows_from_being_checkpointed(gateway, monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.database._CHECKPOINT_BYTES", 1)
+    database, keys = gateway.database, np.arange(SMALL_TABLE_ROW_COUNT)
+    replace_view(database, build_status("numbers"), VALUE_COLUMNS, 2, [build_rows(keys, keys, keys)])
+    table = database.get_latest_views()["numbers"].table
+    sql = (
+        f"SELECT sum(count) FROM pragma_storage_info('{table.name}') WHERE persistent AND column_path = '[0]'"
+    )
+    with gateway.connect(autocommit=False) as connection, database.open_cursor() as cursor:
+        fetch_count(connection)
+        while (cursor.execute(sql).fetchall()[0][0] or 0) <= len(keys):
+            apply_delta(database, build_status("numbers"), build_keys([1], [1]), [build_rows([1], [1], [1])])
+        assert connection.execute("SELECT count(*) FROM numbers").fetchone() == (len(keys),)
 
 
 def test_unconfirmed_version_is_an_error_and_is_asked_once_per_transaction(gateway):

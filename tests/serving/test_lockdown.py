@@ -55,23 +55,25 @@ def test_layer_2_snapshot_is_read_only(shared_gateway):
     with shared_gateway.database.open_cursor() as cursor:
         shared_gateway.database.begin_snapshot(cursor)
         with pytest.raises(duckdb.Error, match="read-only"):
-            cursor.execute("WITH deleted AS (DELETE FROM storage.rows_0 RETURNING *) SELECT * FROM deleted")
+            cursor.execute(
+                "WITH deleted AS (DELETE FROM cache.storage.rows_0 RETURNING *) SELECT * FROM deleted"
+            )
 
 
 @pytest.mark.parametrize(
     ("sql", "sqlstate"),
     [
         ("DELETE FROM freight", "25006"),
-        ("COMMIT; DELETE FROM storage.rows_0", "25006"),
+        ("COMMIT; DELETE FROM cache.storage.rows_0", "25006"),
         ("BEGIN READ WRITE; UPDATE freight SET amount = 0", "25006"),
         ("/* comment */ dRoP VIEW freight", "25006"),
         ("CREATE TEMP MACRO count(x) AS 1", "25006"),
         ("ATTACH ':memory:'", "25006"),
         ("CHECKPOINT", "25006"),
         ("PRAGMA database_list", "25006"),
-        ("EXPLAIN ANALYZE DELETE FROM storage.rows_0", "25006"),
+        ("EXPLAIN ANALYZE DELETE FROM cache.storage.rows_0", "25006"),
         ("COPY freight FROM STDIN", "25006"),
-        ("COPY (DELETE FROM storage.rows_0 RETURNING *) TO STDOUT", "25006"),
+        ("COPY (DELETE FROM cache.storage.rows_0 RETURNING *) TO STDOUT", "25006"),
         ("COPY freight TO 'freight.csv'", "42501"),
         ("SET threads = 1", "42704"),
     ],
@@ -95,8 +97,8 @@ def test_layer_3_only_queries_reach_duckdb(shared_gateway, connection, sql, sqls
         ("FROM range((SELECT count(*) FROM duckdb_settings()))", "42501"),
         ("FROM duckdb_tables", "42P01"),
         ("FROM (SHOW ALL TABLES)", "42501"),
-        ("FROM storage.rows_1", "42P01"),
-        ("FROM cache.public.salaries", "42P01"),
+        ("FROM cache.storage.rows_1", "42P01"),
+        ("FROM memory.public.salaries", "42P01"),
         ("SELECT system.main.current_setting('temp_directory')", "42501"),
         ("SELECT json_serialize_plan('FROM salaries')", "42501"),
         ("FROM (WITH duckdb_tables AS (SELECT 1) SELECT 1), duckdb_tables", "42P01"),

@@ -4,9 +4,9 @@ DuckDB reclaims deleted rows only in a checkpoint that no older snapshot overlap
 analysts are querying. A copy needs no such moment.
 
 The writer records the keys of each transaction after it commits, from before the copy's first snapshot.
-`_catch_up` takes the recorded keys, then starts a snapshot and copies those keys again. So a key whose row
+A catch-up takes the recorded keys, then starts a snapshot and copies those keys again. So a key whose row
 differs between the tables is always either recorded, or in a transaction that has yet to record it. While
-the writer is locked out there is no such transaction, and one more `_catch_up` makes the tables equal.
+the writer is locked out there is no such transaction, and one more catch-up makes the tables equal.
 Nothing depends on the ranges being copied from one snapshot.
 
 The copy also folds in the overlays as they were at its start. Entries that differ from those at its end
@@ -15,14 +15,15 @@ stay in the new table's overlays.
 
 import itertools
 import queue
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
 from dataclasses import replace
 
 import duckdb
 import pyarrow as pa
 
 from crossfeed.serving.overlays import find_differing_entries
-from crossfeed.serving.tables import StoredTable, TableState
+from crossfeed.serving.tables import StoredTable, TableState, Writer
 
 _MIN_DEAD_ROW_COUNT = 500_000
 _ROWS_PER_RANGE = 1_000_000
@@ -49,7 +50,11 @@ class Compaction:
         """Record `keys`, whose rows in `source` a committed transaction has deleted or inserted."""
         self._changed_keys.put(keys)
 
-    def copy_rows(self, connection: duckdb.DuckDBPyConnection) -> Iterator[None]:
+    def copy_rows(
+        self,
+        connection: duckdb.DuckDBPyConnection,
+        run_transaction: Callable[[], AbstractContextManager[None]],
+    ) -> Iterator[None]:
         """Create and fill `target` until few recorded keys are left. Yields between transactions.
 
         Each transaction sorts one range of the first key column, which bounds the memory.
@@ -64,25 +69,31 @@ class Compaction:
         bounds = [-(2**63), *sorted(key for (key,) in sample)[100::100], 2**63]
         for lower, upper in itertools.pairwise(bounds):
             if lower < upper:
-                self.target.copy_rows(connection, self.source, f"k0 BETWEEN {lower} AND {upper - 1}")
+                with run_transaction():
+                    self.target.copy_rows(connection, self.source, f"k0 BETWEEN {lower} AND {upper - 1}")
                 yield
         for _ in range(_MAX_CATCH_UP_ROUNDS):
-            if self._catch_up(connection) < _FINAL_KEY_COUNT:
+            keys = self._take_keys()
+            with run_transaction():
+                self._catch_up(connection, keys)
+            if keys.num_rows < _FINAL_KEY_COUNT:
                 return
             yield
 
-    def finish(self, connection: duckdb.DuckDBPyConnection) -> TableState:
+    def finish(self, writer: Writer) -> TableState:
         """Make the tables equal while the writer is locked out. Return the target's new state."""
-        self._catch_up(connection)
+        self._catch_up(writer.file, self._take_keys())
         current, folded = self.source.state, self.target.state
         pairs = zip(current.overlays, folded.overlays, strict=True)
         entries = [find_differing_entries(new.entries, old.entries) for new, old in pairs]
-        return self.target.write_overlays(connection, replace(folded, row_count=current.row_count), entries)
+        return self.target.write_overlays(
+            writer.memory, replace(folded, row_count=current.row_count), entries
+        )
 
-    def _catch_up(self, connection: duckdb.DuckDBPyConnection) -> int:
-        """Copy the rows of the recorded keys again, and return the number of keys."""
+    def _take_keys(self) -> pa.Table:
         recorded = [self._changed_keys.get() for _ in range(self._changed_keys.qsize())]
-        keys = pa.concat_tables([self.source.key_schema.empty_table(), *recorded])
+        return pa.concat_tables([self.source.key_schema.empty_table(), *recorded])
+
+    def _catch_up(self, connection: duckdb.DuckDBPyConnection, keys: pa.Table) -> None:
         self.target.delete_keys(connection, keys)
         self.target.copy_keys(connection, self.source, keys)
-        return int(keys.num_rows)

@@ -1,15 +1,13 @@
 """Views in DuckDB, with one writer and snapshot readers.
 
-A reader must see rows and positions of the same version. Statuses change too often to be written to
-DuckDB, so they live in memory, and an *epoch* links the two. Every transaction that changes rows also
-stores the next epoch number in DuckDB, and registers that epoch's statuses before it commits. A reader
-reads the epoch inside its own snapshot and then looks up the statuses. `set_status` replaces the current
-epoch's statuses, which is valid because the caller guarantees that no row changed. Epochs, and the
-statuses within an epoch, only advance, so a later reader never sees an earlier version.
+A reader must see rows and positions of the same version. The rows are in two DuckDB databases (see `tables`),
+and the statuses in Python. So the writer commits to both and replaces the statuses under `_commit_lock`, and
+every transaction that reads rows begins under it. With `immediate_transaction_mode`, BEGIN takes its snapshot
+of all databases at once.
 
 The database file is a cache. It has no write-ahead log and is never reopened. A maintenance thread writes
 checkpoints and compacts tables, and excludes the writer with `_write_lock` where it must.
-`load_table` takes only `_checkpoint_lock` and `set_status` only `_status_lock`, so neither waits for the
+`load_table` takes only `_checkpoint_lock` and `set_status` only `_commit_lock`, so neither waits for the
 writer.
 """
 
@@ -18,7 +16,7 @@ import logging
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -30,22 +28,21 @@ from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.status import SnapshotId, ViewStatus
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.admission import AdmissionQueue
-from crossfeed.serving.cache_errors import translate_write_errors
+from crossfeed.serving.cache_errors import exit_if_unusable, translate_write_errors
 from crossfeed.serving.compaction import Compaction, needs_compaction
 from crossfeed.serving.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
 from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.maintenance_timer import MaintenanceTimer
 from crossfeed.serving.tables import (
     SMALL_TABLE_ROW_COUNT,
-    STORAGE_SCHEMA,
     VIEW_SCHEMA,
     StoredTable,
     TableDelta,
     TableLayout,
     TableState,
+    Writer,
 )
 
-_EPOCH_VIEW = f"{STORAGE_SCHEMA}.epoch"
 _CHECKPOINT_BYTES = 128 * 2**20
 _BYTES_PER_DELETE = 64
 # The least and the greatest share of the time for merging a view's pending changes, and for folding in its
@@ -75,6 +72,17 @@ def list_snapshot_ids(views: ViewStates) -> list[SnapshotId]:
     return [state.status.snapshot_id for state in views.values() if state.status.snapshot_id]
 
 
+@contextmanager
+def _roll_back_on_error(*connections: duckdb.DuckDBPyConnection) -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
+        for connection in connections:
+            with suppress(duckdb.TransactionException):
+                connection.rollback()
+        raise
+
+
 class QueryDatabase:
     """The gateway's copy of the views. Each view is changed by one thread at a time.
 
@@ -96,13 +104,11 @@ class QueryDatabase:
         self._fold_timers: dict[str, MaintenanceTimer] = defaultdict(
             lambda: MaintenanceTimer(queue, *_FOLD_TIME_SHARES)
         )
-        self._writer = self.open_cursor()
-        self._writer.execute(f"CREATE VIEW {_EPOCH_VIEW} AS SELECT 0")
+        self._writer = Writer(self.open_cursor(), self.open_cursor())
         self._write_lock = threading.Lock()
         self._checkpoint_lock = threading.Lock()
-        self._status_lock = threading.Lock()
-        self._epoch = 0
-        self._views_by_epoch: dict[int, ViewStates] = {0: {}}
+        self._commit_lock = threading.Lock()
+        self._views: ViewStates = {}
         self._table_ids = itertools.count()
         self._unflushed_bytes = 0
         self._compaction: Compaction | None = None
@@ -117,9 +123,9 @@ class QueryDatabase:
     def set_status(self, status: ViewStatus) -> None:
         """Declare a view, or update the status of one whose rows have not changed."""
         self._check_name(status.name)
-        with self._status_lock:
+        with self._commit_lock:
             state = ViewState(status, self._get_table(status.name))
-            self._views_by_epoch[self._epoch] = {**self.get_latest_views(), status.name: state}
+            self._views = {**self._views, status.name: state}
 
     def load_table(self, layout: TableLayout, batches: Iterable[pa.Table]) -> StoredTable:
         """Return a new table that readers cannot see yet. Other views are updated meanwhile."""
@@ -150,7 +156,7 @@ class QueryDatabase:
         with self._write_lock:
             old_table = self._get_table(status.name)
             with self._write_view(status.name, table, status):
-                self._writer.execute(table.build_view_statement(status.name, table.state))
+                self._writer.memory.execute(table.build_view_statement(status.name, table.state))
                 if old_table:
                     old_table.drop(self._writer)
         self._checkpoint_due.set()
@@ -161,18 +167,30 @@ class QueryDatabase:
             table.drop(self._writer)
 
     def apply_deltas(self, status: ViewStatus, deltas: Iterable[TableDelta]) -> None:
-        """Atomically apply `deltas` to the view's table, and set `status`. Memory holds one at a time."""
+        """Atomically apply `deltas` to the view's table, and set `status`. Memory holds two at most."""
         with self._write_lock:
             table = self._get_table(status.name)
             if table is None:
                 raise ValueError(f"apply_deltas was called for view {status.name!r} before expose_table")
-            self._update_view(status.name, table, status, deltas)
+            compaction = self._compaction if self._compaction and self._compaction.source is table else None
+            changed_keys: list[pa.Table] = []
+            self._update_view(
+                status.name,
+                table,
+                status,
+                lambda: self._write_deltas(table, deltas, changed_keys if compaction else None),
+            )
+            if compaction and changed_keys:
+                compaction.record_keys(pa.concat_tables(changed_keys))
+            # The version is committed, and the maintenance thread retries a merge that fails.
+            with suppress(TransientError):
+                self._merge_if_due(status.name, table)
 
     def remove_view(self, name: str) -> None:
         """Remove the view `name`, if it exists. Open transactions keep it."""
         with self._write_lock, self._write_view(name, None):
             if table := self._get_table(name):
-                self._writer.execute(f"DROP VIEW {VIEW_SCHEMA}.{quote_identifier(name)}")
+                self._writer.memory.execute(f"DROP VIEW {VIEW_SCHEMA}.{quote_identifier(name)}")
                 table.drop(self._writer)
         self._checkpoint_due.set()
 
@@ -201,18 +219,13 @@ class QueryDatabase:
 
     def get_latest_views(self) -> ViewStates:
         """Return the views' current states, for uses that read no rows. Thread-safe."""
-        while (views := self._views_by_epoch.get(self._epoch)) is None:
-            pass
-        return views
+        return self._views
 
     def begin_snapshot(self, cursor: duckdb.DuckDBPyConnection) -> ViewStates:
         """Begin a read-only transaction on `cursor`, and return the views' states in it. Thread-safe."""
-        while True:
+        with self._commit_lock:
             cursor.execute("BEGIN TRANSACTION READ ONLY")
-            [(epoch,)] = cursor.execute(f"FROM {_EPOCH_VIEW}").fetchall()
-            if (views := self._views_by_epoch.get(epoch)) is not None:
-                return views
-            cursor.rollback()
+            return self._views
 
     def _check_name(self, view_name: str) -> None:
         for name in self.get_latest_views():
@@ -222,35 +235,39 @@ class QueryDatabase:
                 )
 
     def _update_view(
-        self, name: str, table: StoredTable, status: ViewStatus | None, deltas: Iterable[TableDelta]
+        self, name: str, table: StoredTable, status: ViewStatus | None, write_table: Callable[[], TableState]
     ) -> None:
-        """Apply `deltas`, and merge pending changes if that is due. The caller holds `_write_lock`."""
-        compaction = self._compaction if self._compaction and self._compaction.source is table else None
-        changed_keys: list[pa.Table] = []
+        """Commit the changes of `write_table` to an exposed table. The caller holds `_write_lock`."""
         with self._write_view(name, table, status):
-            state = self._write_deltas(table, deltas, changed_keys if compaction else None)
-            if state.pending_count and self._merge_timers[name].is_due():
-                with self._merge_timers[name].measure_work():
-                    state = table.merge_pending(self._writer, state)
-            if (sql := table.build_view_statement(name, state)) != table.build_view_statement(
-                name, table.state
-            ):
-                self._writer.execute(sql)
+            state = write_table()
+            sql = table.build_view_statement(name, state)
+            if sql != table.build_view_statement(name, table.state):
+                self._writer.memory.execute(sql)
         table.state = state
-        if compaction and changed_keys:
-            compaction.record_keys(pa.concat_tables(changed_keys))
+
+    def _merge_if_due(self, name: str, table: StoredTable) -> None:
+        """The caller holds `_write_lock`."""
+        if self._get_table(name) is table and table.state.pending_count and self._merge_timers[name].is_due():
+            with self._merge_timers[name].measure_work():
+                self._update_view(name, table, None, lambda: table.merge_pending(self._writer, table.state))
 
     def _write_deltas(
         self, table: StoredTable, deltas: Iterable[TableDelta], changed_keys: list[pa.Table] | None = None
     ) -> TableState:
         """Write `deltas` in the current transaction, and return the table's new state."""
-        state = table.state
-        for delta in deltas:
+        state, remaining = table.state, iter(deltas)
+        leading = list(itertools.islice(remaining, 1))
+        if is_deferred := bool(leading) and table.can_defer(leading[0]):
+            leading += itertools.islice(remaining, 1)
+            is_deferred = len(leading) == 1
+        for delta in itertools.chain(leading, remaining):
             keys, inserted = (
                 table.copy_key_columns(delta.deleted_keys),
                 list(table.coalesce_batches(delta.inserted)),
             )
-            state = table.write_delta(self._writer, state, TableDelta(keys, inserted, delta.patches))
+            state = table.write_delta(
+                self._writer, state, TableDelta(keys, inserted, delta.patches), is_deferred
+            )
             inserted_bytes = sum(rows.get_total_buffer_size() for rows in inserted)
             self._count_unflushed_bytes(keys.num_rows * _BYTES_PER_DELETE + inserted_bytes)
             if changed_keys is not None:
@@ -263,43 +280,45 @@ class QueryDatabase:
             self._checkpoint_due.set()
 
     @contextmanager
-    def _write_transaction(self, commit: Callable[[], object] | None = None) -> Iterator[None]:
-        """Run the body in a transaction of the writer. The caller holds `_write_lock`."""
-        self._writer.begin()
-        with translate_write_errors():
-            try:
-                yield
-            except BaseException:
-                self._writer.rollback()
-                raise
-            (commit or self._writer.commit)()
+    def _write_transaction(self, update_views: Callable[[], None] = lambda: None) -> Iterator[None]:
+        """Run the body in a transaction on each database. The caller holds `_write_lock`."""
+        with translate_write_errors(), _roll_back_on_error(*self._writer):
+            for connection in self._writer:
+                connection.begin()
+            yield
+            with self._commit_lock:
+                self._writer.file.commit()
+                try:
+                    self._writer.memory.commit()
+                except duckdb.Error as error:
+                    exit_if_unusable(error, is_corruption=True)
+                update_views()
 
-    @contextmanager
     def _write_view(
         self, name: str, table: StoredTable | None, status: ViewStatus | None = None
-    ) -> Iterator[None]:
-        """Run the body in a transaction that commits the next epoch.
+    ) -> AbstractContextManager[None]:
+        """Run the body in a transaction that gives the view `name` the `table`, or removes it.
 
-        In that epoch the view `name` has `table`, or is absent if that is None. `status` defaults to the
-        view's status at the commit.
+        `status` defaults to the view's status at the commit.
         """
-        epoch = self._epoch + 1
 
-        def commit_epoch() -> None:
-            with self._status_lock:
-                views = dict(self.get_latest_views())
-                if table:
-                    views[name] = ViewState(status or views[name].status, table)
-                else:
-                    views.pop(name, None)
-                self._views_by_epoch[epoch] = views
-                self._writer.commit()
-                self._epoch = epoch
-                self._views_by_epoch.pop(epoch - 2, None)
+        def update_views() -> None:
+            views = dict(self._views)
+            if table:
+                views[name] = ViewState(status or views[name].status, table)
+            else:
+                views.pop(name, None)
+            self._views = views
 
-        with self._write_transaction(commit_epoch):
+        return self._write_transaction(update_views)
+
+    @contextmanager
+    def _run_maintenance_transaction(self) -> Iterator[None]:
+        with _roll_back_on_error(self._maintainer):
+            with self._commit_lock:
+                self._maintainer.begin()
             yield
-            self._writer.execute(f"CREATE OR REPLACE VIEW {_EPOCH_VIEW} AS SELECT {epoch}")
+            self._maintainer.commit()
 
     def _get_table(self, name: str) -> StoredTable | None:
         state = self.get_latest_views().get(name)
@@ -331,18 +350,19 @@ class QueryDatabase:
         if needs_compaction(state) or (has_overlay and is_fold_due):
             with fold_timer.measure_work():
                 self._compact_view(name, table)
-        elif state.pending_count and self._merge_timers[name].is_due():
+        elif state.pending_count:
             with self._write_lock:
-                if self._get_table(name) is table:
-                    self._update_view(name, table, None, [])
+                self._merge_if_due(name, table)
 
     @translate_write_errors()
     def _write_checkpoint(self) -> None:
         """Compress new rows to disk. DuckDB would block writes during a checkpoint anyway."""
         with self._checkpoint_lock, self._write_lock:
             self._checkpoint_due.clear()
-            self._unflushed_bytes = 0
-            self._maintainer.execute("CHECKPOINT cache")
+            # It is refused while a transaction is older than a base table's creation or removal.
+            with suppress(duckdb.TransactionException):
+                self._maintainer.execute("CHECKPOINT cache")
+                self._unflushed_bytes = 0
 
     @translate_write_errors()
     def _compact_view(self, name: str, source: StoredTable) -> None:
@@ -351,7 +371,7 @@ class QueryDatabase:
         try:
             with self._write_lock:
                 self._compaction = compaction
-            for _ in compaction.copy_rows(self._maintainer):
+            for _ in compaction.copy_rows(self._maintainer, self._run_maintenance_transaction):
                 if self._is_closed or self._get_table(name) is not source:
                     return
                 if self._checkpoint_due.is_set():
@@ -360,7 +380,7 @@ class QueryDatabase:
                 if self._get_table(name) is source:
                     with self._write_view(name, compaction.target):
                         state = compaction.finish(self._writer)
-                        self._writer.execute(compaction.target.build_view_statement(name, state))
+                        self._writer.memory.execute(compaction.target.build_view_statement(name, state))
                         source.drop(self._writer)
                     compaction.target.state = state
         except duckdb.CatalogException:
@@ -369,5 +389,5 @@ class QueryDatabase:
         finally:
             with self._write_lock:
                 if self._compaction and self._get_table(name) is not compaction.target:
-                    compaction.target.drop(self._maintainer)
+                    compaction.target.drop(self._writer)
                 self._compaction = None

@@ -19,7 +19,7 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.functions import FunctionClasses, read_function_classes
 from crossfeed.serving.pg_types import build_type_table
-from crossfeed.serving.tables import STORAGE_SCHEMA, VIEW_SCHEMA
+from crossfeed.serving.tables import FILE_SCHEMA, MEMORY_SCHEMA, VIEW_SCHEMA
 
 CATALOG_SCHEMA = "postgres_catalog"
 INFORMATION_SCHEMA = "postgres_information_schema"
@@ -79,11 +79,17 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
         PRAGMA disable_checkpoint_on_shutdown;
         ATTACH {quote_literal(str(cache_directory / "views.duckdb"))} AS cache
             (RECOVERY_MODE no_wal_writes, STORAGE_VERSION 'latest');
-        USE cache;
     """)
-    for schema in (STORAGE_SCHEMA, VIEW_SCHEMA, STATUS_SCHEMA, CATALOG_SCHEMA, INFORMATION_SCHEMA):
+    for schema in (
+        FILE_SCHEMA,
+        MEMORY_SCHEMA,
+        VIEW_SCHEMA,
+        STATUS_SCHEMA,
+        CATALOG_SCHEMA,
+        INFORMATION_SCHEMA,
+    ):
         instance.execute(f"CREATE SCHEMA {schema}")
-    instance.execute(f"USE cache.{CATALOG_SCHEMA}")
+    instance.execute(f"USE memory.{CATALOG_SCHEMA}")
     instance.register("builtin_types", build_type_table())
     instance.execute(resources.files(__package__).joinpath("catalog.sql").read_text())
     instance.execute("""
@@ -98,7 +104,7 @@ def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
     """Describe `instance`, which has no view yet."""
     rows = instance.execute("""
         SELECT schema_name, table_name, list((column_name, data_type) ORDER BY column_index)
-        FROM duckdb_columns() WHERE database_name = 'cache' GROUP BY ALL
+        FROM duckdb_columns() WHERE database_name = 'memory' AND NOT internal GROUP BY ALL
     """).fetchall()
     return SystemCatalog(
         frozenset((schema, name) for schema, name, _ in rows),
@@ -135,5 +141,5 @@ def has_exceeded_memory(cursor: duckdb.DuckDBPyConnection, limits: QueryLimits) 
 def open_cursor(instance: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyConnection:
     """Return a connection on which the catalog's tables and macros hide DuckDB's own of the same name."""
     cursor = instance.cursor()
-    cursor.execute(f"SET search_path = 'cache.{VIEW_SCHEMA},cache.{CATALOG_SCHEMA}'")
+    cursor.execute(f"SET search_path = 'memory.{VIEW_SCHEMA},memory.{CATALOG_SCHEMA}'")
     return cursor

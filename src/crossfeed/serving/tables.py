@@ -4,10 +4,14 @@ DuckDB deletes by scanning, so the cost of deleting even a few keys follows the 
 table are therefore *pending* at first: deleted keys go to a table of tombstones, which hide rows of the base
 table, and inserted rows go to a small table of recent rows. A *merge* applies many versions to the base table
 in one scan (journal/gateway-apply.md).
+
+Only base tables are in the database file. After any DDL in a database, DuckDB refuses to checkpoint it
+until all older transactions have ended, so whatever is often replaced lives in the in-memory database.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import duckdb
 import numpy as np
@@ -18,11 +22,19 @@ from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.overlays import Overlay, OverlayState, execute_with_input
 
-STORAGE_SCHEMA = "storage"
+FILE_SCHEMA = "cache.storage"
+MEMORY_SCHEMA = "memory.storage"
 VIEW_SCHEMA = "public"
 SMALL_TABLE_ROW_COUNT = 500_000
 _ROWS_PER_PENDING_CHANGE = 64
 _INSERT_BYTES = 128 * 2**20
+
+
+class Writer(NamedTuple):
+    """A connection for each database, because a transaction can write to only one."""
+
+    file: duckdb.DuckDBPyConnection
+    memory: duckdb.DuckDBPyConnection
 
 
 @dataclass(frozen=True)
@@ -41,6 +53,10 @@ class TableDelta:
     deleted_keys: pa.Table
     inserted: Sequence[pa.Table] = ()
     patches: Sequence[pa.Table] = ()
+
+    @property
+    def change_count(self) -> int:
+        return sum(table.num_rows for table in (self.deleted_keys, *self.inserted))
 
 
 @dataclass(frozen=True)
@@ -65,10 +81,11 @@ class StoredTable:
     """
 
     def __init__(self, table_id: int, layout: TableLayout) -> None:
-        self.name = f"{STORAGE_SCHEMA}.rows_{table_id}"
+        self.name = f"{FILE_SCHEMA}.rows_{table_id}"
         self.table_id = table_id
         self.layout = layout
-        self._recent, self._tombstones = f"{self.name}_recent", f"{self.name}_tombstones"
+        prefix = f"{MEMORY_SCHEMA}.rows_{table_id}"
+        self._recent, self._tombstones = f"{prefix}_recent", f"{prefix}_tombstones"
         keys = [Column(f"k{index}", "BIGINT") for index in range(layout.key_count)]
         data = [Column(get_data_name(index), column.type) for index, column in enumerate(layout.columns)]
         references = [
@@ -78,7 +95,7 @@ class StoredTable:
         self.key_schema = build_arrow_schema(keys)
         self.row_schema = build_arrow_schema(columns)
         self._overlays = [
-            Overlay(f"{self.name}_{reference.name}", [reference, *(data[index] for index in indexes)])
+            Overlay(f"{prefix}_{reference.name}", [reference, *(data[index] for index in indexes)])
             for reference, indexes in zip(references, layout.overlay_columns, strict=True)
         ]
         self._columns_by_table = {self.name: columns, self._recent: columns, self._tombstones: keys}
@@ -86,11 +103,12 @@ class StoredTable:
         self.state = TableState(tuple(overlay.empty_state for overlay in self._overlays))
 
     def create(self, connection: duckdb.DuckDBPyConnection) -> None:
+        """`connection` must not be in a transaction."""
         self._create_tables(connection, self._columns_by_table)
 
-    def drop(self, connection: duckdb.DuckDBPyConnection) -> None:
+    def drop(self, writer: Writer) -> None:
         for name in self._columns_by_table:
-            connection.execute(f"DROP TABLE IF EXISTS {name}")
+            (writer.file if name == self.name else writer.memory).execute(f"DROP TABLE IF EXISTS {name}")
 
     def build_view_statement(self, view_name: str, state: TableState) -> str:
         """Return the SQL that points the view `view_name` at this table, without its hidden columns."""
@@ -107,35 +125,41 @@ class StoredTable:
         execute_with_input(connection, f"INSERT INTO {self.name} FROM input_rows", rows)
         return replace(self.state, row_count=self.state.row_count + rows.num_rows)
 
+    def can_defer(self, delta: TableDelta) -> bool:
+        """Return whether `delta` is small enough to be left pending, and would otherwise need a scan."""
+        state = self.state
+        return (
+            state.row_count >= SMALL_TABLE_ROW_COUNT
+            and (state.pending_count + delta.change_count) * _ROWS_PER_PENDING_CHANGE <= state.row_count
+            and bool(delta.deleted_keys.num_rows or state.pending_count)
+        )
+
     def write_delta(
-        self, connection: duckdb.DuckDBPyConnection, state: TableState, delta: TableDelta
+        self, writer: Writer, state: TableState, delta: TableDelta, is_deferred: bool
     ) -> TableState:
-        """Apply `delta`, whose tables have `key_schema` and `row_schema`."""
-        keys, inserted_count = delta.deleted_keys, sum(rows.num_rows for rows in delta.inserted)
-        change_count = keys.num_rows + inserted_count
-        is_small = state.row_count < SMALL_TABLE_ROW_COUNT
-        max_pending_count = 0 if is_small else state.row_count // _ROWS_PER_PENDING_CHANGE
-        if state.pending_count + change_count > max_pending_count:
-            state = self.merge_pending(connection, state)
-        if change_count > max_pending_count or not (keys.num_rows or state.pending_count):
-            self.delete_keys(connection, keys)
-            target, state = self.name, replace(state, dead_count=state.dead_count + keys.num_rows)
-        else:
+        """Apply `delta`, which has `key_schema` and `row_schema`. A deferred one must end its transaction."""
+        keys = delta.deleted_keys
+        if is_deferred:
             sql = f"{self._build_delete(self._recent)}; " if state.pending_count else ""
-            execute_with_input(connection, f"{sql}INSERT INTO {self._tombstones} FROM input_rows", keys)
-            target, state = self._recent, replace(state, pending_count=state.pending_count + change_count)
+            execute_with_input(writer.memory, f"{sql}INSERT INTO {self._tombstones} FROM input_rows", keys)
+            state = replace(state, pending_count=state.pending_count + delta.change_count)
+        else:
+            state = self.merge_pending(writer, state)
+            self.delete_keys(writer.file, keys)
+            state = replace(state, dead_count=state.dead_count + keys.num_rows)
+        connection, target = (writer.memory, self._recent) if is_deferred else (writer.file, self.name)
         for rows in delta.inserted:
             execute_with_input(connection, f"INSERT INTO {target} FROM input_rows", rows)
         entries = [overlay.compute_entries(delta.patches, delta.inserted) for overlay in state.overlays]
-        state = replace(state, row_count=state.row_count + inserted_count - keys.num_rows)
-        return self.write_overlays(connection, state, entries)
+        state = replace(state, row_count=state.row_count + delta.change_count - 2 * keys.num_rows)
+        return self.write_overlays(writer.memory, state, entries)
 
-    def merge_pending(self, connection: duckdb.DuckDBPyConnection, state: TableState) -> TableState:
+    def merge_pending(self, writer: Writer, state: TableState) -> TableState:
         if not state.pending_count:
             return state
-        [(deleted_count,)] = connection.execute(self._build_delete(self.name, self._tombstones)).fetchall()
-        connection.execute(f"INSERT INTO {self.name} FROM {self._recent}")
-        self._create_tables(connection, [self._recent, self._tombstones])
+        [(deleted_count,)] = writer.file.execute(self._build_delete(self.name, self._tombstones)).fetchall()
+        writer.file.execute(f"INSERT INTO {self.name} FROM {self._recent}")
+        self._create_tables(writer.memory, [self._recent, self._tombstones])
         return replace(state, dead_count=state.dead_count + deleted_count, pending_count=0)
 
     def write_overlays(
