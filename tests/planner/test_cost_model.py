@@ -41,6 +41,13 @@ def test_first_path(options, path, reason):
     assert reason in choice.reason
 
 
+@pytest.mark.parametrize(("key_count", "path"), [(3, "mirror"), (20_000_000, "lookup")])
+def test_few_keys_with_very_many_rows_are_not_looked_up(key_count, path):
+    model = create_model()
+    model = replace(model, estimate=AccessEstimate(10**9, model.estimate.profile, key_count, 0.02))
+    assert model.choose_first_path(is_scan_free=False).path == path
+
+
 def test_shared_scan_is_cheaper_than_lookups():
     assert create_model().choose_first_path(is_scan_free=True).path == "mirror"
 

@@ -47,6 +47,9 @@ def find_predicates(sql):
         ("id = 9007199254740992e0", "true"),
         ("s = 1", "true"),
         ("s = 'a' COLLATE NOCASE", "true"),
+        ("s BETWEEN 'a' AND 'z' COLLATE NOCASE", "true"),
+        ("d NOT BETWEEN '2026-01-01 12:00' AND TIMESTAMP '2026-02-01'", "true"),
+        ("id BETWEEN 9007199254740993 AND f", "true"),
         ("n NOT IN (1, NULL)", "true"),
         ("f > 1", "true"),
         ("d < TIMESTAMP '2026-01-01 12:00'", "true"),
@@ -63,11 +66,18 @@ def test_condition(condition, expected):
         ("AND a.n = 1 AND z.n = 2", "true", "(n IN ('2'))"),
         ("WHERE a.n = 1 AND z.n = 2", "(n IN ('1'))", "(n IN ('2'))"),
         ("WHERE z.n IS NULL OR z.n = 2", "true", "true"),
+        # Without the rows of z that these remainders exclude, the casts would fail on padded tuples.
+        ("WHERE CAST(coalesce(z.s, 'x') AS INT) > 0 AND z.n % 2 = 0 AND a.n % 2 = 0", "true", "true"),
+        (
+            "LEFT JOIN db.y ON y.id = a.id AND CAST(coalesce(z.s, 'x') AS INT) > y.n WHERE a.n % 2 = 0",
+            "true",
+            "true",
+        ),
     ],
 )
 def test_left_join(clauses, left, right):
     sql = f"SELECT a.id FROM db.a LEFT JOIN db.z ON a.id = z.id {clauses}"
-    assert find_predicates(sql) == {"a": left, "z": right}
+    assert find_predicates(sql).items() >= {"a": left, "z": right}.items()
 
 
 def test_self_join_needs_the_rows_of_both_sides():

@@ -25,6 +25,9 @@ _MIN_PARTIAL_ROW_COUNT = 50_000
 """A smaller table costs less to scan than a few minutes of lookups do."""
 _MAX_PARTIAL_COST_SHARE = 0.8
 """Estimates err and lookups go on, so a partial mirror must promise to cost at most this share of a scan."""
+_KEYS_PER_LOAD_STEP = 250_000
+_MAX_ROWS_PER_LOAD_STEP = 2_000_000
+"""The rows of one lookup are read by one query and held in memory together, while a scan has chunks."""
 _MAX_LOAD_SHARE = 0.5
 """The share of the view's time, and of the source's query budget, that lookups may use."""
 _MAX_HISTORY_SHARE = 0.8
@@ -72,7 +75,7 @@ class CostModel:
         """Return the path with which to load the mirror. `is_scan_free` if another view pays for the rows."""
         if forced := self._find_forced_path():
             return forced
-        paths = [path for path in self._list_paths() if not self._find_obstacle(path)]
+        paths = [path for path in self._list_paths() if not self._find_load_obstacle(path)]
         budget, row_size = self.config.max_mirror_bytes, self._estimate_stored_row_size()
         fitting = [p for p in paths if budget is None or self.estimate.count_rows(p) * row_size <= budget]
         widest = fitting[0] if fitting else paths[-1]
@@ -173,6 +176,13 @@ class CostModel:
             )
         return None
 
+    def _find_load_obstacle(self, path: AccessPath) -> str | None:
+        """Return why the mirror may not be loaded by `path`."""
+        row_count = self.estimate.count_rows(path) / max(self.estimate.key_count / _KEYS_PER_LOAD_STEP, 1)
+        if path == "lookup" and row_count > _MAX_ROWS_PER_LOAD_STEP:
+            return f"one lookup would return about {row_count:,.0f} rows"
+        return self._find_obstacle(path)
+
     def _find_forced_path(self) -> Choice | None:
         access, paths = self.config.access, self._list_paths()
         if access == "auto":
@@ -190,7 +200,7 @@ class CostModel:
         is_cheaper = self.estimate_load_cost(best) < _MAX_PARTIAL_COST_SHARE * self.estimate_load_cost(
             "mirror"
         )
-        if is_cheaper and (obstacle := self._find_obstacle(best)):
+        if is_cheaper and (obstacle := self._find_load_obstacle(best)):
             saving = (
                 self.estimate_load("mirror").source_byte_count - self.estimate_load(best).source_byte_count
             )

@@ -1,7 +1,7 @@
 """Extracts from a plan's condition the part that a source can evaluate."""
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.plan import Expression, InputColumn
@@ -33,8 +33,17 @@ _ORDERED_PATTERN = re.compile(
 _MAX_VALUE_COUNT = 1000
 
 
-def extract_predicate(condition: Expression, types: Mapping[InputColumn, str], sandbox: Sandbox) -> Predicate:
-    """Return a predicate on the columns in `types` that is true wherever `condition` is."""
+def extract_predicate(
+    condition: Expression, types: Mapping[InputColumn, str], padded_inputs: Collection[int], sandbox: Sandbox
+) -> Predicate:
+    """Return a predicate on the columns in `types` that is true wherever `condition` is.
+
+    If rows are left out by the predicate, `padded_inputs` are NULL in further tuples, on which an expression
+    can fail. So nothing is extracted from the parts of `condition` that follow one which reads those inputs.
+    """
+    padded_names = {
+        f"a{i}" for i, item in enumerate(condition.arguments) if item.input_index in padded_inputs
+    }
     columns = {
         f"a{index}": (argument.name, types[argument])
         for index, argument in enumerate(condition.arguments)
@@ -42,7 +51,7 @@ def extract_predicate(condition: Expression, types: Mapping[InputColumn, str], s
     }
     try:
         [node] = sandbox.parse_query(f"SELECT {condition.sql}")["select_list"]
-        return _Extractor(columns, sandbox).convert(node, is_negated=False)
+        return _Extractor(columns, padded_names, sandbox).convert(node, is_negated=False)
     except (ConfigError, RecursionError):
         return ()  # Inlining has made the condition larger than a view's own SQL may be.
 
@@ -50,8 +59,11 @@ def extract_predicate(condition: Expression, types: Mapping[InputColumn, str], s
 class _Extractor:
     """`columns` has the name and the type of each argument that may appear in the predicate."""
 
-    def __init__(self, columns: Mapping[str, tuple[str, str]], sandbox: Sandbox) -> None:
+    def __init__(
+        self, columns: Mapping[str, tuple[str, str]], padded_names: set[str], sandbox: Sandbox
+    ) -> None:
         self._columns = columns
+        self._padded_names = padded_names
         self._sandbox = sandbox
 
     def convert(self, node: Node, is_negated: bool) -> Predicate:
@@ -61,7 +73,11 @@ class _Extractor:
         if node["class"] == "CONJUNCTION":
             parts = [self.convert(child, is_negated) for child in node["children"]]
         elif node["class"] == "CASE" and not is_negated:
-            parts = [self.convert(child, False) for child in _split_guards(node)]
+            parts = [self.convert(child, False) for child in _split_guards(node, self._padded_names)]
+        elif node["type"] == "COMPARE_BETWEEN" and not self._build_comparison(
+            node["input"], "IN", [node["lower"], node["upper"]]
+        ):
+            parts = []  # As in a list, the type or the collation of one bound applies to the other.
         else:
             parts = [
                 self._build_comparison(operand, _NEGATED[operator] if is_negated else operator, constants)
@@ -136,8 +152,8 @@ def _list_comparisons(node: Node) -> Iterator[tuple[Node, Operator, list[Node]]]
             yield node["left"], operator, [node["right"]]
 
 
-def _split_guards(case: Node) -> Iterator[Node]:
-    """Yield the conditions that `scalar.conjoin_scalars` has combined into `case`."""
+def _split_guards(case: Node, last_names: set[str]) -> Iterator[Node]:
+    """Yield the conditions that `conjoin_scalars` has combined, up to one that reads any of `last_names`."""
     for check in case["case_checks"]:
         when = check["when_expr"]
         is_guard = when["type"] == "COMPARE_DISTINCT_FROM" and _is_boolean(when["right"], "true")
@@ -145,4 +161,6 @@ def _split_guards(case: Node) -> Iterator[Node]:
             return
         if when["left"]["class"] == "CAST" and when["left"]["type_expr"].get("type_name") == "BOOLEAN":
             yield when["left"]["child"]
+        if any(last_names.intersection(node.get("column_names", ())) for node in iterate_nodes(when)):
+            return
     yield case["else_expr"]

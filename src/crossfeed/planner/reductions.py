@@ -31,12 +31,21 @@ class ReductionFinder:
     def _find_input_predicate(self, stage: Stage, index: int) -> Predicate:
         """Return a predicate that holds for every row of one input that affects the stage's output."""
         types = {InputColumn(index, c.name): c.type for c in self._plan.get_columns(stage.inputs[index])}
-        predicate = extract_predicate(stage.filter, types, self._sandbox) if stage.filter else ()
+        padded = {other for other in range(len(stage.inputs)) if _is_padded(stage, other)}
+        # A join's condition precedes the filter, so it would see the tuples that the predicate leaves padded.
+        is_padding_read = any(
+            argument.input_index in padded - {right}
+            for right, join in enumerate(stage.joins, start=1)
+            for argument in (join.condition.arguments if join.condition else ())
+        )
+        predicate: Predicate = ()
+        if stage.filter and not is_padding_read:
+            predicate = extract_predicate(stage.filter, types, padded, self._sandbox)
         if _is_padded(stage, index):
             # Without the row, its matches would be padded. The clause must reject those too.
             predicate = tuple(clause for clause in predicate if all(c.operator != "IS NULL" for c in clause))
         if index and (condition := stage.joins[index - 1].condition):
-            predicate += extract_predicate(condition, types, self._sandbox)
+            predicate += extract_predicate(condition, types, (), self._sandbox)
         return tuple(dict.fromkeys(predicate))
 
     def _follow_columns(self, relation: str, origins: Mapping[str, str]) -> Iterator[Semijoin]:
