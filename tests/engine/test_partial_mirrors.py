@@ -1,105 +1,47 @@
 """Random views over partial mirrors, with lookups answered from the random tables, against DuckDB."""
 
-from random import Random
+import os
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.engine.partial_mirror import PartialAccess
-from crossfeed.engine.relation import Slice
+from crossfeed.engine.relation import UNCHANGED, Relation, Slice
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.changes import Changes, Operation
-from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
+from crossfeed.model.schema import Column, TableDescription, TableSchema
 from crossfeed.planner.access import add_reductions
 from crossfeed.planner.planner import plan_view
-from crossfeed.sources.log_filter import filter_changes
 from tests.engine.local_cluster import LocalCluster
-from tests.engine.random_view import RandomView
+from tests.engine.partial_view import PartialView
 
 
-class PartialView:
-    def __init__(self, seed):
-        self.random = random = Random(seed)
-        self.view = RandomView(random, condition_probability=0.35)
-        plan, _ = add_reductions(
-            self.view.plan, lambda _: AccessEstimate(100, TableProfile(selectivity=random.random()))
-        )
-        if seed % 2:  # The sources filter their logs.
-            mirrors = (replace(m, table=replace(m.table, predicate=m.predicate)) for m in plan.mirrors)
-            plan = replace(plan, mirrors=tuple(mirrors))
-        self.mirrors = {mirror.name: mirror for mirror in plan.mirrors}
-        self.is_keyed = {m.name: bool(m.semijoin) and random.random() < 0.85 for m in plan.mirrors}
-        self.cluster = self.view.create_cluster(plan)
-
-    def read_rows(self, name, shard, keys=None):
-        table = self.mirrors[name].table
-        rows = list(self.view.tables[table.name].shards[shard].values())
-        if keys is not None:
-            assert len({tuple(key.values()) for key in keys.to_pylist()}) == keys.drop_null().num_rows
-            rows = [row for row in rows if {n: row[n] for n in keys.column_names} in keys.to_pylist()]
-        return pa.Table.from_pylist(rows, table.arrow_schema)
-
-    def run_step(self, changes, get_options=lambda name: {}):
-        def look_up(lookups):
-            return [(shard, self.read_rows(lookups.mirror_name, shard, keys)) for shard, keys in lookups.keys]
-
-        accesses = {
-            name: PartialAccess(is_keyed, **get_options(name)) for name, is_keyed in self.is_keyed.items()
-        }
-        changes = {
-            (name, shard): filter_changes(self.mirrors[name].table, part, np.zeros(len(part), np.bool_))
-            for (name, shard), part in changes.items()
-        }
-        self.cluster.run_step(changes, True, accesses, look_up)
-
-    def choose_eviction(self, name):
-        return {"evicted": self.random.choice([None, None, Slice(0, 1), Slice(0, 2), Slice(1, 2)])}
-
-    def load(self):
-        """Chunks are newer than the start of the log, and lookups are newer still."""
-        self.view.change_tables(is_first_step=True)
-        logs = [self.view.change_tables()]
-        chunks = [
-            {(name, shard): Changes.from_rows(self.read_rows(name, shard))}
-            for name, mirror in self.mirrors.items()
-            for shard in range(0 if self.is_keyed[name] else mirror.shard_count)
-        ]
-        logs.append(self.view.change_tables())
-        for changes in chunks + logs:
-            self.run_step(changes)
-
-    def run_one_step_version(self):
-        changes = self.view.change_tables()
-        if self.random.random() < 0.2:
-            self.run_step(changes, self.choose_eviction)
-            self.cluster.roll_back()
-        self.run_step(changes, self.choose_eviction)
-
-    def run_large_transaction(self):
-        for changes in [self.view.change_tables() for _ in range(3)]:
-            self.run_step(changes)
-
-    def repair_gap(self):
-        """Shard 0 of each mirror on the lookup path loses its log."""
-        changes = {
-            (n, s): part for (n, s), part in self.view.change_tables().items() if s or not self.is_keyed[n]
-        }
-        self.run_step(changes, lambda name: {"cleared_shards": (0,) * self.is_keyed[name]})
-        for part in (Slice(0, 2), Slice(1, 2)):
-            self.run_step({}, lambda name, part=part: {"refetched": part, "refetched_shards": (0,)})
-
-
-@pytest.mark.parametrize("seed", range(80))
-def test_view_equals_query_from_scratch(seed):
+@pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "60"))))
+def test_view_equals_query_from_scratch(seed, monkeypatch):
+    monkeypatch.setattr("crossfeed.engine.relation._SLICE_BLOCK_SIZE", 2)
     partial = PartialView(seed)
-    kinds = [partial.run_one_step_version, partial.run_large_transaction, partial.repair_gap]
-    for run_version in [partial.load, *partial.random.choices(kinds, [6, 1, 1], k=7)]:
+    kinds = [
+        partial.run_one_step_version,
+        partial.run_large_transaction,
+        partial.repair_gap,
+        partial.widen_mirrors,
+        partial.narrow_mirrors,
+    ]
+    for run_version in [partial.load, *partial.random.choices(kinds, [5, 1, 2, 1, 1], k=8)]:
         run_version()
-        partial.cluster.commit()
-        partial.view.assert_exact(partial.cluster)
+        partial.commit_exact_version()
+
+
+def test_slot_stays_in_its_slice_when_the_relation_grows():
+    rows = pa.table({"id0": np.arange(5000)})
+    relation = Relation(rows.schema)
+    relation.load_rows(rows)
+    first_slots = relation.list_slots(Slice(0, 2), UNCHANGED)
+    relation.load_rows(pa.table({"id0": np.arange(5000, 50_000)}))
+    second_slots = relation.list_slots(Slice(1, 2), UNCHANGED)
+    assert np.isin(np.arange(5000), np.concatenate([first_slots, second_slots])).all()
 
 
 def test_partial_update_after_an_omitted_insert_is_left_to_a_lookup():

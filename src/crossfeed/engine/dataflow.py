@@ -160,7 +160,7 @@ class Dataflow:
         self, step: Step, inputs: Mapping[Channel, Changes]
     ) -> Generator[Round, Any, dict[str, dict[int, Changes]]]:
         """Apply all ranges' changes to the full mirrors. Return those of the partial ones, by shard."""
-        changes = [(channel, self._collapse(channel[0], part)) for channel, part in inputs.items()]
+        changes = [(channel, self._collapse(channel[0], part, step)) for channel, part in inputs.items()]
         if step.has_partial_moves:
             changes = yield from self._complete_moves(changes, step)
         deferred: dict[str, dict[int, Changes]] = defaultdict(dict)
@@ -194,11 +194,12 @@ class Dataflow:
         start, self._next_row_id = self._next_row_id, self._next_row_id + count * self._router.range_count
         return np.arange(start, self._next_row_id, self._router.range_count) + self._router.range_index
 
-    def _collapse(self, mirror_name: str, changes: Changes) -> Changes:
+    def _collapse(self, mirror_name: str, changes: Changes, step: Step) -> Changes:
         table = self._resolvers[mirror_name].table
         if changes.rows.schema != table.arrow_schema:
             raise DataError(f"the columns of {table.label} have changed since the view was planned")
-        return collapse_changes(changes, table.primary_key, is_filtered=bool(table.predicate))
+        # Even if its log is not filtered, a repair deletes a partial mirror's rows that fail the predicate.
+        return collapse_changes(changes, table.primary_key, is_filtered=mirror_name in step.partial_accesses)
 
     def _complete_moves(
         self, changes: Sequence[tuple[Channel, Changes]], step: Step

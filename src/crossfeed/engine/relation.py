@@ -20,6 +20,7 @@ _STATES_AFTER_COMMIT, _STATES_AFTER_ROLLBACK = (
     np.where(_STATES & required, _OLD | _NEW | _COMMITTED, 0).astype(np.uint8)
     for required in (_NEW, _COMMITTED)
 )
+_SLICE_BLOCK_SIZE = 1024
 
 BEFORE_STEP = (_STATES & _OLD) != 0
 AFTER_STEP = (_STATES & _NEW) != 0
@@ -28,7 +29,7 @@ BEFORE_OR_AFTER_STEP = BEFORE_STEP | AFTER_STEP
 
 
 class Slice(NamedTuple):
-    """One of `total` equal parts of a relation's slots."""
+    """Every `total`-th block of a relation's slots. A slot stays in its slice when the relation grows."""
 
     number: int
     total: int
@@ -88,8 +89,10 @@ class Relation(IndexedTable):
         self.add_rows(delta.inserted)
 
     def list_slots(self, part: Slice, states: Mask) -> Indexes:
-        start, end = (len(self.states) * number // part.total for number in (part.number, part.number + 1))
-        return start + np.flatnonzero(states[self.states[start:end]])
+        starts = np.arange(0, len(self.states), _SLICE_BLOCK_SIZE)[part.number :: part.total]
+        slots = (starts[:, None] + np.arange(_SLICE_BLOCK_SIZE)).ravel()
+        slots = slots[slots < len(self.states)]
+        return slots[states[self.states[slots]]]
 
     def has_match(
         self,
