@@ -1,6 +1,7 @@
 """`crossfeed explain`: each view's plan and access paths, as they run or as the next start would choose."""
 
 import textwrap
+from contextlib import suppress
 
 from crossfeed.cli.explain_access import format_access_paths, format_egress
 from crossfeed.cli.status import fetch_status
@@ -13,7 +14,7 @@ from crossfeed.cluster.catalog import (
 )
 from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.model.names import match_name
 from crossfeed.planner.explain import format_plan
 from crossfeed.storage.pipeline_storage import PipelineStorage, create_pipeline_id, open_existing_storage
@@ -27,7 +28,7 @@ def read_catalog(storage: PipelineStorage | None) -> Catalog:
 def resolve_definition(config: Config, name: str, catalog: Catalog, sources: SourceCatalog) -> ViewDefinition:
     """Return the stored build that matches `config`, or else a new one, which needs the view's sources."""
     sql_digest = compute_sql_digest(config, name)
-    for stored in catalog.definitions:
+    for stored in reversed(catalog.definitions):
         digests = (sql_digest, compute_table_digests(config, stored.plan))
         is_unchanged = (stored.sql_digest, stored.table_digests) == digests and not stored.is_frozen
         if stored.name == name and is_unchanged:
@@ -62,11 +63,16 @@ def format_view_plans(config: Config, view_name: str | None) -> str:
     added = [
         estimate_build(item, sources) for item in definitions.values() if item not in catalog.definitions
     ]
+    for name in config.views.keys() - names if added else ():  # Views that start together share their scans.
+        with suppress(CrossfeedError):
+            if (item := resolve_definition(config, name, catalog, sources)) not in catalog.definitions:
+                added.append(estimate_build(item, sources))
     definitions |= {item.name: item for item in choose_origins(config, added, catalog.definitions, stored)}
     reports = {view.build: view.access for view in status.views} if status else {}
     sections = []
-    for item in definitions.values():
-        lines = [format_plan(item.plan), *format_access_paths(config, item, reports.get(item.build, ()))]
+    for item in map(definitions.__getitem__, names):
+        paths = format_access_paths(config, item, stored.records.get(item.build), reports.get(item.build, ()))
+        lines = [format_plan(item.plan), *paths]
         body = textwrap.indent("\n".join(lines), "  ")
         sections.append(f"{item.name} ({describe_origin(item, catalog)})\n{body}")
     if status and status.sources:

@@ -8,21 +8,23 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.access import AccessReport
 from crossfeed.monitoring.report import CaptureStatus
 from crossfeed.planner.cost_model import CostModel
-from crossfeed.storage.records import ViewDefinition
+from crossfeed.storage.records import ViewDefinition, ViewRecord
 
 _SECONDS_PER_DAY = 86_400
 
 
 def format_access_paths(
-    config: Config, definition: ViewDefinition, reports: Sequence[AccessReport]
+    config: Config, definition: ViewDefinition, record: ViewRecord | None, reports: Sequence[AccessReport]
 ) -> Iterator[str]:
-    """`reports` is empty unless the build is running."""
+    """`record` is None until the build has started, and `reports` is empty unless it is running."""
     for mirror in definition.plan.mirrors:
         source, estimate = config.sources[mirror.table.source], definition.get_estimate(mirror)
         model, price = CostModel(mirror, estimate, source), source.egress_cost_per_gb
         report = next((item for item in reports if item.table == mirror.table.label), None)
-        choice = report or estimate
-        yield f"access {mirror.table.label}: {choice.path} ({choice.reason})"
+        path, reason = (report or estimate).path, (report or estimate).reason
+        if record and not report:
+            path, reason = record.get_access_path(mirror), record.path_reasons.get(mirror.name, reason)
+        yield f"access {mirror.table.label}: {path} ({reason})"
         load_size, full_size = (model.estimate_load(p).source_byte_count for p in (estimate.path, "mirror"))
         alternative = (
             "" if estimate.path == "mirror" else f", against {_format_size(full_size, price)} in full"

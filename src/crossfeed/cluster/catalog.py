@@ -2,15 +2,17 @@
 
 import hashlib
 import json
+import logging
 from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
+from crossfeed.model.access import AccessEstimate
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.model.plan import Mirror, Plan
-from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.planner.access import add_reductions, choose_first_paths
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import find_references
@@ -26,6 +28,8 @@ from crossfeed.storage.records import (
     ViewSnapshot,
     read_view_snapshot,
 )
+
+_logger = logging.getLogger(__name__)
 
 
 def _compute_digest(value: object) -> str:
@@ -230,8 +234,18 @@ def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) ->
 
 
 def estimate_build(definition: ViewDefinition, sources: SourceCatalog) -> ViewDefinition:
-    references = definition.table_references
-    plan, estimates = add_reductions(definition.plan, lambda m: sources.estimate_table(m, references[m.name]))
+    def estimate_table(mirror: Mirror) -> AccessEstimate:
+        name_parts = definition.table_references[mirror.name]
+        description = sources.describe_table(mirror.table.source, name_parts)
+        try:
+            return sources.estimate_table(mirror, name_parts)
+        except ConfigError as error:  # A role that can capture the table need not be able to profile it.
+            _logger.warning(
+                "table %s is mirrored in full, since it has no profile: %s", mirror.table.label, error.message
+            )
+            return AccessEstimate(description.estimated_row_count, TableProfile(has_partial_updates=True))
+
+    plan, estimates = add_reductions(definition.plan, estimate_table)
     return replace(definition, plan=plan, estimates=estimates)
 
 

@@ -28,9 +28,6 @@ def add_reductions(plan: Plan, estimate_table: Callable[[Mirror], AccessEstimate
     estimates = {name: estimate_table(mirror) for name, mirror in mirrors.items()}
     inputs = {stage.name: stage.inputs for stage in plan.stages}
 
-    def depends_on(relation: str, mirror_name: str) -> bool:
-        return relation == mirror_name or any(depends_on(n, mirror_name) for n in inputs.get(relation, ()))
-
     def estimate_semijoin(name: str, semijoin: Semijoin) -> AccessEstimate:
         """Assume that a stage has the rows of its driving table, and that keys are references."""
         driver = semijoin.relation
@@ -52,7 +49,7 @@ def add_reductions(plan: Plan, estimate_table: Callable[[Mirror], AccessEstimate
     while candidates := [
         (name, semijoin)
         for name, semijoin in candidates
-        if not mirrors[name].semijoin and not depends_on(semijoin.relation, name)
+        if not mirrors[name].semijoin and not _depends_on(semijoin.relation, name, inputs)
     ]:
         name, semijoin = max(candidates, key=rank_candidate)
         mirrors[name], inputs[name] = replace(mirrors[name], semijoin=semijoin), (semijoin.relation,)
@@ -72,3 +69,24 @@ def choose_first_paths(
         predicate = () if choice.path == "mirror" else mirror.predicate
         mirrors.append(replace(mirror, table=replace(mirror.table, predicate=predicate)))
     return replace(plan, mirrors=tuple(mirrors)), chosen
+
+
+def sort_mirrors_for_load(plan: Plan, looked_up: Collection[Mirror]) -> list[Mirror]:
+    """Return the mirrors in an order in which no row is padded for lack of a table that is loaded later.
+
+    The mirrors in `looked_up` are filled together with those that they depend on, so these are delayed.
+    """
+    inputs = {stage.name: stage.inputs for stage in plan.stages}
+    inputs |= {mirror.name: (mirror.semijoin.relation,) for mirror in looked_up if mirror.semijoin}
+    return sorted(
+        plan.mirrors,
+        key=lambda mirror: max(
+            index for index, other in enumerate(plan.mirrors) if _depends_on(other.name, mirror.name, inputs)
+        ),
+    )
+
+
+def _depends_on(relation: str, mirror_name: str, inputs: Mapping[str, tuple[str, ...]]) -> bool:
+    return relation == mirror_name or any(
+        _depends_on(n, mirror_name, inputs) for n in inputs.get(relation, ())
+    )

@@ -4,7 +4,7 @@ A mirror moves between paths without stopping the view, and each version on the 
 
 - To a narrower path, once capture holds the history that lookups need. Eviction then shrinks it.
 - To a wider path, by one page of its table per version, read as of that version's position. Lookups go on
-  meanwhile, and nothing is evicted.
+  meanwhile, and nothing is evicted. The view does not need the pages, so it goes on if they fail.
 """
 
 import asyncio
@@ -18,6 +18,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.backoff import Backoff
+from crossfeed.cluster.catalog import find_reconfigured_mirrors
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import LookupTarget, MirrorActivity, StepDone
 from crossfeed.cluster.source_catalog import SourceCatalog
@@ -44,6 +46,7 @@ _ESTIMATE_REFRESH_INTERVAL = 600.0
 _SLICE_ROW_COUNT_PER_RANGE = 100_000
 _DEFAULT_CACHE_SIZE = 64 << 20
 _EVICTION_BUDGET_SHARE = 0.9
+_PAGE_BACKOFF_DELAYS = (2.0, 600.0)
 _logger = logging.getLogger(__name__)
 
 
@@ -94,6 +97,27 @@ class _MirrorController:
         self._membership = membership
         self._batches: deque[_Batch] = deque()
         self._clock = _EvictionClock()
+        self._filtered_table = replace(model.mirror.table, predicate=model.mirror.predicate)
+        self._page_backoff = Backoff(*_PAGE_BACKOFF_DELAYS)
+        self._page_requested_at: float | None = None
+
+    def request_history(self, record: ViewRecord) -> ViewRecord:
+        """Set `needs_lookups` once a worker has needed one. DDL can make partial updates possible."""
+        state = record.partial_mirrors.get(self._mirror.name)
+        if state and not state.needs_lookups and self._filtered_table in self._membership.looked_up_tables:
+            return self._store_state(record, replace(state, needs_lookups=True))
+        return record
+
+    def choose_page_tokens(self, record: ViewRecord) -> dict[int, bytes]:
+        """Return the pages that the next version reads. After a failure, versions go without for a while."""
+        if self._page_requested_at is not None:
+            _logger.warning(
+                "view %r pauses its scan of %s after a failed version", record.name, self._mirror.table.label
+            )
+            self._page_backoff.record_attempt(time.monotonic() - self._page_requested_at)
+        is_ready = self._page_backoff.is_due() and self.has_history(record)
+        self._page_requested_at = time.monotonic() if is_ready else None
+        return record.partial_mirrors[self._mirror.name].page_tokens if is_ready else {}
 
     def has_history(self, record: ViewRecord) -> bool:
         starts = [self._membership.captures[shard_id].history_start for shard_id in self._shard_ids]
@@ -128,6 +152,9 @@ class _MirrorController:
             return record
         state = replace(state, spent_cost=state.spent_cost + self.model.compute_cost(lookups))
         if is_scanning:
+            self._page_requested_at = None
+            self._page_backoff.reset()
+            self._membership.looked_up_tables.discard(self._filtered_table)
             tokens = {shard: token for item in activities for shard, token in item.next_page_tokens.items()}
             state = replace(state, page_tokens=tokens) if tokens else self._take_next_path(state)
         return self._store_state(record, state)
@@ -136,8 +163,6 @@ class _MirrorController:
         """Begin, abandon or complete a move of a published build's mirror."""
         name, size = self._mirror.name, self._get_size(record)
         state = record.partial_mirrors.get(name) or PartialMirror("mirror", False)
-        if state.path != "mirror" and self._mirror.table.label in self._membership.looked_up_tables:
-            state = replace(state, needs_lookups=True)  # DDL may have made partial updates possible.
         batches = self._list_recent_batches()
         is_catching_up = not batches or self._get_source_lag() < batches[0].lag_seconds - _DECISION_INTERVAL
         has_full_window = bool(batches) and time.monotonic() - batches[0].time > _WINDOW_SECONDS / 2
@@ -236,11 +261,13 @@ class AccessController:
         """Adopt new settings. Where they may move a mirror, also keep its table's estimate current."""
         while True:
             config, deadline = get_config(), time.monotonic() + _ESTIMATE_REFRESH_INTERVAL
+            reconfigured = find_reconfigured_mirrors(config, self._definition)
             for name, controller in self._controllers.items():
                 mirror, estimate = controller.model.mirror, controller.model.estimate
                 if not (source := config.sources.get(mirror.table.source)):
                     continue
-                if source.access in ("lookup", "prefilter") or source.max_mirror_bytes is not None:
+                may_shrink = source.access in ("lookup", "prefilter") or source.max_mirror_bytes is not None
+                if mirror not in reconfigured and (may_shrink or estimate.path == "lookup"):
                     with suppress(CrossfeedError):
                         sources, references = (
                             SourceCatalog(config, pipeline_id),
@@ -256,6 +283,8 @@ class AccessController:
         """Return the record from which the next version starts."""
         if time.monotonic() - self._decided_at >= _DECISION_INTERVAL:
             self._decided_at = time.monotonic()
+            for controller in self._controllers.values():
+                record = controller.request_history(record)
             if record.version is not None and not record.repair_causes:
                 backlog = max(captures[c.shard_id].complete_at - c.complete_at for c in record.cursors)
                 for controller in self._controllers.values():
@@ -263,20 +292,24 @@ class AccessController:
             self.reports = tuple(
                 controller.create_report(record) for controller in self._controllers.values()
             )
-        positions = {
-            shard_id.key: checkpoint.position
-            for mirror in self._definition.plan.mirrors
-            if record.version is None and record.needs_lookups(mirror)
-            for shard_id in list_shards(mirror)
-            if (checkpoint := captures[shard_id].checkpoint)
-        }
+        if record.version is not None:
+            return replace(record, lookup_positions={})
+        positions = dict(record.lookup_positions)
+        for mirror in filter(record.needs_lookups, self._definition.plan.mirrors):
+            for shard_id in list_shards(mirror):
+                # A report may be older than the last lookups, after a change of coordinator.
+                if checkpoint := captures[shard_id].checkpoint:
+                    candidates = (checkpoint.position, positions.get(shard_id.key, checkpoint.position))
+                    positions[shard_id.key] = max(candidates, key=lambda position: position.log_offset)
         return replace(record, lookup_positions=positions)
 
     def has_history(self, record: ViewRecord) -> bool:
         mirrors = filter(record.needs_lookups, self._definition.plan.mirrors)
         return all(self._controllers[mirror.name].has_history(record) for mirror in mirrors)
 
-    def plan_steps(self, base: ViewRecord, record: ViewRecord, step_count: int) -> list[StepAccess]:
+    def plan_steps(
+        self, base: ViewRecord, record: ViewRecord, step_count: int, is_netted: bool = False
+    ) -> list[StepAccess]:
         """Plan the `step_count` steps from `base` to `record`, and any that the partial mirrors add."""
         mirrors = [m for m in self._definition.plan.mirrors if record.get_access_path(m) != "mirror"]
         gaps = {
@@ -286,10 +319,12 @@ class AccessController:
         }
         # Only a version of one step is exact wherever a row may be evicted or a page is read.
         is_steady = base.version is not None and not base.repair_causes and step_count <= 1
-        tokens = {m.name: record.partial_mirrors[m.name].page_tokens for m in mirrors if is_steady}
-        evicted = {
-            name: self._controllers[name].choose_evicted_slice(record) for name in tokens if not tokens[name]
-        }
+        tokens, evicted = {}, {}
+        for name in (mirror.name for mirror in mirrors if is_steady):
+            if record.partial_mirrors[name].page_tokens:
+                tokens[name] = self._controllers[name].choose_page_tokens(record)
+            else:
+                evicted[name] = self._controllers[name].choose_evicted_slice(record)
         targets = {mirror.name: self._create_target(mirror, record, tokens) for mirror in mirrors}
 
         def plan_step(is_first: bool, refetched: Slice | None) -> StepAccess:
@@ -312,7 +347,10 @@ class AccessController:
         if any(gaps.values()):
             row_count = max((size.row_count for size in record.mirror_sizes.values()), default=0)
             total = row_count // (_SLICE_ROW_COUNT_PER_RANGE * self._membership.range_count) + 1
-            steps += [plan_step(False, Slice(number, total)) for number in range(total)]
+            if total == 1 or is_netted:  # Between two steps rows are padded, which can fail an expression.
+                steps[0] = plan_step(True, Slice(0, 1))
+            else:
+                steps += [plan_step(False, Slice(number, total)) for number in range(total)]
         return steps
 
     def add_results(self, record: ViewRecord, step: StepAccess, results: Sequence[StepDone]) -> ViewRecord:

@@ -209,6 +209,9 @@ class ViewMaintainer:
 
         step_size = STEP_SIZE_PER_RANGE * len(runners)
         record = self._access.update_paths(self._latest, captures)
+        if record.partial_mirrors != self._latest.partial_mirrors:
+            await self.store.commit_record(record)  # Only then does capture keep the history for lookups.
+            self._latest = record
         create_schedule = functools.partial(scheduler.create_schedule, record, step_size, self._is_netting)
         is_idle = record.cursors and not record.repair_causes and not scheduler.find_unfinished_logs(record)
         schedule = create_schedule() if is_idle else await asyncio.to_thread(create_schedule)
@@ -256,7 +259,9 @@ class ViewMaintainer:
             is_first_version = self._latest.version is None and record.version is not None
             if is_first_version:
                 await locks.enter_async_context(self._builds.catalog_lock)
-            accesses = self._access.plan_steps(self._latest, schedule.record, len(schedule.steps))
+            accesses = self._access.plan_steps(
+                self._latest, schedule.record, len(schedule.steps), self._is_netting
+            )
             has_changed = bool(accesses) or _clear_times(record) != _clear_times(self._latest)
             if accesses:
                 await self._run_steps(Schedule(schedule.steps, record), accesses, runners)

@@ -22,6 +22,7 @@ from crossfeed.cluster.messages import (
     WorkerHello,
 )
 from crossfeed.model.addresses import Address
+from crossfeed.model.schema import TableSchema
 from crossfeed.storage.records import ShardId
 
 _WORKER_ARRIVAL_TIMEOUT = 3.0
@@ -64,7 +65,7 @@ class Membership:
         range_count: The number of ranges that views should have. It follows the number of workers.
         next_change: Is set, and then replaced, when a node or a replica has news.
         gateways: The objects that each gateway has pinned.
-        looked_up_tables: The labels of the tables in which a worker has asked for a lookup.
+        looked_up_tables: The tables in which a worker has asked for a lookup.
         serving_changed: Set when `query_nodes` or `view_reports` has a new entry.
     """
 
@@ -77,7 +78,7 @@ class Membership:
         self.serving_changed = asyncio.Event()
         self.compactors: list[Connection] = []
         self.view_reports: dict[int, ViewReport] = {}
-        self.looked_up_tables: set[str] = set()
+        self.looked_up_tables: set[TableSchema] = set()
         self._standby_count = standby_count
         self._shrink_delay = shrink_delay
         self._usable_workers: list[Worker] | None = None
@@ -188,7 +189,7 @@ class Membership:
 
     async def relay_lookup(self, request: LookUpRows) -> RowsFound:
         """Capture accepts no connections, since it may run in the source's network."""
-        self.looked_up_tables.add(request.table.label)
+        self.looked_up_tables.add(request.table)
         return await self.capture_connections[request.shard_id].request(request, RowsFound)
 
     def get_gateway_pins(self, build: int) -> Iterator[int]:

@@ -24,6 +24,7 @@ from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.engine.routing import Channel
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import LogOffset, Position
+from crossfeed.planner.access import sort_mirrors_for_load
 from crossfeed.storage.records import (
     Backfill,
     CaptureRecord,
@@ -241,8 +242,13 @@ class Scheduler:
         return names, all(backfill and backfill.is_stored for backfill in backfills)
 
     def _schedule_chunks(self, record: ViewRecord, step_size: int) -> Schedule:
+        plan = self._definition.plan
+        looked_up = [mirror for mirror in plan.mirrors if record.get_access_path(mirror) == "lookup"]
+        # A lookup counts as a chunk, so it must not read before the start of its table's replay.
+        if not all(self.find_backfill(record, item, key) for item in looked_up for key in list_shards(item)):
+            return Schedule([], record)
         loaded_counts, step, size = dict(record.loaded_chunk_counts), StepInput(), 0
-        for mirror in self._definition.plan.mirrors:
+        for mirror in sort_mirrors_for_load(plan, looked_up):
             chunk_names, is_loaded = self._list_chunks(record, mirror)
             pending = [
                 name for key, names in chunk_names.items() for name in names[loaded_counts.get(key, 0) :]

@@ -1,0 +1,136 @@
+"""What the coordinator asks of partial mirrors, given its records."""
+
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from crossfeed.cluster.coordinator.access import AccessController
+from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.scheduling import Scheduler
+from crossfeed.cluster.coordinator.segment_cache import SegmentCache
+from crossfeed.cluster.messages import CaptureReport
+from crossfeed.config.pipeline import Config
+from crossfeed.engine.relation import Slice
+from crossfeed.model.access import AccessEstimate
+from crossfeed.model.changes import Changes
+from crossfeed.model.positions import Checkpoint, Position
+from crossfeed.model.schema import TableProfile
+from crossfeed.planner.access import add_reductions, choose_first_paths
+from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.records import (
+    Backfill,
+    CaptureRecord,
+    Cursor,
+    MirrorSize,
+    PartialMirror,
+    ShardId,
+    ViewDefinition,
+    ViewRecord,
+)
+from crossfeed.storage.segments import Stream, write_segment
+from tests.planner.catalog import TABLES, plan_sql
+
+SQL = """SELECT o.order_id, r.rate FROM erp.orders o JOIN crm.tiers t USING (customer_id)
+    LEFT JOIN warehouse.rates r ON r.carrier_id = o.parent_id WHERE t.tier = 'gold'"""
+ERP = ShardId("erp", 0)
+
+
+class Build:
+    """An unpublished build that looks up the orders of a few customers. Each scan has stored one chunk."""
+
+    def __init__(self, directory):
+        source = {"type": "postgres", "urls": ["postgresql://127.0.0.1/unused"]}
+        sources = dict.fromkeys(["erp", "crm", "warehouse"], source)
+        config = Config(storage={"url": str(directory)}, sources=sources, views={"view": {"sql": SQL}})
+        row_counts = {table.schema.label: table.estimated_row_count for table in TABLES}
+
+        def estimate_table(mirror):
+            profile = TableProfile(
+                50, 0.01 if mirror.predicate else 1, False, 900, frozenset(["customer_id"])
+            )
+            return AccessEstimate(row_counts[mirror.table.label], profile)
+
+        plan, estimates = choose_first_paths(
+            *add_reductions(plan_sql(SQL), estimate_table), config.sources, ()
+        )
+        self.definition = ViewDefinition("view", 1, "", (), plan, estimates=estimates)
+        states = {"erp_orders": PartialMirror("lookup", True), "crm_tiers": PartialMirror("prefilter", False)}
+        assert all(estimates[name].path == state.path for name, state in states.items())
+        self.record = ViewRecord("view", 1, 1, "view", plan.columns, 1, (), partial_mirrors=states)
+        self.store = LocalObjectStore(directory)
+        self.captures = {ShardId(m.table.source, 0): self._create_capture(m.table) for m in plan.mirrors}
+        self.membership = Membership(1, 0, 60)
+        for shard_id in self.captures:
+            self.report_history(shard_id, (1, 0))
+        self.controller = AccessController(self.definition, self.membership, config)
+
+    def _create_capture(self, table):
+        checkpoint, stream = Checkpoint(Position(1, 100)), Stream(table.name).assign_writer(1)
+        write_segment(self.store, stream.get_name(1), {table.name: Changes.from_rows(pa.table({"id": [1]}))})
+        backfill = Backfill(table, (1,), checkpoint, 0, replace(stream, next_sequence=2), 1)
+        if table.name == "orders":
+            backfill = replace(backfill, stream=stream, chunk_count=0)
+        return CaptureRecord(1, Stream("log"), Stream("state"), checkpoint, backfills=(backfill,))
+
+    def report_history(self, shard_id, start):
+        report = CaptureReport(shard_id, self.captures[shard_id], None, history_start=start)
+        self.membership.captures[shard_id] = report
+
+    def publish(self, **fields):
+        cursors = tuple(Cursor(shard_id, 0, Position(1, 100), "", 0.0) for shard_id in self.captures)
+        self.record = replace(self.record, version=1, cursors=cursors, **fields)
+
+    def list_loaded_mirrors(self):
+        scheduler = Scheduler(self.definition, self.captures, SegmentCache(self.store))
+        steps = scheduler.create_schedule(self.record, 1 << 30, is_netted=False).steps
+        return [name for step in steps for group in step.groups for (name, _), _ in group]
+
+
+@pytest.fixture
+def build(tmp_path):
+    return Build(tmp_path)
+
+
+def test_no_lookup_precedes_the_start_of_the_replay(build):
+    build.captures[ERP] = replace(build.captures[ERP], backfills=())
+    assert "crm_tiers" not in build.list_loaded_mirrors()
+
+
+def test_looked_up_rows_arrive_after_the_tables_joined_to_them(build):
+    assert build.list_loaded_mirrors() == ["warehouse_rates", "crm_tiers"]
+
+
+def test_old_report_does_not_lower_the_position_that_the_replay_must_reach(build):
+    record = replace(build.record, lookup_positions={ERP.key: Position(1, 200)})
+    assert build.controller.update_paths(record, build.captures).lookup_positions == record.lookup_positions
+
+
+def test_unexpected_lookup_makes_an_unpublished_build_ask_for_history(build):
+    build.membership.looked_up_tables.update(mirror.table for mirror in build.definition.plan.mirrors)
+    record = build.controller.update_paths(build.record, build.captures)
+    assert record.partial_mirrors["crm_tiers"].needs_lookups
+
+
+def test_versions_go_without_pages_that_cannot_be_read(build):
+    state = PartialMirror("lookup", True, next_path="mirror", page_tokens={0: b""})
+    build.publish(partial_mirrors={"erp_orders": state}, mirror_sizes={"erp_orders": MirrorSize(9, 1 << 40)})
+
+    def plan_page_tokens():
+        [step] = build.controller.plan_steps(build.record, build.record, 1)
+        assert step.accesses["erp_orders"].evicted is None
+        return step.targets["erp_orders"].page_tokens
+
+    build.report_history(ERP, None)
+    assert plan_page_tokens() == {}
+    build.report_history(ERP, (1, 0))
+    assert plan_page_tokens() == {0: b""}
+    assert plan_page_tokens() == {}, "the version with the page has had no result"
+
+
+def test_netted_repair_refetches_in_the_step_that_clears(build):
+    build.publish(mirror_sizes={"erp_orders": MirrorSize(10**6, 10**8)})
+    base = replace(build.record, repair_causes={ERP.key: "gap"})
+    assert len(build.controller.plan_steps(base, build.record, 1)) > 2
+    [step] = build.controller.plan_steps(base, build.record, 1, is_netted=True)
+    access = step.accesses["erp_orders"]
+    assert (access.cleared_shards, access.refetched) == ((0,), Slice(0, 1))
