@@ -249,3 +249,20 @@ def test_lookup_without_history_names_the_setting(tmp_path):
                     )
                 )
             assert replica.session.retain_history(position.log_offset) > position.log_offset
+
+
+def test_lookup_waits_until_the_log_has_the_changes_of_an_added_collection(database):
+    with build_replica(get_url(database)) as replica:
+        replica.backfill()
+    database.events.insert_one({"_id": "in no log"})
+    extended = build_replica(get_url(database), {"n": "BIGINT"}, ["shipments", "events"])
+    extended.checkpoint, table, keys = (
+        replica.checkpoint,
+        extended.tables["events"],
+        pa.table({"_id": ["in no log"]}),
+    )
+    with extended:
+        with pytest.raises(TransientError, match="precedes the capture"):
+            extended.session.look_up_rows(table, keys, replica.checkpoint.position)
+        extended.catch_up()
+        assert extended.session.look_up_rows(table, keys, extended.checkpoint.position).num_rows == 1

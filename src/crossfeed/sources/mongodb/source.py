@@ -118,7 +118,7 @@ class MongoSession(SourceSession):
         )
         collections = client.list_collections(layouts)
         uuids = {name: _get_uuid(collections.get(name)) for name in layouts}
-        history = History(client, layouts, uuids, self._opened_at, request)
+        self._history = history = History(client, layouts, uuids, self._opened_at, request)
         use_post_images = any(
             layouts[name].json_paths
             and entry["options"].get("changeStreamPreAndPostImages", {}).get("enabled")
@@ -160,10 +160,12 @@ class MongoSession(SourceSession):
         return (self._generation, max(head_seconds - self._history_seconds + 1, 0) << 32)
 
     def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
-        return look_up_rows(self._client, self._build_layout(table), keys, self._get_cluster_time(position))
+        return look_up_rows(
+            self._client, self._build_layout(table), keys, self._get_cluster_time(table, position)
+        )
 
     def read_page(self, table: TableSchema, token: bytes, position: Position) -> Page:
-        cluster_time = self._get_cluster_time(position)
+        cluster_time = self._get_cluster_time(table, position)
         return read_page(self._client, self._build_layout(table), token, cluster_time, self._chunk_row_count)
 
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> MongoChecksums:
@@ -185,8 +187,15 @@ class MongoSession(SourceSession):
             self._derived_layouts[table] = layout
         return self._derived_layouts[table]
 
-    def _get_cluster_time(self, position: Position) -> int:
+    def _get_cluster_time(self, table: TableSchema, position: Position) -> int:
         check_generation(self._context.label, position, self._generation)
+        # The log omits a new collection's earlier events, so it would not bring the rows up to date.
+        state = self._history.collections.get(table.name)
+        if state is None or position.offset < state.start_time:
+            raise TransientError(
+                f"{self._context.label}: position {position.text} precedes the capture of collection "
+                f"{table.name!r}, so lookups wait for the log"
+            )
         return position.offset
 
 
