@@ -16,6 +16,7 @@ from crossfeed.planner.access import add_reductions
 from crossfeed.planner.planner import plan_view
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.partial_view import PartialView
+from tests.planner.catalog import build_table, plan_sql
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "60"))))
@@ -51,6 +52,22 @@ def test_partial_update_after_an_omitted_insert_is_left_to_a_lookup():
     for _ in range(2):
         changes = collapse_changes(changes, ["id"], is_filtered=True)
         assert changes.operations.tolist() == [Operation.MOVE]
+
+
+def test_row_that_a_repair_has_deleted_enters_by_a_partial_update():
+    table = build_table("db.items", "id BIGINT; n BIGINT; note VARCHAR")
+    plan, _ = add_reductions(plan_sql("FROM db.items WHERE n > 0", [table]), lambda _: AccessEstimate())
+    rows = pa.table({"id": [1, 1], "n": [0, 1], "note": ["", "kept"]}, table.schema.arrow_schema)
+    operations = np.array([Operation.DELETE, Operation.UPSERT], np.uint8)
+    changes = {("db_items", 0): Changes(rows, operations, {"note": np.array([False, True])})}
+    cluster = LocalCluster(plan, worker_count=2)
+    cluster.run_step(
+        changes,
+        False,
+        {"db_items": PartialAccess(False)},
+        lambda lookups: [(0, rows[1:]) for _ in lookups.keys],
+    )
+    assert cluster.read_view().to_pylist() == rows[1:].to_pylist()
 
 
 def test_only_uncovered_keys_are_looked_up():

@@ -1,6 +1,7 @@
 """Paths that the cost model chooses on PostgreSQL. The tests share one pipeline, and run in order."""
 
 import json
+import re
 
 import pytest
 
@@ -62,9 +63,21 @@ def test_few_referenced_rows_are_looked_up(shop):
     assert record.mirror_sizes["shop_items"].row_count == 2000
 
 
+def test_table_that_the_role_cannot_profile_is_mirrored(shop, tmp_path):
+    shop.execute(
+        "CREATE ROLE reader LOGIN REPLICATION; GRANT SELECT ON items, picks TO reader;"
+        "REVOKE EXECUTE ON FUNCTION pg_column_size FROM PUBLIC"
+    )
+    other = Shop(re.sub("//[^@/]*@", "//reader@", shop.url), tmp_path)
+    other.views = {"items": shop.views["items"]}
+    other.write_config()
+    assert "access shop.items: mirror" in format_view_plans(load_config(other.pipeline.config_path), None)
+
+
 def test_repair_pads_no_row(shop):
     drop_slot(shop.url)
-    change_picks(shop)
+    shop.execute("UPDATE items SET price = 0 WHERE id = 1; UPDATE parts SET price = 0 WHERE id = 1")
+    shop.wait_until_exact()
 
 
 def test_dropped_index_ends_the_lookups(shop):
