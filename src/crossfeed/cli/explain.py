@@ -6,6 +6,7 @@ from contextlib import suppress
 from crossfeed.cli.explain_access import format_access_paths, format_egress
 from crossfeed.cli.status import fetch_status
 from crossfeed.cluster.catalog import (
+    add_donors,
     choose_origins,
     compute_sql_digest,
     compute_table_digests,
@@ -61,12 +62,14 @@ def format_view_plans(config: Config, view_name: str | None) -> str:
     sources = SourceCatalog(config, storage.pipeline_id if storage else create_pipeline_id())
     definitions = {name: resolve_definition(config, name, catalog, sources) for name in names}
     added = [
-        estimate_build(item, sources) for item in definitions.values() if item not in catalog.definitions
+        estimate_build(config, add_donors(item, catalog.definitions, stored), sources)
+        for item in definitions.values()
+        if item not in catalog.definitions
     ]
     for name in config.views.keys() - names if added else ():  # Views that start together share their scans.
         with suppress(CrossfeedError):
             if (item := resolve_definition(config, name, catalog, sources)) not in catalog.definitions:
-                added.append(estimate_build(item, sources))
+                added.append(estimate_build(config, add_donors(item, catalog.definitions, stored), sources))
     definitions |= {item.name: item for item in choose_origins(config, added, catalog.definitions, stored)}
     reports = {view.build: view.access for view in status.views} if status else {}
     sections = []

@@ -14,6 +14,7 @@ from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.planner.access import add_reductions, choose_first_paths
+from crossfeed.planner.cost_model import can_shrink_mirrors
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import find_references
 from crossfeed.sources.base import Source
@@ -207,7 +208,8 @@ class _Reconciliation:
                 build = self._stored.catalog.next_build + len(self._added)
                 definition = plan_build(self._config, name, build, self._sources)
                 self._sources.check_prerequisites([definition])
-                self._added[name] = estimate_build(definition, self._sources)
+                definition = add_donors(definition, self._definitions, self._stored)
+                self._added[name] = estimate_build(self._config, definition, self._sources)
             except CrossfeedError as error:
                 # The source has changed and the configuration has not, so the other views must go on.
                 if not builds or builds[-1].sql_digest != self._sql_digests[name]:
@@ -233,17 +235,41 @@ def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) ->
     )
 
 
-def estimate_build(definition: ViewDefinition, sources: SourceCatalog) -> ViewDefinition:
+def add_donors(
+    definition: ViewDefinition, existing: Iterable[ViewDefinition], stored: ViewSnapshot
+) -> ViewDefinition:
+    candidates = {item.name: item for item in existing if stored.is_published(item.build)}.values()
+    donors = {
+        mirror.name: chosen
+        for mirror, digests in zip(definition.plan.mirrors, definition.table_digests, strict=True)
+        if (chosen := _choose_donors(mirror, digests, candidates, stored))
+    }
+    return replace(definition, donors=donors)
+
+
+def estimate_build(config: Config, definition: ViewDefinition, sources: SourceCatalog) -> ViewDefinition:
+    """A table that the donors of `definition` supply is sampled only if that can change a path."""
+    reads_source = any(map(definition.get_scanned_table, definition.plan.mirrors))
+
+    def needs_profile(mirror: Mirror) -> bool:
+        source = config.sources[mirror.table.source]
+        return bool(
+            definition.get_scanned_table(mirror)
+            or (reads_source and mirror.predicate)
+            or can_shrink_mirrors(source)
+        )
+
     def estimate_table(mirror: Mirror) -> AccessEstimate:
         name_parts = definition.table_references[mirror.name]
         description = sources.describe_table(mirror.table.source, name_parts)
         try:
-            return sources.estimate_table(mirror, name_parts)
+            if needs_profile(mirror):
+                return sources.estimate_table(mirror, name_parts)
         except ConfigError as error:  # A role that can capture the table need not be able to profile it.
             _logger.warning(
                 "table %s is mirrored in full, since it has no profile: %s", mirror.table.label, error.message
             )
-            return AccessEstimate(description.estimated_row_count, TableProfile(has_partial_updates=True))
+        return AccessEstimate(description.estimated_row_count, TableProfile(has_partial_updates=True))
 
     plan, estimates = add_reductions(definition.plan, estimate_table)
     return replace(definition, plan=plan, estimates=estimates)
@@ -252,26 +278,22 @@ def estimate_build(definition: ViewDefinition, sources: SourceCatalog) -> ViewDe
 def choose_origins(
     config: Config,
     added: Collection[ViewDefinition],
-    existing: Iterable[ViewDefinition],
+    existing: Collection[ViewDefinition],
     stored: ViewSnapshot,
 ) -> list[ViewDefinition]:
     """Give each mirror of the estimated builds in `added` its first access path and its donors."""
-    candidates = {item.name: item for item in existing if stored.is_published(item.build)}.values()
 
     def choose_for_build(definition: ViewDefinition, scanned_tables: set[str]) -> ViewDefinition:
-        donors = {
-            mirror.name: chosen
-            for mirror, digests in zip(definition.plan.mirrors, definition.table_digests, strict=True)
-            if (chosen := _choose_donors(mirror, digests, candidates, stored))
-        }
-        definition = replace(definition, donors=donors)
+        definition = add_donors(definition, existing, stored)
         copied_tables = {
             m.table.label for m in definition.plan.mirrors if not definition.get_scanned_table(m)
         }
         plan, estimates = choose_first_paths(
             definition.plan, definition.estimates, config.sources, scanned_tables | copied_tables
         )
-        donors = {name: chosen for name, chosen in donors.items() if estimates[name].path != "lookup"}
+        donors = {
+            name: chosen for name, chosen in definition.donors.items() if estimates[name].path != "lookup"
+        }
         return replace(definition, plan=plan, estimates=estimates, donors=donors)
 
     # Builds that start together share their scans.

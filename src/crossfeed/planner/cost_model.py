@@ -35,6 +35,11 @@ _MAX_BUDGET_SHARE = 0.8
 """A mirror grows to a wider path only if it then has room, so that it does not shrink again at once."""
 
 
+def can_shrink_mirrors(config: BaseSourceConfig) -> bool:
+    """Return whether `config` can make a mirror partial whose rows have been paid for already."""
+    return config.access in ("lookup", "prefilter") or config.max_mirror_bytes is not None
+
+
 @dataclass(frozen=True)
 class Choice:
     path: AccessPath
@@ -83,10 +88,10 @@ class CostModel:
         share = self.estimate_load_cost(best) / (self.estimate_load_cost(widest) or 1)
         if widest != "mirror":
             return Choice(best, "a full mirror would exceed max_mirror_bytes")
-        if best == widest or share > _MAX_PARTIAL_COST_SHARE:
-            return Choice(widest, self._explain_full_mirror())
         if is_scan_free:
             return Choice(widest, "another view reads the whole table")
+        if best == widest or share > _MAX_PARTIAL_COST_SHARE:
+            return Choice(widest, self._explain_full_mirror())
         if self.estimate.row_count < _MIN_PARTIAL_ROW_COUNT:
             return Choice(widest, "the table is small")
         return Choice(best, f"it costs about {share:.1%} of a full scan")

@@ -29,7 +29,7 @@ from crossfeed.engine.relation import Slice
 from crossfeed.model.access import ACCESS_PATHS, AccessReport, LookupTotals
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.model.plan import Mirror
-from crossfeed.planner.cost_model import CostModel, Observation
+from crossfeed.planner.cost_model import CostModel, Observation, can_shrink_mirrors
 from crossfeed.storage.records import (
     CaptureRecord,
     MirrorSize,
@@ -266,8 +266,7 @@ class AccessController:
                 mirror, estimate = controller.model.mirror, controller.model.estimate
                 if not (source := config.sources.get(mirror.table.source)):
                     continue
-                may_shrink = source.access in ("lookup", "prefilter") or source.max_mirror_bytes is not None
-                if mirror not in reconfigured and (may_shrink or estimate.path == "lookup"):
+                if mirror not in reconfigured and (can_shrink_mirrors(source) or estimate.path == "lookup"):
                     with suppress(CrossfeedError):
                         sources, references = (
                             SourceCatalog(config, pipeline_id),
