@@ -45,6 +45,7 @@ from crossfeed.storage.segments import Segment, Stream, write_segment
 
 _HEAD_PROBE_INTERVAL = 0.5
 _IDLE_REPORT_INTERVAL = 1.0
+_MAX_READ_DURATION = 1.0
 _READ_THREAD_COUNT = 32
 
 
@@ -78,6 +79,7 @@ class CaptureSession:
         self._totals = totals
         self._report_progress = report_progress
         self._reported_at = 0.0
+        self._write_durations = (0.0, 0.0)
         self._writer = ThreadPoolExecutor(1, "segment-writer")
         self._pending_write: Future[None] | None = None
         self._first_views = views
@@ -117,7 +119,8 @@ class CaptureSession:
 
     def capture_batch(self, duration: float, views: ViewSnapshot) -> None:
         """Read the log for about `duration` seconds, and begin to make that batch durable."""
-        batch = self.source_session.read_log(duration)
+        # With a slow store, longer batches keep the log flowing. One slow write is no sign of that.
+        batch = self.source_session.read_log(max(duration, min(*self._write_durations, _MAX_READ_DURATION)))
         if self._pending_write:
             self._pending_write.result()
         if self._background_error:
@@ -136,7 +139,9 @@ class CaptureSession:
         is_first_checkpoint = batch.checkpoint is not None and not self._has_checkpoint
         if segment_name or batch.state_update or is_first_checkpoint or record != self._record.value:
             self._pending_write = self._writer.submit(self._store_batch, batch, segment_name, record)
-        elif (
+            return
+        self._write_durations = (0.0, 0.0)
+        if (
             reported != (self._complete_at, self.history_start)
             or time.monotonic() - self._reported_at > _IDLE_REPORT_INTERVAL
         ):
@@ -174,6 +179,7 @@ class CaptureSession:
 
     def _store_batch(self, batch: LogBatch, segment_name: str | None, record: CaptureRecord) -> None:
         """Write the batch's objects and, at a checkpoint, the `record` that registers them."""
+        started_at = time.monotonic()
         if segment_name:
             position = batch.checkpoint.position if batch.checkpoint else None
             segment = write_segment(self._store, segment_name, batch.changes, position, self._complete_at)
@@ -188,6 +194,7 @@ class CaptureSession:
                 self._has_checkpoint = True
                 self._start_thread(self._probe_head)
                 self._start_thread(lambda: self._run_backfills(record.backfills))
+        self._write_durations = (self._write_durations[1], time.monotonic() - started_at)
         self._send_report()
 
     def _send_report(self) -> None:

@@ -4,11 +4,8 @@ psycopg creates a Python object per message, which costs several times as much a
 loop calls libpq directly, and libpq still does authentication, TLS and framing.
 """
 
-import ctypes
 import select
-import sys
 import time
-from typing import Any
 
 import numba
 import numpy as np
@@ -16,20 +13,10 @@ import psycopg
 from numpy.typing import NDArray
 
 from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.libpq import consume_input, copy_memory, free_memory, get_copy_data
 
 _NO_MESSAGE, _COPY_ENDED, _CONNECTION_FAILED, _BUFFER_FULL, _LIMIT_REACHED = 0, -1, -2, -3, -4
 MAX_BYTES_PER_CALL = 4 << 20
-
-# Symbols looked up in psycopg's extension module resolve to the libpq that owns its connections.
-LIBPQ = ctypes.CDLL(sys.modules[psycopg.pq.PGconn.__module__].__file__)
-ADDRESS = ctypes.c_ssize_t
-COPY_MEMORY = ctypes.CFUNCTYPE(ADDRESS, ADDRESS, ADDRESS, ADDRESS)(("memcpy", ctypes.CDLL(None)))
-_FUNCTIONS = (
-    ctypes.CFUNCTYPE(ctypes.c_int, ADDRESS)(("PQconsumeInput", LIBPQ)),
-    ctypes.CFUNCTYPE(ctypes.c_int, ADDRESS, ADDRESS, ctypes.c_int)(("PQgetCopyData", LIBPQ)),
-    ctypes.CFUNCTYPE(None, ADDRESS)(("PQfreemem", LIBPQ)),
-    COPY_MEMORY,
-)
 
 
 class CopyStream:
@@ -77,7 +64,6 @@ class CopyStream:
                 self.message_count,
                 limit,
                 self._pending_message,
-                *_FUNCTIONS,
             )
         if status == _CONNECTION_FAILED:
             raise psycopg.OperationalError(self._connection.pgconn.get_error_message())
@@ -106,9 +92,7 @@ class CopyStream:
 
 def compile_receive_kernel() -> None:
     """A pending message that does not fit makes the loop return before it uses the connection."""
-    _receive_messages(
-        0, np.empty(0, np.uint8), np.zeros(1, np.int64), 0, 0, np.ones(2, np.int64), *_FUNCTIONS
-    )
+    _receive_messages(0, np.empty(0, np.uint8), np.zeros(1, np.int64), 0, 0, np.ones(2, np.int64))
 
 
 @numba.njit(cache=True, nogil=True)
@@ -119,10 +103,6 @@ def _receive_messages(
     count: int,
     limit: int,
     pending: NDArray[np.int64],
-    consume_input: Any,
-    get_copy_data: Any,
-    free_memory: Any,
-    copy_memory: Any,
 ) -> tuple[int, int]:
     """Read the socket until `data` has `limit` bytes. Return a status and the new message count."""
     while True:
