@@ -18,8 +18,9 @@ from crossfeed.sources.postgres.names import get_object_name
 from crossfeed.sources.postgres.transactions import format_lsn
 
 MAX_BATCH_BYTES = 64 << 20
-_READ_INTERVAL_SECONDS = 0.01
+_READ_INTERVAL_SECONDS = 0.025
 """A reader that wakes for each message triples the CPU time that the server spends on sending it."""
+_UNIX_READ_INTERVAL_SECONDS = 0.002  # A Unix socket buffers only a few hundred messages.
 _STATUS_INTERVAL_SECONDS = 1.0
 _SENDER_QUERY = "SELECT 1 FROM pg_stat_activity WHERE pid = %s"
 
@@ -51,6 +52,9 @@ class ReplicationStream:
         self.messages = CopyStream(connection)
         self._connection = connection
         self._pool = pool
+        self._read_interval = (
+            _READ_INTERVAL_SECONDS if connection.info.hostaddr else _UNIX_READ_INTERVAL_SECONDS
+        )
         self._sender_pid = connection.info.backend_pid
         self._acknowledged_lsn = 0
         self._lock = threading.Lock()
@@ -71,7 +75,7 @@ class ReplicationStream:
                 self._check_liveness()
                 break
             if received_count < MAX_BYTES_PER_CALL:
-                interval = _READ_INTERVAL_SECONDS if received_count else 0
+                interval = self._read_interval if received_count else 0
                 messages.wait_for_input(interval, min(remaining, _STATUS_INTERVAL_SECONDS))
         if messages.byte_count > first_byte_count:
             with self._lock:

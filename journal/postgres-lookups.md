@@ -1,0 +1,78 @@
+# PostgreSQL: lookups as of a position
+
+## Problem
+
+A partial mirror needs the rows of some keys exactly as of a version's position P. PostgreSQL has no as-of read.
+Its default log has no before-images, omits unchanged out-of-line values, and orders commits differently from
+their visibility. The log may be 10 minutes late, and views stand at different positions.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, except for the first, where a prototype was wrong
+in 833 of 1,372 lookups.
+
+| Option | Outcome |
+|---|---|
+| Read now, and call the result the state at the current LSN | Wrong, because a snapshot is no prefix of the log |
+| Read now, and undo the changes after P | Needs `REPLICA IDENTITY FULL`, and the log up to now, which a late log does not have |
+| Read now, and move P past the read | Each lookup waits for the log, and the newer changes need further lookups |
+| Hold one snapshot per connection, and redo the changes that it lacks | Exact. But with 6 connections for a 10-minute delay, a lookup redoes up to 150 s of changes: 6M at 40,000/s |
+| **Export a snapshot each second from a READ COMMITTED transaction, and redo** | Chosen |
+
+The first plan assumed that a connection holds one snapshot. In fact each `pg_export_snapshot()` of a READ COMMITTED
+transaction exports that statement's snapshot, and all stay importable until the transaction ends. That separates
+two intervals. Snapshots are 1 s apart, which bounds the changes to redo. Holders are 5 s apart, or 150 s while
+the older one is still needed, which bounds the connections and the delay to vacuum.
+
+A snapshot serves P once the log has passed an LSN that was read after it. The changes to redo are those up to P
+whose transaction id the snapshot does not show. They are collapsed once per table and position, for all workers.
+
+## Hazards
+
+| Hazard | Handling |
+|---|---|
+| A row takes on or loses the key after the snapshot | Snapshot rows are removed by primary key, and written rows are matched by the looked-up columns |
+| Unchanged out-of-line value, also after key changes | A second query reads the row's original key in the snapshot |
+| A commit that was logged, but invisible, before the history began | Snapshots that do not show it are discarded |
+| TRUNCATE before P | The log has every row, and the snapshot is not read |
+| TRUNCATE or a rewrite that the log has not reached | The table would look empty. With the table locked, `relfilenode` in the snapshot is compared with `pg_relation_filenode()`, which reads the present |
+| Renamed columns, tables or enum values | The result's table OID and column numbers, and the enum's labels, are compared likewise |
+| A partition attached later, with old rows | `tableoid` is restricted to the snapshot's partitions |
+| A page's key range under a collation | The server tests the changed keys against the range. A UNION with an empty scan of the table gives them its collation |
+| A key that the column cannot hold: NUL, an unknown enum label, a date before 4714 BC | Left out, since the server would fail the whole query |
+| A hung capture | Each export sets `idle_in_transaction_session_timeout` to what is left of `max_log_delay` |
+
+## Memory
+
+A late log costs nothing, because changes that the oldest snapshot shows are dropped as they arrive. A late *view*
+makes changes pile up. Spilling them would keep its position readable, but that view can as well advance to the
+log's end in one version. So above 256 MB the oldest changes go, and the history begins later. That alone could
+livelock: the long version's own position would be evicted before it ends. So a position that has been read keeps
+its snapshot and collapsed changes.
+
+No snapshot may outlive `max_log_delay`, and a holder exports for a sixth of it. So lookups are uninterrupted only
+up to a delay of 750 s, not 900 s. Covering all of it would take snapshots older than the setting.
+
+## Measured
+
+`python benchmarks/capture.py lookups`: PostgreSQL 18 on loopback, 1M rows, 6 columns, 40,000 updates/s, on 10
+cores of a busy 32-core AMD EPYC virtual machine. Medians of one 10 s run. Each lookup is at a new position, so it
+pays for the collapse.
+
+| Keys | Time | CPU in capture | Bytes from the server |
+|---|---|---|---|
+| 10 | 8.9 ms | 7.0 ms | 1,312 |
+| 1,000 | 18 ms | 9.9 ms | 78,016 |
+| 10,000 | 84 ms | 19 ms | 774,882 |
+
+- With default settings, a log 600 s late and a light random writer, 2,211 lookups at 1,043 positions over
+  1,150 s were all exact and none was refused. There were at most 5 holders, and the oldest was 752 s old.
+- The randomized test failed within 5 s for each of three planted faults: ignoring a snapshot's running
+  transactions, reading an unchanged value at the new key, and using a snapshot that the log has not passed.
+- On PostgreSQL 14.23 and 15.18 the lookup tests pass, except those that need ICU or `transaction_timeout`, which
+  those builds lack. That excludes the tests of every type.
+
+## Metering
+
+Adding up protocol messages would miss TLS, which adds 22 bytes to each. The connector reads the kernel's
+`tcpi_bytes_received` instead. Over TLS it counted 47,617,362 bytes where the proxy counted 47,617,434.
