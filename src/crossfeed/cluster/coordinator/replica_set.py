@@ -13,7 +13,7 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from crossfeed.cluster.coordinator.membership import Membership, Worker
 from crossfeed.cluster.messages import Done, ReplicaId, SynchronizeReplica
@@ -26,8 +26,6 @@ _MAX_WAIT_FOR_PRIMARY = 1.0
 _MAX_WAIT_FOR_RESIZE = 10.0
 _STANDBY_SYNC_INTERVAL = 1.0
 """A standby applies several versions at once, which costs about as much as one."""
-_SPARE_LOAD_DELAY = 5.0
-"""A further copy of a range waits, so that the workers first catch up on what a failover has delayed."""
 _RETRY_DELAY = 1.0
 _logger = logging.getLogger(__name__)
 
@@ -50,7 +48,6 @@ class ReplicaState:
     pinned_sequence: int
     was_announced: bool
     head: ManifestRef | None = None
-    created_at: float = field(default_factory=time.monotonic)
     current_at: float = 0.0
     has_failed_step: bool = False
     sync_started_at: float | None = None
@@ -188,8 +185,6 @@ class ReplicaSet:
             is_cold = state.head is None and not state.was_announced
             is_useless = state.worker not in placed and (is_primary_ready or (is_cold and bool(placed)))
             is_due = not is_primary_ready or time.monotonic() - state.current_at >= _STANDBY_SYNC_INTERVAL
-            if is_cold and self._has_had_runners and any(item.head for item in states.values()):
-                is_due = time.monotonic() - state.created_at >= _SPARE_LOAD_DELAY
             if is_useless or not state.worker.is_connected:
                 self._release_replica(state)
             elif is_due and not state.is_ready(head) and state.sync_started_at is None:
