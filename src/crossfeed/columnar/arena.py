@@ -18,7 +18,7 @@ import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.intrinsics import get_address, madvise, mincore
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import LocalDiskError
 
 _PADDING_SIZE = 8  # Kernels access whole words, also at the last byte.
 _HUGE_PAGE_SIZE = 2 << 20
@@ -97,7 +97,7 @@ class Arena:
         self._dense_samples_left = 0
 
     def allocate(self, size: int) -> int:
-        """Append `size` zero bytes, and return their offset. Raises `TransientError` if the disk is full."""
+        """Append `size` zero bytes, and return their offset. Raises `LocalDiskError` if the disk is full."""
         required_size = self.size + size + _PADDING_SIZE
         capacity = max(required_size, 2 * self.size)
         if self._mapping or (_directory and required_size >= _min_file_size):
@@ -106,7 +106,7 @@ class Arena:
                 if not self._mapping or required_size > len(self.data):
                     self._map_file(descriptor, capacity + -capacity % _HUGE_PAGE_SIZE)
             except OSError as error:
-                raise TransientError(
+                raise LocalDiskError(
                     f"cannot extend a cache file in {_directory}: {error.strerror}",
                     "Free space there, or set storage.local_directory to a larger disk.",
                 ) from error

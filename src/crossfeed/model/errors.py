@@ -37,6 +37,10 @@ class TransientError(CrossfeedError):
     """A source, store or node is unavailable. The same operation may succeed later."""
 
 
+class LocalDiskError(TransientError):
+    """This node cannot write to its own disk. Another node may be able to do the work."""
+
+
 class FencedError(CrossfeedError):
     """Another process has taken over this process's role."""
 

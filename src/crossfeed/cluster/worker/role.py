@@ -7,7 +7,7 @@ from collections.abc import Callable, Generator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
-from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.connection import Connection, PeerUnreachableError
 from crossfeed.cluster.messages import (
     ExchangeData,
     Message,
@@ -27,7 +27,7 @@ from crossfeed.cluster.worker.lookups import LookupBatch, Request
 from crossfeed.cluster.worker.replica import Replica
 from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.engine.warmup import compile_kernels
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import LocalDiskError, TransientError
 
 ResultT = TypeVar("ResultT")
 
@@ -96,7 +96,12 @@ class _Worker:
             case ExchangeData():
                 self._exchange.receive_data(message, payload)
             case RunStep():
-                return await self._run_step(connection, message)
+                try:
+                    return await self._run_step(connection, message)
+                except LocalDiskError as error:  # Makes the coordinator move the ranges to their standbys.
+                    address = self._exchange.own_address
+                    assert address is not None
+                    raise PeerUnreachableError(f"the worker at {address} {error}", address) from error
             case QueryReplica():
                 hosted = self._replicas.get(message.replica_id)
                 return ReplicaActivity(hosted.get_busy_seconds() if hosted else 0.0)
