@@ -16,7 +16,7 @@ import logging
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -98,9 +98,6 @@ class QueryDatabase:
         self.system_catalog = read_system_catalog(self._instance)
         self.query_limits = get_query_limits(self._instance, config)
         self.query_queue = queue = AdmissionQueue(self.query_limits.slot_count)
-        self._merge_timers: dict[str, MaintenanceTimer] = defaultdict(
-            lambda: MaintenanceTimer(queue, *_MERGE_TIME_SHARES)
-        )
         self._fold_timers: dict[str, MaintenanceTimer] = defaultdict(
             lambda: MaintenanceTimer(queue, *_FOLD_TIME_SHARES)
         )
@@ -129,7 +126,9 @@ class QueryDatabase:
 
     def load_table(self, layout: TableLayout, batches: Iterable[pa.Table]) -> StoredTable:
         """Return a new table that readers cannot see yet. Other views are updated meanwhile."""
-        table = StoredTable(next(self._table_ids), layout)
+        table = StoredTable(
+            next(self._table_ids), layout, MaintenanceTimer(self.query_queue, *_MERGE_TIME_SHARES)
+        )
         with self.open_cursor() as cursor:
             try:
                 with self._checkpoint_lock, translate_write_errors():
@@ -174,17 +173,9 @@ class QueryDatabase:
                 raise ValueError(f"apply_deltas was called for view {status.name!r} before expose_table")
             compaction = self._compaction if self._compaction and self._compaction.source is table else None
             changed_keys: list[pa.Table] = []
-            self._update_view(
-                status.name,
-                table,
-                status,
-                lambda: self._write_deltas(table, deltas, changed_keys if compaction else None),
-            )
+            self._update_view(status.name, table, status, deltas, changed_keys if compaction else None)
             if compaction and changed_keys:
                 compaction.record_keys(pa.concat_tables(changed_keys))
-            # The version is committed, and the maintenance thread retries a merge that fails.
-            with suppress(TransientError):
-                self._merge_if_due(status.name, table)
 
     def remove_view(self, name: str) -> None:
         """Remove the view `name`, if it exists. Open transactions keep it."""
@@ -235,21 +226,20 @@ class QueryDatabase:
                 )
 
     def _update_view(
-        self, name: str, table: StoredTable, status: ViewStatus | None, write_table: Callable[[], TableState]
+        self,
+        name: str,
+        table: StoredTable,
+        status: ViewStatus | None,
+        deltas: Iterable[TableDelta],
+        changed_keys: list[pa.Table] | None = None,
     ) -> None:
-        """Commit the changes of `write_table` to an exposed table. The caller holds `_write_lock`."""
+        """Commit `deltas` to an exposed table. The caller holds `_write_lock`."""
         with self._write_view(name, table, status):
-            state = write_table()
+            state = self._write_deltas(table, deltas, changed_keys)
             sql = table.build_view_statement(name, state)
             if sql != table.build_view_statement(name, table.state):
                 self._writer.memory.execute(sql)
         table.state = state
-
-    def _merge_if_due(self, name: str, table: StoredTable) -> None:
-        """The caller holds `_write_lock`."""
-        if self._get_table(name) is table and table.state.pending_count and self._merge_timers[name].is_due():
-            with self._merge_timers[name].measure_work():
-                self._update_view(name, table, None, lambda: table.merge_pending(self._writer, table.state))
 
     def _write_deltas(
         self, table: StoredTable, deltas: Iterable[TableDelta], changed_keys: list[pa.Table] | None = None
@@ -265,9 +255,10 @@ class QueryDatabase:
                 table.copy_key_columns(delta.deleted_keys),
                 list(table.coalesce_batches(delta.inserted)),
             )
-            state = table.write_delta(
-                self._writer, state, TableDelta(keys, inserted, delta.patches), is_deferred
-            )
+            with nullcontext() if is_deferred else table.merge_timer.measure_work():
+                state = table.write_delta(
+                    self._writer, state, TableDelta(keys, inserted, delta.patches), is_deferred
+                )
             inserted_bytes = sum(rows.get_total_buffer_size() for rows in inserted)
             self._count_unflushed_bytes(keys.num_rows * _BYTES_PER_DELETE + inserted_bytes)
             if changed_keys is not None:
@@ -352,7 +343,12 @@ class QueryDatabase:
                 self._compact_view(name, table)
         elif state.pending_count:
             with self._write_lock:
-                self._merge_if_due(name, table)
+                if (
+                    self._get_table(name) is table
+                    and table.state.pending_count
+                    and table.merge_timer.is_due()
+                ):
+                    self._update_view(name, table, None, [TableDelta(table.key_schema.empty_table())])
 
     @translate_write_errors()
     def _write_checkpoint(self) -> None:
@@ -367,7 +363,7 @@ class QueryDatabase:
     @translate_write_errors()
     def _compact_view(self, name: str, source: StoredTable) -> None:
         """Replace the view's table with a compacted copy, unless the writer drops it."""
-        compaction = Compaction(source, StoredTable(next(self._table_ids), source.layout))
+        compaction = Compaction(source, StoredTable(next(self._table_ids), source.layout, source.merge_timer))
         try:
             with self._write_lock:
                 self._compaction = compaction

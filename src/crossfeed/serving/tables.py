@@ -20,6 +20,7 @@ import pyarrow as pa
 from crossfeed.model.deltas import OverlayColumns, get_data_name, get_reference_name
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.types import quote_identifier
+from crossfeed.serving.maintenance_timer import MaintenanceTimer
 from crossfeed.serving.overlays import Overlay, OverlayState, execute_with_input
 
 FILE_SCHEMA = "cache.storage"
@@ -80,10 +81,11 @@ class StoredTable:
     Methods that write return the new state, which the caller assigns to `state` once it has committed.
     """
 
-    def __init__(self, table_id: int, layout: TableLayout) -> None:
+    def __init__(self, table_id: int, layout: TableLayout, merge_timer: MaintenanceTimer) -> None:
         self.name = f"{FILE_SCHEMA}.rows_{table_id}"
         self.table_id = table_id
         self.layout = layout
+        self.merge_timer = merge_timer
         prefix = f"{MEMORY_SCHEMA}.rows_{table_id}"
         self._recent, self._tombstones = f"{prefix}_recent", f"{prefix}_tombstones"
         keys = [Column(f"k{index}", "BIGINT") for index in range(layout.key_count)]
@@ -126,41 +128,35 @@ class StoredTable:
         return replace(self.state, row_count=self.state.row_count + rows.num_rows)
 
     def can_defer(self, delta: TableDelta) -> bool:
-        """Return whether `delta` is small enough to be left pending, and would otherwise need a scan."""
+        """Return whether `delta` is small enough to be left pending, and no merge is due."""
         state = self.state
         return (
             state.row_count >= SMALL_TABLE_ROW_COUNT
             and (state.pending_count + delta.change_count) * _ROWS_PER_PENDING_CHANGE <= state.row_count
             and bool(delta.deleted_keys.num_rows or state.pending_count)
+            and not self.merge_timer.is_due()
         )
 
     def write_delta(
         self, writer: Writer, state: TableState, delta: TableDelta, is_deferred: bool
     ) -> TableState:
-        """Apply `delta`, which has `key_schema` and `row_schema`. A deferred one must end its transaction."""
+        """Leave `delta` pending, which must end the transaction, or merge it with all that is pending.
+
+        Its tables have `key_schema` and `row_schema`.
+        """
         keys = delta.deleted_keys
         if is_deferred:
             sql = f"{self._build_delete(self._recent)}; " if state.pending_count else ""
             execute_with_input(writer.memory, f"{sql}INSERT INTO {self._tombstones} FROM input_rows", keys)
             state = replace(state, pending_count=state.pending_count + delta.change_count)
         else:
-            state = self.merge_pending(writer, state)
-            self.delete_keys(writer.file, keys)
-            state = replace(state, dead_count=state.dead_count + keys.num_rows)
+            state = self._merge_pending(writer, state, keys)
         connection, target = (writer.memory, self._recent) if is_deferred else (writer.file, self.name)
         for rows in delta.inserted:
             execute_with_input(connection, f"INSERT INTO {target} FROM input_rows", rows)
         entries = [overlay.compute_entries(delta.patches, delta.inserted) for overlay in state.overlays]
         state = replace(state, row_count=state.row_count + delta.change_count - 2 * keys.num_rows)
         return self.write_overlays(writer.memory, state, entries)
-
-    def merge_pending(self, writer: Writer, state: TableState) -> TableState:
-        if not state.pending_count:
-            return state
-        [(deleted_count,)] = writer.file.execute(self._build_delete(self.name, self._tombstones)).fetchall()
-        writer.file.execute(f"INSERT INTO {self.name} FROM {self._recent}")
-        self._create_tables(writer.memory, [self._recent, self._tombstones])
-        return replace(state, dead_count=state.dead_count + deleted_count, pending_count=0)
 
     def write_overlays(
         self, connection: duckdb.DuckDBPyConnection, state: TableState, entries: Sequence[pa.Table]
@@ -206,6 +202,20 @@ class StoredTable:
                 pending, pending_bytes = [], 0
         if pending:
             yield pa.concat_tables(pending)
+
+    def _merge_pending(self, writer: Writer, state: TableState, keys: pa.Table) -> TableState:
+        """Apply the pending changes to the base table, and delete `keys` in the same scan."""
+        if not state.pending_count:
+            self.delete_keys(writer.file, keys)
+            return replace(state, dead_count=state.dead_count + keys.num_rows)
+        writer.file.register("input_rows", keys)
+        all_keys = f"(FROM {self._tombstones} UNION ALL FROM input_rows)"
+        [(deleted_count,)] = writer.file.execute(self._build_delete(self.name, all_keys)).fetchall()
+        join = f"ANTI JOIN input_rows d ON {self._build_key_condition('d')}"
+        writer.file.execute(f"INSERT INTO {self.name} FROM {self._recent} t {join}")
+        writer.file.unregister("input_rows")
+        self._create_tables(writer.memory, [self._recent, self._tombstones])
+        return replace(state, dead_count=state.dead_count + deleted_count, pending_count=0)
 
     def _create_tables(self, connection: duckdb.DuckDBPyConnection, names: Iterable[str]) -> None:
         for name in names:
