@@ -54,9 +54,25 @@ def test_partial_update_after_an_omitted_insert_is_left_to_a_lookup():
         assert changes.operations.tolist() == [Operation.MOVE]
 
 
-def test_row_that_a_repair_has_deleted_enters_by_a_partial_update():
+def plan_filtered_view():
     table = build_table("db.items", "id BIGINT; n BIGINT; note VARCHAR")
     plan, _ = add_reductions(plan_sql("FROM db.items WHERE n > 0", [table]), lambda _: AccessEstimate())
+    return table, plan
+
+
+@pytest.mark.parametrize("is_filtered", [True, False])
+def test_failing_row_is_stored_only_while_the_mirror_becomes_full(is_filtered):
+    table, plan = plan_filtered_view()
+    changes = Changes.from_rows(pa.table({"id": [1], "n": [0], "note": [""]}, table.schema.arrow_schema))
+    cluster = LocalCluster(plan, worker_count=1)
+    cluster.run_step(
+        {("db_items", 0): changes}, True, {"db_items": PartialAccess(False, is_filtered)}, lambda _: []
+    )
+    assert cluster.dataflows[0].relations["db_items"].states.any() != is_filtered
+
+
+def test_row_that_a_repair_has_deleted_enters_by_a_partial_update():
+    table, plan = plan_filtered_view()
     rows = pa.table({"id": [1, 1], "n": [0, 1], "note": ["", "kept"]}, table.schema.arrow_schema)
     operations = np.array([Operation.DELETE, Operation.UPSERT], np.uint8)
     changes = {("db_items", 0): Changes(rows, operations, {"note": np.array([False, True])})}

@@ -103,9 +103,9 @@ def test_costly_lookups_end_in_a_scan_that_a_bad_row_only_delays(shop):
 
 
 def test_mirror_that_needed_no_history_becomes_full(shop):
-    shop.set_views(items=shop.views["items"], cheap="SELECT id, price FROM shop.items WHERE price < 100")
+    shop.execute("CREATE TABLE offers (LIKE items INCLUDING ALL); INSERT INTO offers TABLE items LIMIT 5000")
+    shop.set_views(cheap="SELECT id, price FROM shop.offers WHERE price < 100")
     shop.wait_until_exact()
-    shop.set_views(cheap=shop.views["cheap"])
     set_access(shop, "prefilter")
     shop.pipeline.wait_for(
         lambda: [state.path for state in read_states(shop, "cheap").values()] == ["prefilter"]
@@ -124,5 +124,5 @@ def test_explain_shows_the_current_path_of_a_stopped_pipeline(shop):
     shop.views |= {"all_parts": "SELECT * FROM shop.parts", "parts": PRICED_SQL.format("parts")}
     shop.write_config()
     config = load_config(shop.pipeline.config_path)
-    assert 'access shop.items: prefilter (access = "prefilter")' in format_view_plans(config, "cheap")
+    assert 'access shop.offers: prefilter (access = "prefilter")' in format_view_plans(config, "cheap")
     assert "access shop.parts: mirror (another view reads" in format_view_plans(config, "parts")

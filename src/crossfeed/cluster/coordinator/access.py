@@ -197,7 +197,8 @@ class _MirrorController:
                     choice.path,
                     choice.reason,
                 )
-                record = replace(record, path_reasons=record.path_reasons | {name: choice.reason})
+            reason = choice.reason if choice else "a move to another path was abandoned"
+            record = replace(record, path_reasons=record.path_reasons | {name: reason})
         elif next_path and not state.page_tokens and (not state.needs_lookups or self.has_history(record)):
             state = self._take_next_path(state)
         return self._store_state(record, state)
