@@ -58,3 +58,24 @@ the selected database comes from the RDB's `repl-stream-db` field.
 source. `tier:1:history` has another shape, and usually belongs to another family of keys, so a numeric
 placeholder does not match a colon. Errors are raised only after reading to the head, since otherwise every
 restart would stop at a value that has been corrected since.
+
+## CPU per key
+
+300,000 hashes with two fields, by `python -m tests.sources.measure valkey`. The four versions ran side by side
+on busy cores, three times. Microseconds of CPU per key:
+
+| Version, each adding to the last | Scan and chunks | `HSET` |
+|---|---|---|
+| Before | 13.7 to 14.6 | 11.4 to 14.7 |
+| Rows built without Python objects: a kernel unpacks the fields, and Arrow parses integers and slices keys | 6.8 to 8.5 | 9.5 to 11.6 |
+| Reads stored in bulk | 6.4 to 7.5 | 9.0 to 14.0 |
+| An `HSET` of all fields skips the old value | 6.3 to 7.9 | 7.5 to 9.6 |
+
+What remains is per-key Python: parsing replies, and dictionary probes that miss the CPU's cache. A columnar
+copy with a compiled parser would remove it, and was not built, because tiers change rarely. It would matter
+for the scan: 5 million keys take about 50 s.
+
+## Snapshots of the copy
+
+Metering showed 1.2 MB forwarded for 1,341 changes. Each increment counted as 4 kB against the last snapshot, so
+a 200 kB snapshot was written again every 20 s. A snapshot now waits for at least 256 increments, or 1 MB of them.

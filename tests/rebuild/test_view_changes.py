@@ -52,7 +52,9 @@ def record_scans(environment):
         connection.execute("ALTER SYSTEM RESET log_statement")
         connection.execute("SELECT pg_reload_conf()")
         scans += re.findall(r"COPY \(SELECT (.*?) FROM", server.log_path.read_bytes()[log_size:].decode())
-        scans += database.system.profile.distinct("command.find", {"nreturned": {"$gt": 0}})
+        # The only single batch is the planner's sample of the row size.
+        is_scan = {"nreturned": {"$gt": 0}, "command.singleBatch": {"$ne": True}}
+        scans += database.system.profile.distinct("command.find", is_scan)
         database.system.profile.drop()
 
 

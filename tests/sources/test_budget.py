@@ -81,14 +81,14 @@ def test_throttled_requests_are_repeated(store):
 
 
 def test_budget_keeps_every_request_within_the_limit(store):
-    with open_replica(store, max_queries_per_second=8) as replica:
+    with open_replica(store, max_queries_per_second=16) as replica:
         replica.catch_up()
         store.proxy.set_limits(QueryLimits())
         started_at = time.monotonic()
         with store.writer.run_concurrently():
             replica.backfill()
             replica.repair(replica.get_stored_rows())
-        assert 5 < store.proxy.get_request_counts().request_count <= 8 * (time.monotonic() - started_at) + 1
+        assert 5 < store.proxy.get_request_counts().request_count <= 16 * (time.monotonic() - started_at) + 1
 
 
 def test_lasting_throttling_names_the_setting():

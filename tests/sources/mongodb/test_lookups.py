@@ -266,3 +266,24 @@ def test_lookup_waits_until_the_log_has_the_changes_of_an_added_collection(datab
             extended.session.look_up_rows(table, keys, replica.checkpoint.position)
         extended.catch_up()
         assert extended.session.look_up_rows(table, keys, extended.checkpoint.position).num_rows == 1
+
+
+def test_overload_is_retried_and_a_hidden_history_setting_has_its_default(tmp_path):
+    def fail_command(name, **failure):
+        client.admin.command(
+            "configureFailPoint", "failCommand", mode={"times": 3}, data={"failCommands": [name], **failure}
+        )
+
+    parameters = {"enableTestCommands": 1, "minSnapshotHistoryWindowInSeconds": 77}
+    with MongoServer(tmp_path, parameters=parameters) as server, pymongo.MongoClient(server.url) as client:
+        client.db.shipments.insert_one({})
+        source = build_source(server.url)
+        table = source.describe_table(["shipments"]).schema
+        with source.context.meter.attribute_to("log") as usual:
+            source.profile_table(table)
+        fail_command("getParameter", errorCode=462, errorLabels=["SystemOverloadedError", "RetryableError"])
+        with source.context.meter.attribute_to("log") as throttled:
+            assert source.profile_table(table).history_seconds == 77
+        assert throttled["query_count"] == usual["query_count"] + 3
+        fail_command("getParameter", errorCode=13)
+        assert source.profile_table(table).history_seconds == 300

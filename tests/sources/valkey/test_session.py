@@ -156,10 +156,10 @@ def test_checkpoints_advance_while_keys_are_continuously_replaced(server, client
 def test_restart_reads_only_the_log(server, client):
     run_commands(client, "SELECT 2; HSET tier:1 points 1; SET note:1 a")
     with start_replica(server.url.removesuffix("0") + "2") as replica:
-        for _ in range(40):
+        for _ in range(300):
             run_commands(client, "HINCRBY tier:1 points 1")
             replica.catch_up()
-        assert len(replica.state) < 40
+        assert len(replica.state) < 300
         replica.session.close()
         run_commands(client, "HINCRBY tier:1 points 1; APPEND note:1 b")
         read_count = count_key_reads(client)
@@ -167,7 +167,7 @@ def test_restart_reads_only_the_log(server, client):
         replica.catch_up()
         assert count_key_reads(client) == read_count
         assert client.info("stats")["sync_full"] == 1
-        assert replica.rows["tiers"][(1,)]["points"] == 42
+        assert replica.rows["tiers"][(1,)]["points"] == 302
         assert_converges(replica, client)
 
 

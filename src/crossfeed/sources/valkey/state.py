@@ -15,7 +15,7 @@ from crossfeed.sources.valkey.table_layout import TableLayout
 _FORMAT_VERSION = 1
 # Each increment is an object to store and to fetch at a restart, so it counts as at least this size.
 _MIN_INCREMENT_BYTES = 4096
-_MIN_SNAPSHOT_BYTES = 16 * _MIN_INCREMENT_BYTES
+_MIN_SNAPSHOT_BYTES = 256 * _MIN_INCREMENT_BYTES
 
 
 class Record(msgspec.Struct, kw_only=True):
