@@ -8,7 +8,7 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import numpy as np
@@ -218,8 +218,10 @@ def measure_large_transaction(order_count):
     """Update every order at once. Memory is without mapped files, which the kernel can reclaim."""
     with (
         FreightEnvironment(FreightSize(order_count, 1000, max_tiers=1000)) as environment,
-        ObservedPipeline(environment.config_path) as pipeline,
+        ExitStack() as resources,
     ):
+        environment.write_config('[gateway]\nmemory_limit = "600MB"\nthreads = 4')
+        pipeline = resources.enter_context(ObservedPipeline(environment.config_path))
         pipeline.wait_until_served("freight", timeout_seconds=TIMEOUT_SECONDS)
         memory_samples, sums = defaultdict(list), []
 

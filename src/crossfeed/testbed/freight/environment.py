@@ -261,7 +261,10 @@ def build_server(source: str, directory: Path, size: FreightSize, shard_count: i
     """Return a server for `erp`, `tms` or `crm` whose cache is in proportion to its share of the data."""
     if source == "erp":
         cache_megabytes = min(8192, max(128, size.orders // 2_500 // shard_count))
-        settings = {"shared_buffers": f"{cache_megabytes}MB", "max_wal_size": f"{4 * cache_megabytes}MB"}
+        settings = {
+            "shared_buffers": f"{cache_megabytes}MB",
+            "max_wal_size": f"{min(4 * cache_megabytes, 8192)}MB",
+        }
         return PostgresServer(directory, settings)
     if source == "tms":
         cache_gigabytes = min(8, max(0.5, size.shipments / 500_000 / shard_count))
