@@ -31,9 +31,9 @@ def list_keys(rows, table):
 
 
 class PartialView:
-    def __init__(self, seed):
+    def __init__(self, seed, sql=None):
         self.random = random = Random(seed)
-        self.view = RandomView(random, condition_probability=0.35)
+        self.view = RandomView(random, condition_probability=0.35, sql=sql)
         plan, _ = add_reductions(
             self.view.plan, lambda _: AccessEstimate(100, TableProfile(selectivity=random.random()))
         )

@@ -9,11 +9,12 @@ from tests.engine.reference import ReferenceDatabase
 
 
 class RandomView:
-    def __init__(self, random, condition_probability=0.2):
+    def __init__(self, random, condition_probability=0.2, sql=None):
         self._random = random
         self.tables = {name: RandomTable(name, random) for name in ("t0", "t1", "t2")}
         generator = ViewGenerator(list(self.tables), random, condition_probability)
         self._name, _ = generator.generate_view(random.choice([1, 2, 2, 3, 3, 3, 4, 4, 5]))
+        generator.view_sql = {self._name: sql} if sql else generator.view_sql
         print(generator.view_sql)
         self.plan = plan_view(
             self._name, generator.view_sql, lambda _, parts: self.tables[parts[0]].description

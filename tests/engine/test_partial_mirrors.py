@@ -18,11 +18,17 @@ from tests.engine.local_cluster import LocalCluster
 from tests.engine.partial_view import PartialView
 from tests.planner.catalog import build_table, plan_sql
 
+# In most random views every key is referenced. In this one, keys often gain and lose their references.
+SPARSE_SQL = """SELECT a.id, b.id AS b_id, b.name, c.k FROM db.t0 a
+    LEFT JOIN db.t1 b ON b.n = a.n AND b.raw = a.raw AND b.d > 0
+    LEFT JOIN db.t2 c ON c.raw = b.raw AND c.n = b.k WHERE a.d = 1"""
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "60"))))
-def test_view_equals_query_from_scratch(seed, monkeypatch):
+
+@pytest.mark.parametrize("sql", [None, SPARSE_SQL], ids=["random", "sparse"])
+@pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "30"))))
+def test_view_equals_query_from_scratch(seed, sql, monkeypatch):
     monkeypatch.setattr("crossfeed.engine.relation._SLICE_BLOCK_SIZE", 2)
-    partial = PartialView(seed)
+    partial = PartialView(seed, sql)
     kinds = [
         partial.run_one_step_version,
         partial.run_large_transaction,
