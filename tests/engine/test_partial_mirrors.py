@@ -126,3 +126,16 @@ def test_only_uncovered_keys_are_looked_up():
     assert change_left_rows({1: 0}, Operation.DELETE, evicted=Slice(0, 1)) == []
     assert not any(dataflow.relations["db_b"].states.any() for dataflow in cluster.dataflows)
     assert change_left_rows({1: 1}) == [1]
+
+    def run_uncommitted_step(name, changes):
+        requests, accesses = [], {"db_b": PartialAccess(True)}
+        cluster.run_step({(name, 0): changes}, True, accesses, lambda item: requests.extend(item.keys) or [])
+        return [keys.to_pylist() for _, keys in requests]
+
+    rows = pa.table({"id": [7], "n": [1]}, schema.arrow_schema)
+    key_update = Changes(rows, np.array([Operation.UPSERT], np.uint8), {"id": np.array([True])})
+    assert run_uncommitted_step("db_b", key_update) == [[{"id": 7}]], "a partial update writes the join key"
+    for operation in (Operation.UPSERT, Operation.DELETE):
+        run_uncommitted_step("db_a", Changes.from_rows(rows, operation))
+    cluster.roll_back()
+    assert change_left_rows({7: 1}) == [7], "a rollback uncovers the keys that its steps have cached"
