@@ -44,7 +44,7 @@ within the outage's length (at least 180 s), and the time is reported.
 - The Delta Lake capture crashed about once a minute. Its log reader and its head probe shared an open file,
   which deltalake does not allow. A standby hid it, apart from spikes of 3 to 5 s. `recovery` reported the exits.
 - A worker with a full disk stopped its views for as long as the fault lasted (55 s for 45 s), although standbys
-  were warm. It now reports itself like an unreachable peer, and its ranges move.
+  were warm. It now reports itself like an unreachable peer, and its ranges move: 3.7 s.
 - A coordinator that reached only etcd gave up, and its standby still waited 3 s for the lease. Releasing the
   lease took the lag from 14.7 s to about 10.6 s.
 - A capture that could not reach the coordinator kept its lease. It now hands over once the coordinator has
@@ -52,6 +52,9 @@ within the outage's length (at least 180 s), and the time is reported.
   The alternative, a coordinator that reads capture's record from etcd, would not carry lookups.
 - By reading: etcd keeps every revision by default, so a pipeline would have filled its 2 GB quota. No test is
   long enough to show that. Writers now compact the history.
+
+One run reported `staleness` with the object store down, because no view was sampled in the 15 s that are checked.
+Each gateway was sampled only every 30 s, and neither logged an error. With samples every 8 s the check passed.
 
 ## The 10 s limit
 
