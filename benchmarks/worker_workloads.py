@@ -161,8 +161,9 @@ class Workload:
         primary_key = tuple(relation.columns[: self.tables[name].key_length])
         return TableDescription(TableSchema("db", name, columns, primary_key), self._count_rows(name))
 
-    def read_chunks(self, name: str, row_count: int) -> Iterator[Changes]:
+    def read_chunks(self, name: str, chunk_size: int) -> Iterator[Changes]:
         rows = self._read_initial_rows(name).to_arrow_table()
+        row_count = 1 + rows.num_rows * chunk_size // rows.nbytes
         for start in range(0, rows.num_rows, row_count):
             yield Changes.from_rows(rows.slice(start, row_count))
 

@@ -30,23 +30,29 @@ The gateway must delete exact rows from a view that may hold duplicates.
 | The sources' primary keys | *Reasoned.* Wide for text keys, and padding needs NULL-safe comparison. |
 | **The row ids of the inputs that can match more than once** | Chosen. Exact, two small integers for the freight view, and the workers never store the view. |
 
+A row keeps its id through updates, and no other row ever gets it. So a patch can name a dimension row
+whose values change, and the view rows that refer to it keep their keys. The price is that one key is deleted
+and inserted many times, so a fold must pair each delete with the nearest earlier insert (storage.md).
+
 ## Layout
 
-Columns are separate NumPy arrays. Row-major storage would save cache misses, but gathers overlap their
-misses, and the estimate of 60 ns a row did not justify the kernels. A worker keeps one table per
-relation for its whole range of partitions, not one per partition: at about 3.5 ms of fixed cost per step,
-64 separate partitions would have spent more on calls than on rows.
+A worker keeps one table per relation for its whole range of partitions, not one per partition: at about 4 ms
+of fixed cost per step, 64 separate partitions would have spent more on calls than on rows.
 
-## Measurements
+Columns were first separate NumPy arrays, because gathers overlap their cache misses. That holds in memory, but
+not on disk, so rows are now packed records (worker-state.md).
 
-One process, one range, the freight plan on 5M orders, 1.5M shipments and 500,000 tiers, uniformly random
-keys, with no storage or sockets. Shared 32-core AMD EPYC, one run.
+## Work that a step skips
 
-| Step | CPU time | Rate |
-|---|---|---|
-| 1M new orders | 0.38 to 0.59 s | 1.7M to 2.6M rows/s |
-| 40,000 order and 10,000 shipment updates | 0.085 s | 590,000 changes/s |
-| 50 updates | 3.5 ms | |
-| One tier change with 1.67M joined rows | 0.92 s | 1.8M rows/s |
+- A deleted tuple needs only its key and partition. So it is not joined to a left-joined input with at most one
+  match, unless a filter or a later join reads that input. In the freight view this saves two of an order update's seven probes.
+- Rows that the step has just inserted are read from the Arrow arrays that they came in.
+- Where each tuple has one result, a join appends an array of slots and copies no other.
+- Changes are grouped by their hashes, which are then verified, instead of by Arrow's dictionary encoding.
 
-6,000 random views with six random batches each equalled DuckDB's from-scratch result.
+These were measured only together: 0% to 13% less CPU time in three runs (flink-comparison.md).
+
+## Evidence
+
+On the first layout, 6,000 random views with six random batches each equalled DuckDB's from-scratch result, and one
+tier change with 1.67M joined rows took 0.92 s.

@@ -130,7 +130,7 @@ def test_compaction_bounds_layers_space_and_write_amplification():
             layers[slice(*bounds)] = [merged]
             rewritten_count += merged[0].row_count
         assert len(layers) <= 96
-        assert sum(layer[0].row_count for layer in layers) <= 2 * live_count
+        assert sum(layer[0].row_count for layer in layers) <= 1.5 * live_count
     assert rewritten_count <= 3 * batch_size * step_count
 
 

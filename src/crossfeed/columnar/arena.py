@@ -1,12 +1,12 @@
 """Growable byte arrays in memory-mapped temporary files, so that the kernel decides what stays in memory.
 
 The files have no name, so they vanish with their process, and nothing is ever recovered from them. Space is
-reserved by `pwrite` before the mapping touches it. So a full disk raises an error instead of SIGBUS.
+reserved by `pwrite` before the mapping touches it. So a full disk raises an error instead of SIGBUS, except
+on a copy-on-write file system, where an overwrite needs space too.
 """
 
 import mmap
 import os
-import resource
 import tempfile
 import weakref
 from collections.abc import Callable
@@ -40,8 +40,6 @@ def set_arena_directory(directory: Path | None, min_file_size: int = 4 << 20) ->
     """Make this process keep each arena of `min_file_size` bytes or more in a file in `directory`."""
     global _directory, _min_file_size
     _directory, _min_file_size = directory, min_file_size
-    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
 
 
 @numba.njit(cache=True, nogil=True)

@@ -15,8 +15,8 @@ _MIN_DEAD_ROW_COUNT = 10_000
 def choose_layers_to_merge(layers: Sequence[Layer], has_older_layers: bool = False) -> tuple[int, int] | None:
     """Return the bounds of the slice of `layers` to merge next, or None.
 
-    All layers are merged once dead rows outnumber live ones, which bounds both disk use and write
-    amplification. Otherwise the layer count is bounded by the merge that rewrites the fewest rows per
+    All layers are merged once there is a dead row for every two live ones, which bounds both disk use and
+    write amplification. Otherwise the layer count is bounded by the merge that rewrites the fewest rows per
     layer removed.
     """
     row_counts = [sum(piece.row_count for piece in layer) for layer in layers]
@@ -25,7 +25,7 @@ def choose_layers_to_merge(layers: Sequence[Layer], has_older_layers: bool = Fal
         for kind in (PieceKind.INSERTED, PieceKind.DELETED)
     )
     live_count = inserted_count - dead_count
-    if not has_older_layers and dead_count >= max(live_count, _MIN_DEAD_ROW_COUNT):
+    if not has_older_layers and dead_count >= max(live_count // 2, _MIN_DEAD_ROW_COUNT):
         return 0, len(layers)
     if len(layers) <= _MAX_LAYER_COUNT:
         return None
