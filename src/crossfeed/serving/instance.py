@@ -8,6 +8,8 @@ Analysts' SQL runs inside gateways and query nodes, behind four layers:
 4. `access` checks each query's tables and functions against allow-lists.
 """
 
+import os
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from importlib import resources
 from pathlib import Path
@@ -24,6 +26,9 @@ from crossfeed.serving.tables import FILE_SCHEMA, MEMORY_SCHEMA, VIEW_SCHEMA
 CATALOG_SCHEMA = "postgres_catalog"
 INFORMATION_SCHEMA = "postgres_information_schema"
 STATUS_SCHEMA = "crossfeed"
+# One query can occupy DuckDB's whole pool, which leaves every other statement only the thread that called it.
+# At this niceness the pool yields a core to each of those.
+_POOL_NICENESS = 5
 
 
 @dataclass(frozen=True)
@@ -58,18 +63,9 @@ class QueryLimits:
 def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
     """Create a database in `cache_directory` that holds the system catalog and no view."""
     cache_directory.mkdir(parents=True, exist_ok=True)
-    instance = duckdb.connect(
-        config={
-            "autoinstall_known_extensions": False,
-            "autoload_known_extensions": False,
-            "allow_community_extensions": False,
-            "temp_directory": str(cache_directory / "spill"),
-            "checkpoint_threshold": "1000TB",
-            # A checkpoint blocks the writer, and merging row groups is its only unbounded part.
-            "max_vacuum_tasks": 4,
-            **({"threads": config.threads} if config.threads else {}),
-        }
-    )
+    # DuckDB's pool inherits the niceness of the thread that creates it.
+    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_POOL_NICENESS,)) as executor:
+        instance = executor.submit(_create_instance, config, cache_directory).result()
     instance.execute(f"""
         SET GLOBAL python_enable_replacements = false;
         SET GLOBAL memory_limit = {quote_literal(config.memory_limit)};
@@ -98,6 +94,21 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
         SET lock_configuration = true;
     """)
     return instance
+
+
+def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
+    return duckdb.connect(
+        config={
+            "autoinstall_known_extensions": False,
+            "autoload_known_extensions": False,
+            "allow_community_extensions": False,
+            "temp_directory": str(cache_directory / "spill"),
+            "checkpoint_threshold": "1000TB",
+            # A checkpoint blocks the writer, and merging row groups is its only unbounded part.
+            "max_vacuum_tasks": 4,
+            **({"threads": config.threads} if config.threads else {}),
+        }
+    )
 
 
 def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
