@@ -52,9 +52,7 @@ def record_scans(environment):
         connection.execute("ALTER SYSTEM RESET log_statement")
         connection.execute("SELECT pg_reload_conf()")
         scans += re.findall(r"COPY \(SELECT (.*?) FROM", server.log_path.read_bytes()[log_size:].decode())
-        # The only single batch is the planner's sample of the row size.
-        is_scan = {"nreturned": {"$gt": 0}, "command.singleBatch": {"$ne": True}}
-        scans += database.system.profile.distinct("command.find", is_scan)
+        scans += database.system.profile.distinct("command.find", {"nreturned": {"$gt": 0}})
         database.system.profile.drop()
 
 
