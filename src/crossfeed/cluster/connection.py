@@ -15,7 +15,7 @@ from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError, DataError, TransientError
 
 HEARTBEAT_INTERVAL = 0.5
-SILENCE_TIMEOUT = 4.0
+SILENCE_TIMEOUT = 3.0
 
 Handler = Callable[["Connection", Message, bytes], Awaitable[Message | None]]
 """Handles a message and its payload. Handlers start in the order of arrival, and run concurrently."""
