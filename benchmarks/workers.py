@@ -26,7 +26,6 @@ from worker_workloads import DEFINITIONS, CsvWorkload, Workload
 
 from crossfeed.cluster import messages
 from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.coordinator.scheduling import STEP_SIZE_PER_RANGE
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY
 from crossfeed.cluster.network import Network
 from crossfeed.config.loader import load_config
@@ -229,9 +228,7 @@ def run_benchmark(
     rows: Annotated[int, typer.Option(help="Initial rows of the largest table.")] = 6_000_000,
     changes: int = 2_000_000,
     step_size: Annotated[int, typer.Option(help="Changes in one version.")] = 100_000,
-    chunk_size: Annotated[
-        int, typer.Option(help="Bytes per worker and backfill step.")
-    ] = STEP_SIZE_PER_RANGE,
+    chunk_size: Annotated[int, typer.Option(help="Bytes per worker and backfill step.")] = 16 << 20,
     rate: Annotated[float, typer.Option(help="Changes per second, on a schedule. 0 is saturation.")] = 0,
     workers: int = 4,
     uniform: Annotated[bool, typer.Option(help="Only updates, of uniformly random rows.")] = False,

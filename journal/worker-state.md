@@ -50,7 +50,7 @@ Options marked *reasoned* were never built.
 
 ## Results
 
-All runs are `benchmarks/workers.py freight --uniform`, with every view equal to DuckDB's from-scratch join. The
+All runs are `benchmarks/workers.py freight --uniform`, with every finished run's view equal to DuckDB's from-scratch join. The
 machine's load average was 20 to 90 from other work.
 
 **Memory limit.** 50M orders, 15M shipments and 5M tiers, with four workers in one control group of 3.25 GB
@@ -60,6 +60,8 @@ from a change's scheduled time to its durable version.
 | Run | Backfill rows/s | Lag p50, p99, maximum | CPU per change |
 |---|---|---|---|
 | 120 s, backfill steps of 500,000 rows a worker | 1,047,000 | 0.54, 2.8, 3.4 s | 46 µs |
+| 200 s, steps of 16 MB a worker, while the next run used the same disk | 1,247,000 | 2.9, 30, 32 s | 36 µs |
+| A backlog, in versions of 2.5M changes: 97,000 changes/s | 672,000 | 26 s a version | 14 µs |
 
 In the first run, two thirds of that CPU time was in the kernel. The group had 1.05 GB of anonymous memory, 2.1 GB of page cache and
 under 100 MB of dirty pages, and read about one page per change.
@@ -94,6 +96,9 @@ Ten times the data costs 1.14 to 1.31 times as much per change.
 - I expected anonymous memory to vanish. Allocators kept about 300 MB a worker after backfill, with mimalloc, jemalloc
   and glibc alike. Workers and compactors now use glibc for Arrow too, and trim it every 10 s. At 2.8M rows that took four workers
   from 985 to 623 MB, of which about 440 MB are the interpreters.
+- I took backfill's steps of 32 MB a worker to be small. Under the limit they got a worker killed, as did steps of 1M rows, with
+  800 MB of anonymous memory in each, probably because every worker gets all chunks of a replicated table. They are now 16 MB.
+  At 17M rows, halving the steps also took backfill from 32 to 26 CPU-seconds.
 
 ## Limits
 

@@ -123,7 +123,8 @@ class Scheduler:
         """
         if record.cursors:
             return self._schedule_logs(record, step_size, is_netted)
-        schedule = self._schedule_chunks(record, step_size)
+        # Every range gets all chunks of a replicated table, so these steps set the workers' peak memory.
+        schedule = self._schedule_chunks(record, step_size // 2)
         return self._preview_logs(schedule) if is_netted and schedule.steps else schedule
 
     def find_gaps(self, record: ViewRecord) -> dict[ShardId, str]:
