@@ -91,8 +91,8 @@ Ten times the data costs 1.14 to 1.31 times as much per change.
 
 ## Wrong guesses
 
-- I expected compact state to make a cached step much faster. It gained 1% to 24% (flink-comparison.md): cache misses
-  were never the main cost.
+- I expected compact state to make a cached step much faster. It gained 1% to 24% in three runs
+  (flink-comparison.md), and lost 10% in a fourth: cache misses were never the main cost.
 - I expected anonymous memory to vanish. Allocators kept about 300 MB a worker after backfill, with mimalloc, jemalloc
   and glibc alike. Workers and compactors now use glibc for Arrow too, and trim it every 10 s. At 2.8M rows that took four workers
   from 985 to 623 MB, of which about 440 MB are the interpreters.
