@@ -19,7 +19,8 @@ from tests.sources.valkey.support import (
 )
 
 DOCUMENTED_GRANTS = (
-    "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hmget +hlen +mget +command|info"
+    "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hmget +hlen +mget +eval_ro "
+    "+command|info"
 )
 
 
@@ -121,7 +122,9 @@ def test_documented_grants_suffice(server, client):
         assert_converges(replica, client)
 
 
-@pytest.mark.parametrize("rule", ["-psync", "-replconf", "-hmget", "-scan", "-command", "resetkeys"])
+@pytest.mark.parametrize(
+    "rule", ["-psync", "-replconf", "-hmget", "-scan", "-eval_ro", "-command", "resetkeys"]
+)
 def test_missing_grant_is_rejected_with_the_fix(server, client, rule):
     run_commands(client, f"ACL SETUSER reader on >secret {DOCUMENTED_GRANTS} ~* {rule}")
     url = server.url.replace("//", "//reader:secret@")

@@ -11,6 +11,7 @@ import hiredis
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.connection import Connection, Request
 from crossfeed.sources.valkey.packed_values import pack_fields
+from crossfeed.sources.valkey.scan_script import ScanPage, build_scan_request, decode_scan_reply
 from crossfeed.sources.valkey.table_copy import UNKNOWN, Value
 from crossfeed.sources.valkey.table_layout import TableLayout
 
@@ -28,7 +29,7 @@ class KeyRead:
         later_info: `INFO replication` after the transaction.
     """
 
-    values: dict[TableLayout, list[Value]]
+    values: dict[TableLayout, dict[bytes, Value]]
     info: dict[str, str]
     later_info: dict[str, str]
 
@@ -66,12 +67,11 @@ class Client:
         first_key_index, key_specifications = 3, 8
         return bool(description and (description[first_key_index] or description[key_specifications]))
 
-    def scan_keys(self, layout: TableLayout, cursor: bytes, count: int) -> tuple[bytes | None, list[bytes]]:
-        """Return the next cursor, or None at the end, and the table's keys among about `count` keys."""
-        key_type = "hash" if layout.is_hash else "string"
-        request = ("SCAN", cursor, "MATCH", layout.pattern.glob, "COUNT", count, "TYPE", key_type)
-        cursor, keys = self.execute(*request)
-        return None if cursor == b"0" else cursor, list(filter(layout.pattern.match, keys))
+    def read_scan_page(self, layout: TableLayout, cursor: bytes) -> tuple[ScanPage, KeyRead]:
+        """Read the page at the SCAN `cursor` atomically."""
+        (reply,), info, later_info = self._run_transaction([build_scan_request(layout, cursor)])
+        page = decode_scan_reply(layout, reply)
+        return page, KeyRead({layout: page.values}, info, later_info)
 
     def read_keys(self, keys: Mapping[TableLayout, Sequence[bytes]], *, checks_existence: bool) -> KeyRead:
         """Read the non-empty lists of `keys` atomically.
@@ -79,7 +79,7 @@ class Client:
         A hash without any captured field reads like a missing key. `checks_existence` tells them apart at
         the cost of a second command per key. Without it their value is `UNKNOWN`.
         """
-        requests: list[Request] = [("MULTI",)]
+        requests: list[Request] = []
         for layout, table_keys in keys.items():
             if not layout.is_hash:
                 requests.append(("MGET", *table_keys))
@@ -88,25 +88,32 @@ class Client:
                 requests += zip(repeat("HMGET"), table_keys, *map(repeat, layout.fields), strict=False)
             if checks_existence or not layout.fields:
                 requests += [("HLEN", key) for key in table_keys]
-        requests += [_REPLICATION_INFO_REQUEST, ("EXEC",), _REPLICATION_INFO_REQUEST]
-        *_, results, later_info = self.execute_pipeline(requests)
-        for request, error in _list_errors(requests[1:], results):
-            if not error.startswith("WRONGTYPE"):
-                raise self.connection.translate_error_reply(request[0], error)
+        results, info, later_info = self._run_transaction(requests)
         remaining = iter(results)
-        values: dict[TableLayout, list[Value]] = {}
+        values: dict[TableLayout, dict[bytes, Value]] = {}
         for layout, table_keys in keys.items():
             if not layout.is_hash:
-                values[layout] = next(remaining)
+                values[layout] = dict(zip(table_keys, next(remaining), strict=True))
                 continue
             rows: list = list(islice(remaining if layout.fields else repeat([]), len(table_keys)))
             if checks_existence or not layout.fields:
-                values[layout] = list(map(_pack_hash, rows, remaining))
+                packed = map(_pack_hash, rows, remaining)
             elif set(map(type, rows)) != {list} or [None] * len(layout.fields) in rows:
-                values[layout] = list(map(_pack_hash, rows, repeat(None)))
+                packed = map(_pack_hash, rows, repeat(None))
             else:
-                values[layout] = list(map(pack_fields, rows))
-        return KeyRead(values, _parse_info(next(remaining)), _parse_info(later_info))
+                packed = map(pack_fields, rows)
+            values[layout] = dict(zip(table_keys, packed, strict=True))
+        return KeyRead(values, info, later_info)
+
+    def _run_transaction(self, requests: Sequence[Request]) -> tuple[list, dict[str, str], dict[str, str]]:
+        """Return the replies to `requests`, and `INFO replication` inside and after their transaction."""
+        *_, results, later_info = self.execute_pipeline(
+            [("MULTI",), *requests, _REPLICATION_INFO_REQUEST, ("EXEC",), _REPLICATION_INFO_REQUEST]
+        )
+        for request, error in _list_errors([*requests, _REPLICATION_INFO_REQUEST], results):
+            if not error.startswith("WRONGTYPE"):
+                raise self.connection.translate_error_reply(request[0], error)
+        return results[:-1], _parse_info(results[-1]), _parse_info(later_info)
 
 
 def _list_errors(requests: Sequence[Request], replies: Sequence[Any]) -> list[tuple[Request, str]]:

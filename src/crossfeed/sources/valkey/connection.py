@@ -18,7 +18,8 @@ from crossfeed.sources.base import ShardContext
 
 _TIMEOUT_SECONDS = 10.0
 _ACL_COMMANDS = (
-    "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hmget +hlen +mget +command|info"
+    "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hmget +hlen +mget +eval_ro "
+    "+command|info"
 )
 
 # hiredis moves its unread buffer after every kilobyte that it parses, so large reads are slower.

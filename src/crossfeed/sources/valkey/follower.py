@@ -25,13 +25,12 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from crossfeed.model.errors import TransientError
-from crossfeed.sources.valkey.client import Client
+from crossfeed.sources.valkey.client import Client, KeyRead
 from crossfeed.sources.valkey.interpreter import Interpreter
 from crossfeed.sources.valkey.stream import ReplicationStream
 from crossfeed.sources.valkey.table_copy import Scan, TableCopy, Value
 
 # A transaction blocks the server for about a microsecond per key.
-_SCAN_KEY_COUNT = 2000
 _MAX_READ_KEY_COUNT = 10_000
 _MAX_LOOKAHEAD_BYTES = 4 << 20
 _MIN_RESOLVE_SECONDS = 0.1
@@ -137,9 +136,12 @@ class Follower:
     def _read_scan_chunk(self, table: TableCopy) -> None:
         scan = table.scan
         assert scan is not None and scan.cursor is not None
-        scan.cursor, keys = self._client.scan_keys(table.layout, scan.cursor, _SCAN_KEY_COUNT)
-        if keys or scan.cursor is None:
-            self._read_keys({table: keys}, finished_scan=None if scan.cursor else scan)
+        page, read = self._client.read_scan_page(table.layout, scan.cursor)
+        scan.cursor = page.next_cursor
+        if page.values:
+            self._queue_read(read)
+        if page.unread_keys or scan.cursor is None:
+            self._read_keys({table: page.unread_keys}, finished_scan=None if scan.cursor else scan)
 
     def _read_unknown_keys(self) -> None:
         for table, keys in self._repeated_keys.items():
@@ -156,15 +158,16 @@ class Follower:
     ) -> None:
         layout_keys = {table.layout: table_keys for table, table_keys in keys.items() if table_keys}
         read = self._client.read_keys(layout_keys, checks_existence=is_reread)
+        self._queue_read(read, is_reread, finished_scan)
+
+    def _queue_read(self, read: KeyRead, is_reread: bool = False, finished_scan: Scan | None = None) -> None:
         offset, later_offset = self._get_offset(read.info), self._get_offset(read.later_info)
         if offset < self._stream.received_offset:
             raise TransientError(
                 f"{self._client.connection.label} is behind its own replication stream.",
                 "The URL must lead to one server, not to a load balancer over several.",
             )
-        values = {
-            table: dict(zip(keys[table], read.values.get(table.layout, ()), strict=True)) for table in keys
-        }
+        values = {table: read.values.get(table.layout, {}) for table in self._tables}
         self._reads.append(_PendingRead(values, offset, later_offset, is_reread, finished_scan))
 
     def _merge_reads(self, deadline: float) -> None:

@@ -21,6 +21,8 @@ class KeyPattern:
     Attributes:
         column_names: The placeholders, in order.
         glob: For `SCAN MATCH`. Matches a superset of the keys.
+        prefix: The literal text before the first placeholder.
+        lua_suffix_pattern: Matches what follows `prefix`. With `glob` it is exact for a single placeholder.
         match: Returns a true value if its argument is a key of the pattern.
     """
 
@@ -28,11 +30,13 @@ class KeyPattern:
         """Raises `ValueError` with the cause if `text` is invalid."""
         names: list[str] = []
         regex, glob, literal_sizes = "(?s)", "", [0]
+        literals, allows_colons = "", False
         for literal, name, format_spec, conversion in string.Formatter().parse(text):
             # Both `re` and Arrow's RE2 read \xNN as one byte of a binary string.
             regex += "".join(f"\\x{byte:02x}" for byte in literal.encode())
             glob += re.sub(r"[*?\[\]\\]", r"\\\g<0>", literal)
             literal_sizes[-1] += len(literal.encode())
+            literals += literal
             if name is None:
                 continue
             if format_spec or conversion:
@@ -45,6 +49,7 @@ class KeyPattern:
                 raise ValueError(f"no text separates the placeholders {{{names[-1]}}} and {{{name}}}")
             sql_type = column_types[name]
             character = "." if sql_type.startswith(_TEXT_TYPE_PREFIXES) else "[^:]"
+            allows_colons |= character == "."
             regex += f"(?P<column{len(names)}>{_HYPHENATED_SHAPES.get(sql_type, '')}{character}*?)"
             glob += "*"
             names.append(name)
@@ -54,6 +59,9 @@ class KeyPattern:
         self.text = text
         self.column_names = tuple(names)
         self.glob = glob.encode()
+        self.prefix = literals.encode()[: literal_sizes[0]]
+        colon_count = literals.count(":") - self.prefix.count(b":")
+        self.lua_suffix_pattern = "^.*" if allows_colons else f"^{'[^:]*:' * colon_count}[^:]*$"
         self.match = re.compile(regex.encode()).fullmatch
         self._regex = regex
         self._literal_sizes = literal_sizes

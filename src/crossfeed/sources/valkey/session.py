@@ -43,10 +43,10 @@ class ValkeySession(SourceSession):
         self._tables = {t.name: TableCopy(TableLayout(context, t.name, t.columns)) for t in request.tables}
         self._batches: deque[LogBatch] = deque()
         self._has_skipped_to_head = False
-        # Guards `_committed_offset`, `_chunk_keys` and the tables' committed values.
+        # Guards `_committed_offset`, `_chunks` and the tables' committed values.
         self._lock = threading.Lock()
         self._committed_offset = 0
-        self._chunk_keys: dict[tuple[str, bytes], list[bytes]] = {}
+        self._chunks: dict[tuple[str, bytes], tuple[np.ndarray, np.ndarray, LogOffset]] = {}
         tables = list(self._tables.values())
         position = (
             request.checkpoint.position if request.checkpoint else Position(request.first_generation - 1, 0)
@@ -91,26 +91,27 @@ class ValkeySession(SourceSession):
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         table_copy = self._tables[table.name]
         with self._lock:
-            if (table.name, descriptor) not in self._chunk_keys:
+            if (table.name, descriptor) not in self._chunks:
                 self._partition_keys(table_copy, decode_record(descriptor, ChunkDescriptor))
-            committed = table_copy.committed
-            keys = [key for key in self._chunk_keys.pop((table.name, descriptor)) if key in committed]
-            values = [committed[key] for key in keys]
-            high_offset = (self._generation, self._committed_offset)
-        rows = table_copy.layout.build_rows(keys, values)
+            keys, values, high_offset = self._chunks.pop((table.name, descriptor))
+        rows = table_copy.layout.build_rows(keys.tolist(), values.tolist())
         return Chunk(rows.select(table.arrow_schema.names), high_offset)
 
     def close(self) -> None:
         self._connections.close()
 
     def _partition_keys(self, table: TableCopy, descriptor: ChunkDescriptor) -> None:
-        """Assign the keys to all chunks of a plan in one pass. The log inserts any later key."""
-        partitions: list[list[bytes]] = [[] for _ in range(descriptor.chunk_count)]
-        for key in table.committed:
-            partitions[zlib.crc32(key) % descriptor.chunk_count].append(key)
+        """Assign the committed keys and values to all chunks of a plan. The log has any later change."""
+        committed, high_offset = table.committed, (self._generation, self._committed_offset)
+        keys = np.fromiter(committed, object, len(committed))
+        values = np.fromiter(committed.values(), object, len(committed))
+        chunk_indexes = np.fromiter(map(zlib.crc32, committed), np.uint32) % descriptor.chunk_count
+        # NumPy uses a radix sort for types of up to 16 bits.
+        order = chunk_indexes.astype(np.min_scalar_type(descriptor.chunk_count)).argsort(kind="stable")
+        ends = np.bincount(chunk_indexes, minlength=descriptor.chunk_count).cumsum()
         descriptors = _encode_descriptors(descriptor.chunk_count, descriptor.start_offset)
-        for data, keys in zip(descriptors, partitions, strict=True):
-            self._chunk_keys[table.layout.schema.name, data] = keys
+        for data, indexes in zip(descriptors, np.split(order, ends[:-1]), strict=True):
+            self._chunks[table.layout.schema.name, data] = (keys[indexes], values[indexes], high_offset)
 
     def _commit(self) -> None:
         """Queue the batches that lead to the stream's offset, at which the copies are exact."""

@@ -86,10 +86,11 @@ def _scan_rows(client: Client, layout: TableLayout) -> Iterator[pa.Table]:
     """Yield every row that exists throughout the scan at least once."""
     cursor: bytes | None = b"0"
     while cursor:
-        cursor, keys = client.scan_keys(layout, cursor, _SAMPLE_KEY_COUNT)
-        if keys:
-            values = client.read_keys({layout: keys}, checks_existence=True).values[layout]
-            rows = {key: value for key, value in zip(keys, values, strict=True) if isinstance(value, bytes)}
+        page, _ = client.read_scan_page(layout, cursor)
+        cursor, values = page.next_cursor, page.values
+        if page.unread_keys:
+            values |= client.read_keys({layout: page.unread_keys}, checks_existence=True).values[layout]
+        if rows := {key: value for key, value in values.items() if isinstance(value, bytes)}:
             yield layout.build_rows(list(rows), list(rows.values()))
 
 
@@ -127,6 +128,7 @@ def _check_replication(client: Client) -> None:
 def _check_table(client: Client, layout: TableLayout, sample: Sequence[bytes]) -> None:
     example_key = layout.pattern.text.format_map(dict.fromkeys(layout.pattern.column_names, 0)).encode()
     client.read_keys({layout: [example_key]}, checks_existence=True)
+    client.read_scan_page(layout, b"0")
     type_counts = Counter(client.execute_pipeline([("TYPE", key) for key in sample]))
     del type_counts[b"none"]
     expected_type = b"hash" if layout.is_hash else b"string"
