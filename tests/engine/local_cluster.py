@@ -3,10 +3,13 @@
 import functools
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from crossfeed.columnar.patches import apply_patches
 from crossfeed.engine.dataflow import Dataflow, Step
 from crossfeed.engine.partial_mirror import Lookups
+from crossfeed.model.deltas import get_data_name, get_reference_name
+from crossfeed.model.fan_outs import TAG_COLUMN
 from crossfeed.model.partitions import PARTITION_COLUMN, split_partitions
 
 
@@ -21,6 +24,8 @@ class LocalCluster:
         self._key_names = self._layout.schema.names[: 1 + self._layout.key_count]
         self._next_row_id = 1
         self.patch_count = 0
+        self.hidden_tag = 0
+        self.exchanged_relations = set()
         self._view = self._committed_view = self._layout.schema.empty_table()
 
     def apply(self, changes, is_exact=True):
@@ -29,10 +34,10 @@ class LocalCluster:
         self.commit()
         return results
 
-    def run_step(self, changes, is_exact=True, accesses=None, look_up=None):
+    def run_step(self, changes, is_exact=True, accesses=None, look_up=None, **step_fields):
         """`look_up` answers the `Lookups` of the partial mirrors in `accesses`."""
         has_partial_moves = any(part.has_partial_moves for part in changes.values())
-        step = Step(self._next_row_id, has_partial_moves, is_exact, accesses or {})
+        step = Step(self._next_row_id, has_partial_moves, is_exact, accesses or {}, **step_fields)
         items = list(changes.items())
         count = len(self.dataflows)
         runs = [dataflow.run_step(step, dict(items[i::count])) for i, dataflow in enumerate(self.dataflows)]
@@ -45,6 +50,8 @@ class LocalCluster:
                     outboxes.append(run.send(look_up(request)) if isinstance(request, Lookups) else request)
                 except StopIteration as stop:
                     results.append(stop.value)
+            messages = [message for sent, _ in outboxes for message in sent.values()]
+            self.exchanged_relations |= {name for message in messages for (name, _), _ in message}
             inboxes = [
                 [sent[index] for sent, _ in outboxes if index in sent] for index in range(len(outboxes))
             ]
@@ -67,7 +74,14 @@ class LocalCluster:
     def read_view(self):
         """Return the view's columns, in their carried types."""
         names = [column.name for column in self.plan.columns]
-        return self._view.select(list(self._layout.stored_names.values())).rename_columns(names)
+        rows = self._view.filter(pc.field(TAG_COLUMN) != self.hidden_tag) if self.hidden_tag else self._view
+        return rows.select(list(self._layout.stored_names.values())).rename_columns(names)
+
+    def assert_one_value_per_reference(self):
+        """Readers rely on this for overlays, also in hidden rows."""
+        for index, columns in enumerate(self._layout.overlay_columns):
+            rows = self._get_keys(self._view, [get_reference_name(index), *map(get_data_name, columns)])
+            assert len(set(map(str, rows))) == len({row[0] for row in rows})
 
     def _get_keys(self, table, names):
         return list(zip(*(table.column(name).to_pylist() for name in names), strict=True))

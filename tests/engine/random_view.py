@@ -30,15 +30,18 @@ class RandomView:
         print(format_plan(plan))
         return LocalCluster(plan, worker_count=self._random.randint(1, 4), min_patched_row_count=1)
 
-    def change_tables(self, is_first_step=False):
-        """Return the changes by mirror name and shard."""
+    def change_tables(self, is_first_step=False, skipped_names=(), held_names=()):
+        """Return the changes by mirror name and shard. The reference keeps the old rows of `held_names`."""
         changes = {}
         for mirror in self.plan.mirrors:
+            if mirror.table.name in skipped_names:
+                continue
             table = self.tables[mirror.table.name]
             change_count = self._random.choice([0, 15, 15, 15, 15, 30] if is_first_step else [0, 1, 2, 6, 15])
             for shard, shard_changes in table.apply_random_changes(change_count).items():
                 changes[mirror.name, shard] = shard_changes.select_columns(mirror.table.arrow_schema.names)
-            self._reference.store_table(table.schema, table.read_rows())
+        for name in self.tables.keys() - held_names:
+            self._reference.store_table(self.tables[name].schema, self.tables[name].read_rows())
         return changes
 
     def assert_exact(self, cluster):

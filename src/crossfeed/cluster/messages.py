@@ -258,6 +258,10 @@ class LookupTarget(msgspec.Struct, frozen=True):
     page_tokens: dict[int, bytes] = {}
 
 
+MAX_REVERSIBLE_STEP_COUNT = 2
+"""The steps of one version that a replica can roll back without being loaded again."""
+
+
 class RunStep(_Message, frozen=True):
     """Run one step of an attempt to get from the manifest `base` to `target`.
 
@@ -289,11 +293,13 @@ class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):
 
 
 class StepDone(_Message, frozen=True):
-    """The range's durable share of the step's layer."""
+    """The range's durable share of the step's layer. See `StepResult` for the other fields."""
 
     pieces: Layer
     next_row_id: int
     mirrors: dict[str, MirrorActivity] = {}
+    rejected_relation: str | None = None
+    watermark_limit: int = 0
 
 
 class QueryReplica(_Message, frozen=True):

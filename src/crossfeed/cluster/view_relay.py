@@ -109,6 +109,7 @@ def _select_shard(record: ViewRecord, shard_id: ShardId) -> ViewRecord:
         mirror_sizes={},
         path_reasons={},
         cursors=select_cursors(record.cursors),
+        held_cursors=(),
         seeds={
             name: replace(seed, segment_counts=(), cursors=select_cursors(seed.cursors))
             for name, seed in record.seeds.items()

@@ -6,6 +6,12 @@ import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import get_array
 from crossfeed.model.deltas import PATCH_SEQUENCE_COLUMN
+from crossfeed.model.fan_outs import TAG_COLUMN
+
+
+def is_deletion_patch(patches: pa.Table) -> bool:
+    """Return whether `patches` deletes the old rows of staged fan-outs, instead of setting values."""
+    return patches.column_names[0] == TAG_COLUMN
 
 
 def get_patched_names(patches: pa.Table) -> list[str]:
@@ -28,6 +34,8 @@ def apply_patches(rows: pa.Table, patches: pa.Table) -> pa.Table:
     """Return `rows` with the values of `patches`, whose references are distinct."""
     indexes = find_patches(rows, patches)
     if indexes.null_count < len(indexes):
+        if is_deletion_patch(patches):
+            return rows.filter(indexes.is_null())
         for name in get_patched_names(patches):
             patched = pc.if_else(
                 indexes.is_valid(), get_array(patches, name).take(indexes), get_array(rows, name)

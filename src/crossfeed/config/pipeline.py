@@ -69,6 +69,8 @@ class ClusterConfig(Section):
         version_interval_seconds: The shortest time between two versions of a view.
         overlay_threshold_rows: The fan-out from which a dimension's update is published as an overlay,
             instead of by rewriting the joined rows (journal/fan-out.md).
+        fan_out_slice_rows: The rows that each worker rewrites per version while a fan-out is staged. With 0,
+            every fan-out is rewritten in one version, which costs less in total but delays all sources.
     """
 
     secret: SecretStr | None = Field(default=None, min_length=16)
@@ -79,6 +81,7 @@ class ClusterConfig(Section):
     shrink_delay_seconds: float = Field(default=300.0, ge=0)
     version_interval_seconds: float = Field(default=0.2, ge=0.01, le=30)
     overlay_threshold_rows: int = Field(default=200_000, ge=1)
+    fan_out_slice_rows: int = Field(default=30_000, ge=0)
 
     @model_validator(mode="after")
     def check_tls_files(self) -> Self:

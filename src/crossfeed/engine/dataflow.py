@@ -17,6 +17,7 @@ from graphlib import TopologicalSorter
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.collapse import collapse_changes
@@ -28,14 +29,23 @@ from crossfeed.engine.resolve import MirrorResolver
 from crossfeed.engine.routing import ALL_RANGES, Channel, Delivery, Received, Round, Router
 from crossfeed.engine.sharded_changes import ShardedChanges, list_deliveries
 from crossfeed.engine.stage import StageOperator
+from crossfeed.engine.staging import (
+    StagedJoin,
+    apply_held_delta,
+    compute_cancelled_delta,
+    delete_old_snapshot,
+)
 from crossfeed.model.access import LookupTotals
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import DataError
+from crossfeed.model.fan_outs import FanOut
 from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
 from crossfeed.model.plan import Plan
 
 _DELETED, _INSERTED = 0, 1
+# A slice writes each row twice, so staging a smaller fan-out would shorten no step.
+_MIN_STAGED_SLICE_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -47,21 +57,33 @@ class Step:
         has_partial_moves: Whether any range's input has a `MOVE` with unchanged columns.
         is_exact: False until the log has been replayed over the backfill.
         partial_accesses: By the name of each partial mirror.
+        stageable_relations: The view's inputs for which a large fan-out rejects the step.
+        slice_row_count: The rows of the view's input 0 that each range should stage in the next step.
     """
 
     first_row_id: int
     has_partial_moves: bool
     is_exact: bool
     partial_accesses: dict[str, PartialAccess] = field(default_factory=dict)
+    fan_out: FanOut | None = None
+    stageable_relations: tuple[str, ...] = ()
+    slice_row_count: int = 0
 
 
 @dataclass(frozen=True)
 class StepResult:
-    """The deltas that this range stores, by relation name, and a bound above the row ids it used."""
+    """The deltas that this range stores, by relation name, and a bound above the row ids it used.
+
+    Attributes:
+        rejected_relation: An input whose fan-out should be staged. If set, the step must be rolled back.
+        watermark_limit: The end of this range's next slice, while a fan-out is staged.
+    """
 
     deltas: dict[str, Delta]
     next_row_id: int
     lookups: dict[str, LookupTotals]
+    rejected_relation: str | None = None
+    watermark_limit: int = 0
 
 
 class Dataflow:
@@ -79,6 +101,7 @@ class Dataflow:
         self._router = Router(ranges, range_index)
         self._has_uncommitted_step = False
         self._next_row_id = 0
+        self._staged_join: StagedJoin | None = None
 
         *stages, view_stage = plan.stages
         self.relations = {
@@ -124,19 +147,33 @@ class Dataflow:
         lookups = {}
         for names in self._list_levels(step):
             if operators := [self._operators[name] for name in names if name in self._operators]:
-                self._apply_deltas((yield from self._router.exchange_rows(self._compute_deltas(operators))))
+                received = yield from self._router.exchange_rows(self._compute_deltas(operators))
+                self._apply_deltas(received, step.fan_out)
             for name in filter(step.partial_accesses.__contains__, names):
                 lookups[name] = yield from self._partial_mirrors[name].resolve_changes(
                     step.partial_accesses[name], deferred[name], self._allocate_row_ids
                 )
 
-        deltas = {name: self._read_owned_delta(name, step) for name in self.relations}
-        patches = self._view_operator.extract_patches(step.first_row_id, self._min_patched_row_count)
-        deltas[self._view_operator.name] = self._view_operator.compute_delta(patches)
+        view, held_names = self._view_operator, step.fan_out.relations if step.fan_out else ()
+        patches = view.extract_patches(step.first_row_id, self._min_patched_row_count, held_names)
+        min_staged_row_count = _MIN_STAGED_SLICE_COUNT * step.slice_row_count
+        if rejected := view.find_large_fan_out(step.stageable_relations, min_staged_row_count):
+            return StepResult({}, step.first_row_id, {}, rejected)
+        view_delta, watermark_limit = (
+            self._stage_fan_out(step, step.fan_out, patches)
+            if step.fan_out
+            else (view.compute_delta(patches), 0)
+        )
+        deltas = {name: self._read_owned_delta(name, step) for name in self.relations} | {
+            view.name: view_delta
+        }
         for relation in self.relations.values():
             relation.end_step()
         return StepResult(
-            {name: delta for name, delta in deltas.items() if delta}, self._next_row_id + 1, lookups
+            {name: delta for name, delta in deltas.items() if delta},
+            self._next_row_id + 1,
+            lookups,
+            watermark_limit=watermark_limit,
         )
 
     def commit(self) -> None:
@@ -148,13 +185,30 @@ class Dataflow:
         for relation in self.relations.values():
             relation.roll_back()
         if self._has_uncommitted_step:
-            self.clear_key_caches()
+            self.clear_caches()
         self._has_uncommitted_step = False
 
-    def clear_key_caches(self) -> None:
+    def clear_caches(self) -> None:
         """Must be called when the relations change other than by a step."""
+        self._staged_join = None
         for operator in self._partial_mirrors.values():
             operator.clear_cache()
+
+    def _stage_fan_out(self, step: Step, fan_out: FanOut, patches: Sequence[pa.Table]) -> tuple[Delta, int]:
+        """Return the view's delta, and the end of the next slice."""
+        held = {name: self.relations[name] for name in fan_out.relations}
+        if fan_out.is_cancelled and fan_out.is_ending:
+            result = compute_cancelled_delta(self._view_operator, held, fan_out.tag, patches), 0
+        else:
+            if not self._staged_join or any(len(item.added) + len(item.deleted) for item in held.values()):
+                self._staged_join = StagedJoin(self._view_operator, held, fan_out.tag)
+            delta = self._staged_join.compute_delta(fan_out, step.first_row_id, patches)
+            result = delta, self._staged_join.find_watermark_limit(fan_out, step.slice_row_count)
+        if fan_out.is_ending:
+            self._staged_join = None
+            for relation in held.values():
+                delete_old_snapshot(relation, fan_out.tag)
+        return result
 
     def _resolve_inputs(
         self, step: Step, inputs: Mapping[Channel, Changes]
@@ -246,11 +300,13 @@ class Dataflow:
                     partitions = table.column(PARTITION_COLUMN).to_numpy()
                     yield (operator.name, kind), table, self._router.find_owners(partitions)
 
-    def _apply_deltas(self, tables: Received) -> None:
+    def _apply_deltas(self, tables: Received, fan_out: FanOut | None) -> None:
         for name in {name for name, _ in tables}:
-            self.relations[name].apply_delta(
-                Delta.from_tables(tables[name, _DELETED], tables[name, _INSERTED])
-            )
+            delta = Delta.from_tables(tables.pop((name, _DELETED), []), tables.pop((name, _INSERTED), []))
+            if fan_out and fan_out.is_starting and name in fan_out.relations:
+                apply_held_delta(self.relations[name], delta, fan_out.tag)
+            else:
+                self.relations[name].apply_delta(delta)
 
     def _read_owned_delta(self, name: str, step: Step) -> Delta | None:
         """One range stores all of a replicated relation's delta, so that its readers need one request."""

@@ -19,12 +19,13 @@ and forward to input k - 1, so the cost of a step follows the rows that it chang
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows
+from crossfeed.columnar.indexed_table import NO_LIMIT
 from crossfeed.engine.expressions import ColumnReader, ExpressionEvaluator
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED, Relation
@@ -36,11 +37,11 @@ Tuples = list[Indexes]
 _FIRST_PROBE_SIZE = 64
 
 
-def _take_tuples(tuples: Tuples, selection: Indexes | Mask) -> Tuples:
+def take_tuples(tuples: Tuples, selection: Indexes | Mask) -> Tuples:
     return [slots[selection] for slots in tuples]
 
 
-def _concatenate_tuples(parts: Sequence[Tuples]) -> Tuples:
+def concatenate_tuples(parts: Sequence[Tuples]) -> Tuples:
     return parts[0] if len(parts) == 1 else [np.concatenate(slots) for slots in zip(*parts, strict=True)]
 
 
@@ -90,15 +91,15 @@ class DeltaJoin:
             relations[join.left_input].create_index(self._left_names[right])
             relations[right].create_index(self._right_names[right])
 
-    def compute_delta(self) -> tuple[Tuples, Tuples]:
+    def compute_delta(self, needs_all_slots: bool = False) -> tuple[Tuples, Tuples]:
         """Return the deleted tuples and the added tuples.
 
-        A deleted tuple only identifies its row, so it may have -1 for an input that just supplies values.
+        Unless `needs_all_slots`, a deleted tuple may have -1 for an input that just supplies values.
         """
         deleted, added = [self._relations[0].deleted], [self._relations[0].added]
         for right, join in self._joins.items():
             deleted_slots, added_slots = self._relations[right].get_visible_changes()
-            if right in self._decorating_inputs:
+            if right in self._decorating_inputs and not needs_all_slots:
                 deleted_parts = [_pad_tuples(deleted)]
             else:
                 deleted_parts = [self._join_next_input(deleted, BEFORE_STEP)[1]]
@@ -112,8 +113,28 @@ class DeltaJoin:
                     parts.append(matches)
                     if join.kind == "left" and len(matches[0]):
                         opposite_parts.append(self._pad_unmatched(matches[:-1], opposite_states))
-            deleted, added = _concatenate_tuples(deleted_parts), _concatenate_tuples(added_parts)
+            deleted, added = concatenate_tuples(deleted_parts), concatenate_tuples(added_parts)
         return self._filter_tuples(deleted, added) if self._stage.filter else (deleted, added)
+
+    def list_unchanged_tuples(self, slots: Indexes) -> Tuples:
+        """Return the tuples that the step leaves as they are, for the unchanged `slots` of input 0."""
+        _, tuples = self._extend_unchanged(slots, [slots], len(self._relations))
+        return take_tuples(tuples, self._test(self._stage.filter, tuples))
+
+    def find_affected_slots(self, changed_slots: Mapping[int, Indexes]) -> Indexes:
+        """Return the slots of input 0 that may join, after the step, to `changed_slots` by input index."""
+        is_affected = [np.zeros(len(relation.states), np.bool_) for relation in self._relations]
+        for index, slots in changed_slots.items():
+            is_affected[index][slots] = True
+        for right, join in reversed(self._joins.items()):
+            if len(slots := np.flatnonzero(is_affected[right])):
+                keys = self._relations[right].read_columns(self._right_names[right], slots)
+                distinct_rows = find_distinct_rows(keys)
+                _, left_slots = self._relations[join.left_input].find_candidates(
+                    self._left_names[right], [key.take(distinct_rows) for key in keys], AFTER_STEP, NO_LIMIT
+                )
+                is_affected[join.left_input][left_slots] = True
+        return np.flatnonzero(is_affected[0])
 
     def has_left_matches(self, right: int, slots: Indexes, count: int) -> bool:
         """Estimate whether `slots` of the input `right` match `count` rows, without visiting many more."""
@@ -148,9 +169,9 @@ class DeltaJoin:
 
     def _filter_tuples(self, deleted: Tuples, added: Tuples) -> tuple[Tuples, Tuples]:
         # One evaluation for both, because a DuckDB query costs about 2 ms whatever its size.
-        is_kept = self._test(self._stage.filter, _concatenate_tuples([deleted, added]))
+        is_kept = self._test(self._stage.filter, concatenate_tuples([deleted, added]))
         deleted_count = len(deleted[0])
-        return _take_tuples(deleted, is_kept[:deleted_count]), _take_tuples(added, is_kept[deleted_count:])
+        return take_tuples(deleted, is_kept[:deleted_count]), take_tuples(added, is_kept[deleted_count:])
 
     def _test(self, condition: Expression | None, tuples: Tuples) -> Mask:
         if condition is None or len(tuples[0]) == 0:
@@ -168,7 +189,7 @@ class DeltaJoin:
         if condition is None:
             return origins, matches
         is_kept = self._test(condition, matches)
-        return origins[is_kept], _take_tuples(matches, is_kept)
+        return origins[is_kept], take_tuples(matches, is_kept)
 
     def _join_next_input(self, tuples: Tuples, states: Mask) -> tuple[Indexes, Tuples]:
         """Join `tuples` to the next input's rows in `states`. Also return each result's index in `tuples`."""
@@ -178,21 +199,21 @@ class DeltaJoin:
         keys = self._read_left_keys(tuples)
         origins, slots = self._relations[right].probe(self._right_names[right], keys, states)
         if self._joins[right].condition:
-            origins, (*_, slots) = self._apply_condition(origins, [*_take_tuples(tuples, origins), slots])
+            origins, (*_, slots) = self._apply_condition(origins, [*take_tuples(tuples, origins), slots])
         is_inner = self._joins[right].kind == "inner"
         if not (is_inner and len(origins) < len(tuples[0])) and not (origins[1:] == origins[:-1]).any():
             # Each tuple gives one result, so the arrays of `tuples` need no copy.
             padded = _pad_tuples(tuples)
             padded[-1][origins] = slots
             return np.arange(len(tuples[0])), padded
-        matches = [*_take_tuples(tuples, origins), slots]
+        matches = [*take_tuples(tuples, origins), slots]
         if is_inner:
             return origins, matches
         is_unmatched = np.ones(len(tuples[0]), np.bool_)
         is_unmatched[origins] = False
         unmatched = np.flatnonzero(is_unmatched)
-        padded = _pad_tuples(_take_tuples(tuples, unmatched))
-        return np.concatenate([origins, unmatched]), _concatenate_tuples([matches, padded])
+        padded = _pad_tuples(take_tuples(tuples, unmatched))
+        return np.concatenate([origins, unmatched]), concatenate_tuples([matches, padded])
 
     def _match_unchanged_left(self, right: int, right_slots: Indexes) -> tuple[Indexes, Tuples]:
         """Return U ⋈ `right_slots` for the input `right`, and each result's index in `right_slots`."""
@@ -203,26 +224,29 @@ class DeltaJoin:
         if left > 0:
             indexes, tuples = self._match_unchanged_left(left, left_slots)
             origins = origins[indexes]
-        while len(tuples) < right:
+        origins, tuples = self._extend_unchanged(origins, tuples, right)
+        return self._apply_condition(origins, [*tuples, right_slots[origins]])
+
+    def _extend_unchanged(self, origins: Indexes, tuples: Tuples, input_count: int) -> tuple[Indexes, Tuples]:
+        """Extend `tuples` to the unchanged tuples of `input_count` inputs. Also return their `origins`."""
+        while len(tuples) < input_count:
             # A padded tuple is unchanged only if it has no match in either state.
             indexes, tuples = self._join_next_input(tuples, BEFORE_OR_AFTER_STEP)
             states = self._relations[len(tuples) - 1].states
             is_unchanged = (tuples[-1] < 0) | UNCHANGED[states[tuples[-1]]]
-            origins, tuples = origins[indexes[is_unchanged]], _take_tuples(tuples, is_unchanged)
-        return self._apply_condition(origins, [*tuples, right_slots[origins]])
+            origins, tuples = origins[indexes[is_unchanged]], take_tuples(tuples, is_unchanged)
+        return origins, tuples
 
     def _pad_unmatched(self, tuples: Tuples, states: Mask) -> Tuples:
         """Pad the distinct `tuples` that match none of the next input's rows in `states`."""
         right = len(tuples)
         if right in self._stage.key_inputs:
             key_columns = [pa.array(tuples[index]) for index in self._stage.key_inputs if index < right]
-            tuples = _take_tuples(tuples, find_distinct_rows(key_columns))
+            tuples = take_tuples(tuples, find_distinct_rows(key_columns))
         is_matched = self._relations[right].has_match(
             self._right_names[right],
             self._read_left_keys(tuples),
             states,
-            lambda rows, slots: self._test(
-                self._joins[right].condition, [*_take_tuples(tuples, rows), slots]
-            ),
+            lambda rows, slots: self._test(self._joins[right].condition, [*take_tuples(tuples, rows), slots]),
         )
-        return _pad_tuples(_take_tuples(tuples, ~is_matched))
+        return _pad_tuples(take_tuples(tuples, ~is_matched))

@@ -5,7 +5,9 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
+from crossfeed.engine.dimensions import find_dimension_groups
 from crossfeed.model.deltas import OverlayColumns, get_data_name, get_reference_name
+from crossfeed.model.fan_outs import TAG_COLUMN
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Plan, Stage
 from crossfeed.model.schema import Column
@@ -48,6 +50,10 @@ class RelationLayout:
     def overlay_columns(self) -> OverlayColumns:
         return tuple(overlay.output_indexes for overlay in self.overlays)
 
+    @property
+    def has_tags(self) -> bool:
+        return TAG_COLUMN in self.schema.names
+
     def get_stored_names(self, names: Iterable[str]) -> tuple[str, ...]:
         return tuple(self.stored_names[name] for name in names)
 
@@ -57,6 +63,7 @@ def _build_layout(
     key_count: int,
     *,
     has_shards: bool = False,
+    has_tags: bool = False,
     is_replicated: bool = False,
     overlays: tuple[OverlayLayout, ...] = (),
 ) -> RelationLayout:
@@ -64,6 +71,8 @@ def _build_layout(
     stored_names = {column.name: get_data_name(index) for index, column in enumerate(columns)}
     fields += [(stored_names[column.name], get_arrow_type(column.type)) for column in columns]
     fields += [(get_reference_name(index), pa.int64()) for index in range(len(overlays))]
+    if has_tags:
+        fields.append((TAG_COLUMN, pa.int64()))
     if has_shards:
         fields.append((SHARD_COLUMN, pa.uint16()))
     return RelationLayout(pa.schema(fields), key_count, stored_names, is_replicated, overlays)
@@ -95,9 +104,14 @@ def _find_overlays(stage: Stage, layouts: Mapping[str, RelationLayout]) -> tuple
             ),
             *(a.name for use in other_uses if use for a in use.arguments if a.input_index == input_index),
         }
-        if any(
-            a.name not in fixed_columns for i in output_indexes for a in stage.outputs[i].expression.arguments
-        ):
+        output_indexes = tuple(
+            index
+            for index in output_indexes
+            if any(
+                argument.name not in fixed_columns for argument in stage.outputs[index].expression.arguments
+            )
+        )
+        if output_indexes:
             overlays.append(OverlayLayout(input_index, output_indexes, tuple(sorted(fixed_columns))))
     return tuple(overlays)
 
@@ -108,10 +122,12 @@ def build_layouts(plan: Plan) -> dict[str, RelationLayout]:
         mirror.name: _build_layout(mirror.table.columns, 1, has_shards=mirror.shard_count > 1)
         for mirror in plan.mirrors
     }
+    dimensions = {name for group in find_dimension_groups(plan) for name in group.relations}
     for stage in plan.stages:
         layouts[stage.name] = _build_layout(
             [output.column for output in stage.outputs],
             sum(layouts[stage.inputs[index]].key_count for index in stage.key_inputs),
+            has_tags=bool(dimensions) if stage is plan.stages[-1] else stage.name in dimensions,
             is_replicated=not stage.partition_by and stage is not plan.stages[-1],
             overlays=_find_overlays(stage, layouts) if stage is plan.stages[-1] else (),
         )

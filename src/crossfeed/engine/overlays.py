@@ -7,10 +7,12 @@ outputs computed from that dimension row alone change, and a patch says exactly 
 A patch is true of all partitions, so each worker decides alone whether to patch or to rewrite.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, compare_arrays
+from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays
 from crossfeed.engine.delta_join import DeltaJoin
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.layout import OverlayLayout, RelationLayout
@@ -49,37 +51,53 @@ class OverlayOperator:
         relation = self._relation
         if not self._join.has_left_matches(self.input_index, relation.deleted, min_row_count):
             return None
-        old_slots, new_slots = self._find_updates()
+        old_slots, new_slots, is_equal = self._compare_updates(
+            relation.deleted, relation.added, self._fixed_names
+        )
+        old_slots, new_slots = old_slots[is_equal], new_slots[is_equal]
         min_row_count = max(min_row_count, _MIN_ROWS_PER_PATCH * len(new_slots))
         if not self._join.has_left_matches(self.input_index, old_slots, min_row_count):
             return None
         try:
-            values = self._evaluator.evaluate_outputs(
-                list(self._outputs.values()),
-                lambda column: relation.read_column(self._stored_names[column.name], new_slots),
-                len(new_slots),
-            )
+            patches = self.build_patches(new_slots, sequence)
         except DataError:
             return None  # The join decides whether the failing row is in the view at all.
         relation.hide_updates(old_slots, new_slots)
-        references = relation.read_column(relation.key_names[0], new_slots)
+        return patches
+
+    def build_patches(self, slots: Indexes, sequence: int) -> pa.Table:
+        values = self._evaluator.evaluate_outputs(
+            list(self._outputs.values()),
+            lambda column: self._relation.read_column(self._stored_names[column.name], slots),
+            len(slots),
+        )
         return pa.table(
-            [references, np.full(len(new_slots), sequence), *values],
+            [self._read_references(slots), np.full(len(slots), sequence), *values],
             names=[self._reference_name, PATCH_SEQUENCE_COLUMN, *self._outputs],
         )
 
-    def _find_updates(self) -> tuple[Indexes, Indexes]:
-        """Return the old and the new slots of the updates that keep all fixed columns."""
-        relation = self._relation
-        old_ids, new_ids = (
-            relation.read_column(relation.key_names[0], slots).to_numpy()
-            for slots in (relation.deleted, relation.added)
-        )
+    def find_changed_values(self, deleted: Indexes, added: Indexes) -> tuple[Indexes, Indexes]:
+        """Return the old and the new slots of the updates that change an argument of the outputs."""
+        names = {
+            self._stored_names[a.name] for item in self._outputs.values() for a in item.expression.arguments
+        }
+        old_slots, new_slots, is_equal = self._compare_updates(deleted, added, names)
+        return old_slots[~is_equal], new_slots[~is_equal]
+
+    def _compare_updates(
+        self, deleted: Indexes, added: Indexes, names: Iterable[str]
+    ) -> tuple[Indexes, Indexes, Mask]:
+        """Return the old and the new slot of each update, and whether it keeps all the columns `names`."""
+        old_ids, new_ids = self._read_references(deleted), self._read_references(added)
         _, old_rows, new_rows = np.intersect1d(old_ids, new_ids, assume_unique=True, return_indices=True)
-        old_slots, new_slots = relation.deleted[old_rows], relation.added[new_rows]
-        for name in self._fixed_names:
-            is_equal = compare_arrays(
-                relation.read_column(name, old_slots), relation.read_column(name, new_slots)
+        old_slots, new_slots = deleted[old_rows], added[new_rows]
+        is_equal = np.ones(len(old_slots), np.bool_)
+        for name in names:
+            is_equal &= compare_arrays(
+                self._relation.read_column(name, old_slots), self._relation.read_column(name, new_slots)
             )
-            old_slots, new_slots = old_slots[is_equal], new_slots[is_equal]
-        return old_slots, new_slots
+        return old_slots, new_slots, is_equal
+
+    def _read_references(self, slots: Indexes) -> Indexes:
+        """A staged fan-out negates the ids of its old rows."""
+        return np.abs(self._relation.read_column(self._relation.key_names[0], slots).to_numpy())

@@ -1,5 +1,6 @@
 """A worker's rows of one mirror or stage output, in up to three states at once."""
 
+import copy
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -122,6 +123,14 @@ class Relation(IndexedTable):
         """Let joins see the added `new_slots` as unchanged rows, in place of the deleted `old_slots`."""
         self.states[old_slots] = self.states[old_slots] & _COMMITTED | _HIDDEN
         self.states[new_slots] = _OLD | _NEW
+
+    def mask_rows(self, is_before_step: Mask, is_after_step: Mask) -> "Relation":
+        """Return a read-only relation that shares this one's slots, and has only the selected ones."""
+        masked = copy.copy(self)
+        states = np.array([_HIDDEN, _OLD, _NEW, _OLD | _NEW], np.uint8)
+        masked.states = states[is_before_step + 2 * is_after_step]
+        masked.deleted, masked.added = (np.flatnonzero(masked.states == state) for state in (_OLD, _NEW))
+        return masked
 
     def get_visible_changes(self) -> tuple[Indexes, Indexes]:
         """Return the deleted and the added slots, without hidden updates."""

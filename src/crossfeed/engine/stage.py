@@ -1,9 +1,11 @@
 """Materialization of a stage's changed tuples as output rows."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
+import numpy as np
 import pyarrow as pa
 
+from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.hashing import compute_partitions
 from crossfeed.engine.delta_join import DeltaJoin, Tuples
 from crossfeed.engine.expressions import ExpressionEvaluator
@@ -35,32 +37,60 @@ class StageOperator:
         self.name = stage.name
         self._stage = stage
         self._layout = layouts[stage.name]
-        self._inputs = [relations[name] for name in stage.inputs]
-        self._join = DeltaJoin(stage, self._inputs, [layouts[name] for name in stage.inputs], evaluator)
+        self.inputs = [relations[name] for name in stage.inputs]
+        self._input_layouts = [layouts[name] for name in stage.inputs]
         self._evaluator = evaluator
+        self._join = self.create_join({})
         self._partition_by = partition_by
-        self._overlays = [
-            OverlayOperator(stage, index, overlay, relations[name], layouts[name], self._join, evaluator)
+        self.overlays = {
+            name: OverlayOperator(
+                stage, index, overlay, relations[name], layouts[name], self._join, evaluator
+            )
             for index, overlay in enumerate(self._layout.overlays)
             for name in [stage.inputs[overlay.input_index]]
-        ]
+        }
 
-    def extract_patches(self, sequence: int, min_row_count: int) -> list[pa.Table]:
+    def create_join(self, replacements: Mapping[str, Relation]) -> DeltaJoin:
+        """Return the stage's join, with `replacements` for the inputs of those names."""
+        inputs = [replacements.get(*item) for item in zip(self._stage.inputs, self.inputs, strict=True)]
+        return DeltaJoin(self._stage, inputs, self._input_layouts, self._evaluator)
+
+    def find_affected_slots(self, changed_slots: Mapping[str, Indexes]) -> Indexes:
+        """Return the slots of input 0 that may join to `changed_slots` by relation name."""
+        inputs = enumerate(self._stage.inputs)
+        return self._join.find_affected_slots({i: changed_slots[n] for i, n in inputs if n in changed_slots})
+
+    def find_large_fan_out(self, names: Collection[str], min_row_count: int) -> str | None:
+        """Return one of the inputs `names` whose changes, apart from patches, touch `min_row_count` rows."""
+        for index, name in enumerate(self._stage.inputs):
+            changes = self.inputs[index].get_visible_changes() if name in names else ()
+            if any(self._join.has_left_matches(index, slots, min_row_count) for slots in changes):
+                return name
+        return None
+
+    def extract_patches(
+        self, sequence: int, min_row_count: int, excluded_names: Collection[str]
+    ) -> list[pa.Table]:
         """Return patches for the updates with a large fan-out, which `compute_delta` then leaves out."""
-        patches = (overlay.extract_patches(sequence, min_row_count) for overlay in self._overlays)
+        overlays = [overlay for name, overlay in self.overlays.items() if name not in excluded_names]
+        patches = (overlay.extract_patches(sequence, min_row_count) for overlay in overlays)
         return [table for table in patches if table is not None]
 
     def compute_delta(self, patches: Sequence[pa.Table] = ()) -> Delta | None:
         """Return the output's delta, or None if no input has changed."""
-        if not any(len(relation.added) or len(relation.deleted) for relation in self._inputs):
+        if not any(len(relation.added) or len(relation.deleted) for relation in self.inputs):
             return None
-        deleted, added = self._join.compute_delta()
+        return self.build_delta(*self._join.compute_delta(), patches)
+
+    def build_delta(self, deleted: Tuples, added: Tuples, patches: Sequence[pa.Table] = ()) -> Delta:
         # A deleted row needs only the outputs that say where it is stored.
         partition_outputs = [item for item in self._stage.outputs if item.column.name in self._partition_by]
         deleted_columns = self._read_keys(deleted, self._compute_outputs(partition_outputs, deleted))
         outputs = self._compute_outputs(self._stage.outputs, added)
-        references = self._read_row_ids([overlay.input_index for overlay in self._overlays], added)
+        references = self._read_row_ids([overlay.input_index for overlay in self.overlays.values()], added)
         added_columns = [*self._read_keys(added, outputs), *outputs.values(), *references]
+        if self._layout.has_tags:
+            added_columns.append(pa.array(np.zeros(len(added[0]), np.int64)))
         names = self._layout.schema.names
         return Delta(
             pa.table(deleted_columns, names=names[: len(deleted_columns)]),
@@ -79,12 +109,12 @@ class StageOperator:
         if self._partition_by:
             partitions = pa.array(compute_partitions([outputs[name] for name in self._partition_by]))
         else:
-            partitions = self._inputs[0].read_column(PARTITION_COLUMN, tuples[0])
+            partitions = self.inputs[0].read_column(PARTITION_COLUMN, tuples[0])
         return [partitions, *self._read_row_ids(self._stage.key_inputs, tuples)]
 
     def _read_row_ids(self, input_indexes: Sequence[int], tuples: Tuples) -> list[pa.Array]:
         return [
             array.fill_null(_NO_ROW_ID) if array.null_count else array
             for index in input_indexes
-            for array in self._inputs[index].read_columns(self._inputs[index].key_names, tuples[index])
+            for array in self.inputs[index].read_columns(self.inputs[index].key_names, tuples[index])
         ]

@@ -8,6 +8,7 @@ from uuid import uuid4
 import pyarrow as pa
 from msgspec.structs import replace
 
+from crossfeed.columnar.patches import is_deletion_patch
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.data_files import DataFile, FileLimits, FileWriter
 from crossfeed.export.edit import TableEdit, choose_files_to_rewrite
@@ -23,7 +24,7 @@ from crossfeed.storage.manifest import read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewRecord, read_view_snapshot
+from crossfeed.storage.records import ViewRecord, read_unstaged_record, read_view_snapshot
 
 # A pin keeps the view's dead objects, so an export that keeps failing must not hold one indefinitely.
 _MAX_PINNED_FAILURE_SECONDS = 600.0
@@ -62,7 +63,7 @@ class TableExporter:
     def export_latest_version(self) -> bool:
         """Commit the view's newest version and maintain the table. Return false if the view has none yet."""
         log, started_at = self._open_log(), self._clock()
-        if (view := self._read_view()) is None:
+        if (view := read_unstaged_record(self._read_view)) is None:
             return False
         _check_not_behind(log, view)
         writer = FileWriter(log.store, ExportSchema(view.columns), self._limits, log.create_file_id)
@@ -121,7 +122,8 @@ class TableExporter:
             deleted = list(fold.read_deleted())
             for keys in deleted:
                 edit.delete_rows(self._load_index(log, view).locate_rows(keys))
-            edit.patch_rows([writer.schema.convert_rows(patches) for patches in fold.get_patches()])
+            patches = [table for table in fold.get_patches() if not is_deletion_patch(table)]
+            edit.patch_rows([writer.schema.convert_rows(table) for table in patches])
             files = edit.finish()
         except ObjectNotFoundError as error:
             _logger.warning("the export of view %r rewrites all rows: %s", view.name, error)

@@ -86,10 +86,8 @@ class BuildFollower(BuildReports):
                 fold = self._fold_layers(
                     record, read_manifest(self._store, record.manifest, self._partitions).layers
                 )
-                self._hidden = (
-                    self._database.load_table(get_layout(record), _drop_partitions(fold.read_all_rows())),
-                    record,
-                )
+                rows = _drop_partitions(fold.read_all_rows())
+                self._hidden = self._database.load_table(get_layout(record), rows, record.hidden_tag), record
         except CrossfeedError as error:
             self.errors.set_error(str(error))
             if isinstance(error, ObjectNotFoundError):
@@ -181,7 +179,8 @@ class BuildFollower(BuildReports):
         fold = self._fold_layers(record, layers)
         inserted = list(_drop_partitions(fold.read_inserted()))
         no_keys = pa.table({f"id{index}": pa.nulls(0, pa.int64()) for index in range(record.key_count)})
-        return TableDelta(next(_drop_partitions(fold.read_deleted()), no_keys), inserted, fold.get_patches())
+        deleted_keys = next(_drop_partitions(fold.read_deleted()), no_keys)
+        return TableDelta(deleted_keys, inserted, fold.get_patches(), record.hidden_tag)
 
     def _fold_layers(self, record: ViewRecord, layers: Sequence[Layer]) -> LayerFold:
         return LayerFold(self._store, layers, record.relation, self._partitions)

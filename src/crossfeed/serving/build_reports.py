@@ -15,7 +15,7 @@ def get_rank(record: ViewRecord) -> tuple[int, int]:
 
 
 def get_layout(record: ViewRecord) -> TableLayout:
-    return TableLayout(record.columns, record.key_count, record.overlay_columns)
+    return TableLayout(record.columns, record.key_count, record.overlay_columns, record.has_tags)
 
 
 class BuildReports:
@@ -52,7 +52,7 @@ class BuildReports:
                 "stale" if cause else "fresh",
                 cause,
             )
-            for cursor in record.cursors
+            for cursor in record.published_cursors
         )
         snapshot_id = SnapshotId(record.build, record.manifest.sequence)
         return ViewStatus(record.name, record.version, shards, cause, snapshot_id)

@@ -10,7 +10,7 @@ the writer is locked out there is no such transaction, and one more catch-up mak
 Nothing depends on the ranges being copied from one snapshot.
 
 The copy also folds in the overlays as they were at its start. Entries that differ from those at its end
-stay in the new table's overlays.
+stay in the new table's overlays. The end of a staged fan-out records no keys, so its deletion is repeated.
 """
 
 import itertools
@@ -84,6 +84,8 @@ class Compaction:
         """Make the tables equal while the writer is locked out. Return the target's new state."""
         self._catch_up(writer.file, self._take_keys())
         current, folded = self.source.state, self.target.state
+        dead_count = self.target.delete_old_snapshots(writer.file, current.hidden_tag)
+        folded = replace(folded, dead_count=dead_count, hidden_tag=current.hidden_tag)
         pairs = zip(current.overlays, folded.overlays, strict=True)
         entries = [find_differing_entries(new.entries, old.entries) for new, old in pairs]
         return self.target.write_overlays(

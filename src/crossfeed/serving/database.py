@@ -17,7 +17,7 @@ import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import duckdb
@@ -124,11 +124,14 @@ class QueryDatabase:
             state = ViewState(status, self._get_table(status.name))
             self._views = {**self._views, status.name: state}
 
-    def load_table(self, layout: TableLayout, batches: Iterable[pa.Table]) -> StoredTable:
+    def load_table(
+        self, layout: TableLayout, batches: Iterable[pa.Table], hidden_tag: int = 0
+    ) -> StoredTable:
         """Return a new table that readers cannot see yet. Other views are updated meanwhile."""
         table = StoredTable(
             next(self._table_ids), layout, MaintenanceTimer(self.query_queue, *_MERGE_TIME_SHARES)
         )
+        table.state = replace(table.state, hidden_tag=hidden_tag)
         with self.open_cursor() as cursor:
             try:
                 with self._checkpoint_lock, translate_write_errors():
@@ -257,7 +260,10 @@ class QueryDatabase:
             )
             with nullcontext() if is_deferred else table.merge_timer.measure_work():
                 state = table.write_delta(
-                    self._writer, state, TableDelta(keys, inserted, delta.patches), is_deferred
+                    self._writer,
+                    state,
+                    TableDelta(keys, inserted, delta.patches, delta.hidden_tag),
+                    is_deferred,
                 )
             inserted_bytes = sum(rows.get_total_buffer_size() for rows in inserted)
             self._count_unflushed_bytes(keys.num_rows * _BYTES_PER_DELETE + inserted_bytes)

@@ -17,7 +17,9 @@ import duckdb
 import numpy as np
 import pyarrow as pa
 
+from crossfeed.columnar.patches import is_deletion_patch
 from crossfeed.model.deltas import OverlayColumns, get_data_name, get_reference_name
+from crossfeed.model.fan_outs import TAG_COLUMN
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.maintenance_timer import MaintenanceTimer
@@ -40,20 +42,29 @@ class Writer(NamedTuple):
 
 @dataclass(frozen=True)
 class TableLayout:
-    """The positional columns of a view's rows: `key_count` keys, `columns`, and a reference per overlay."""
+    """A view's positional columns: `key_count` keys, `columns`, a reference per overlay, and any tag."""
 
     columns: tuple[Column, ...]
     key_count: int
     overlay_columns: OverlayColumns = ()
+    has_tags: bool = False
 
 
 @dataclass(frozen=True)
 class TableDelta:
-    """A `crossfeed.model.deltas.Delta` in the positional columns of a `TableLayout`."""
+    """A `crossfeed.model.deltas.Delta` in the positional columns of a `TableLayout`.
+
+    `hidden_tag` replaces that of the table's state, unless it is None.
+    """
 
     deleted_keys: pa.Table
     inserted: Sequence[pa.Table] = ()
     patches: Sequence[pa.Table] = ()
+    hidden_tag: int | None = None
+
+    @property
+    def ends_fan_out(self) -> bool:
+        return any(map(is_deletion_patch, self.patches))
 
     @property
     def change_count(self) -> int:
@@ -67,16 +78,18 @@ class TableState:
     Attributes:
         dead_count: The rows that have been deleted from the base table.
         pending_count: The tombstones and recent rows that have been written since the last merge.
+        hidden_tag: The tag of the staged fan-out, or 0.
     """
 
     overlays: tuple[OverlayState, ...]
     row_count: int = 0
     dead_count: int = 0
     pending_count: int = 0
+    hidden_tag: int = 0
 
 
 class StoredTable:
-    """Rows with the columns `k0, k1, ...` (the key), `c0, c1, ...` and `ref0, ref1, ...`.
+    """Rows with the columns `k0, k1, ...` (the key), `c0, c1, ...`, `ref0, ref1, ...` and possibly `tag`.
 
     Methods that write return the new state, which the caller assigns to `state` once it has committed.
     """
@@ -93,7 +106,8 @@ class StoredTable:
         references = [
             Column(get_reference_name(index), "BIGINT") for index in range(len(layout.overlay_columns))
         ]
-        columns = [*keys, *data, *references]
+        tags = [Column(TAG_COLUMN, "BIGINT")] if layout.has_tags else []
+        columns = [*keys, *data, *references, *tags]
         self.key_schema = build_arrow_schema(keys)
         self.row_schema = build_arrow_schema(columns)
         self._overlays = [
@@ -120,7 +134,8 @@ class StoredTable:
         )
         query = self._apply_overlays(self._build_live_rows() if state.pending_count else self.name, state)
         name = f"{VIEW_SCHEMA}.{quote_identifier(view_name)}"
-        return f"CREATE OR REPLACE VIEW {name} AS SELECT {select_list} FROM ({query})"
+        condition = f" WHERE {TAG_COLUMN} <> {state.hidden_tag}" if state.hidden_tag else ""
+        return f"CREATE OR REPLACE VIEW {name} AS SELECT {select_list} FROM ({query}){condition}"
 
     def append_rows(self, connection: duckdb.DuckDBPyConnection, rows: pa.Table) -> TableState:
         """Add `rows`, which have `row_schema`, while no change is pending. INSERT casts the carried types."""
@@ -135,6 +150,7 @@ class StoredTable:
             and (state.pending_count + delta.change_count) * _ROWS_PER_PENDING_CHANGE <= state.row_count
             and bool(delta.deleted_keys.num_rows or state.pending_count)
             and not self.merge_timer.is_due()
+            and not delta.ends_fan_out
         )
 
     def write_delta(
@@ -151,6 +167,11 @@ class StoredTable:
             state = replace(state, pending_count=state.pending_count + delta.change_count)
         else:
             state = self._merge_pending(writer, state, keys)
+        if delta.ends_fan_out:
+            count = self.delete_old_snapshots(writer.file, 0)
+            state = replace(state, row_count=state.row_count - count, dead_count=state.dead_count + count)
+        if delta.hidden_tag is not None:
+            state = replace(state, hidden_tag=delta.hidden_tag)
         connection, target = (writer.memory, self._recent) if is_deferred else (writer.file, self.name)
         for rows in delta.inserted:
             execute_with_input(connection, f"INSERT INTO {target} FROM input_rows", rows)
@@ -170,6 +191,13 @@ class StoredTable:
     def delete_keys(self, connection: duckdb.DuckDBPyConnection, keys: pa.Table) -> None:
         """Delete the rows with `keys`, which have `key_schema`, while no change is pending."""
         execute_with_input(connection, self._build_delete(self.name), keys)
+
+    def delete_old_snapshots(self, connection: duckdb.DuckDBPyConnection, staged_tag: int) -> int:
+        """Delete and count the old rows of all fan-outs but `staged_tag`, while no change is pending."""
+        if not self.layout.has_tags:
+            return 0
+        sql = f"DELETE FROM {self.name} WHERE {TAG_COLUMN} < 0 AND {TAG_COLUMN} <> {-staged_tag}"
+        return connection.execute(sql).fetchall()[0][0]
 
     def copy_rows(self, connection: duckdb.DuckDBPyConnection, source: "StoredTable", condition: str) -> None:
         """Append the rows of `source` that satisfy `condition`, sorted, through this table's overlays."""

@@ -29,11 +29,15 @@ _READ_THREAD_COUNT = 4
 
 
 class PieceKind(IntEnum):
-    """The parts of a `Delta`, in the reverse of the order in which they apply."""
+    """The parts of a `Delta`, in the reverse of the order in which they apply.
+
+    `TEMPORARY` has the inserted rows that the end of a staged fan-out deletes, which do not count as live.
+    """
 
     INSERTED = 0
-    PATCHES = 1
-    DELETED = 2
+    TEMPORARY = 1
+    PATCHES = 2
+    DELETED = 3
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -11,7 +11,8 @@
 | `leases/ROLE` | `LeaseRecord` | The role's active process |
 """
 
-from collections.abc import Iterable
+import time
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -20,6 +21,8 @@ import msgspec
 from crossfeed.model.access import AccessEstimate, AccessPath
 from crossfeed.model.addresses import Address
 from crossfeed.model.deltas import OverlayColumns
+from crossfeed.model.errors import TransientError
+from crossfeed.model.fan_outs import FanOut
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import Column, TableSchema
@@ -35,6 +38,9 @@ VIEWS_PREFIX = "views/"
 CATALOG_KEY = "views/catalog"
 VIEW_RECORD_PREFIX = "views/builds/"
 CAPTURE_RECORD_PREFIX = "captures/"
+
+_FAN_OUT_POLL_INTERVAL = 0.05
+_FAN_OUT_TIMEOUT = 60.0
 
 
 class ShardId(NamedTuple):
@@ -237,6 +243,8 @@ class ViewRecord(msgspec.Struct, frozen=True):
         mirror_sizes: By mirror name.
         path_reasons: By mirror name, why it has left its first access path.
         lookup_positions: By `ShardId.key`, the position of the last lookups, until the build is published.
+        has_tags: Whether the view's rows end in `TAG_COLUMN`.
+        held_cursors: During `fan_out`, the positions of its old snapshot. The mirrors are at `cursors`.
     """
 
     name: str
@@ -259,6 +267,20 @@ class ViewRecord(msgspec.Struct, frozen=True):
     mirror_sizes: dict[str, MirrorSize] = {}
     path_reasons: dict[str, str] = {}
     lookup_positions: dict[str, Position] = {}
+    has_tags: bool = False
+    fan_out: FanOut | None = None
+    held_cursors: tuple[Cursor, ...] = ()
+
+    @property
+    def published_cursors(self) -> list[Cursor]:
+        """The positions of the rows that readers see."""
+        held = {cursor.shard_id: cursor for cursor in self.held_cursors}
+        return [held.get(cursor.shard_id, cursor) for cursor in self.cursors]
+
+    @property
+    def hidden_tag(self) -> int:
+        """The tag of the rows that readers must hide, or 0 if there are none."""
+        return self.fan_out.tag if self.fan_out else 0
 
     def get_access_path(self, mirror: Mirror) -> AccessPath:
         return self.partial_mirrors[mirror.name].path if mirror.name in self.partial_mirrors else "mirror"
@@ -365,6 +387,19 @@ class ViewSnapshot:
         if definition.is_frozen or (record and record.cursors):
             return []
         return [name for name in definition.donors if not (record and name in record.seeds)]
+
+
+def read_unstaged_record(read_record: Callable[[], ViewRecord | None]) -> ViewRecord | None:
+    """Wait for a version with no staged fan-out, whose stored rows are exactly the join of its mirrors."""
+    deadline = time.monotonic() + _FAN_OUT_TIMEOUT
+    while (record := read_record()) and record.fan_out:
+        if time.monotonic() > deadline:
+            raise TransientError(
+                f"view {record.name!r} has not finished its fan-out within {_FAN_OUT_TIMEOUT:.0f} s",
+                "`crossfeed status` shows whether the view has stopped.",
+            )
+        time.sleep(_FAN_OUT_POLL_INTERVAL)
+    return record
 
 
 def read_view_snapshot(metadata: MetadataStore) -> ViewSnapshot:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.access import AccessController, StepAccess, abandon_moves
+from crossfeed.cluster.coordinator.fan_outs import FanOutController, StepRejectedError, add_fan_out_steps
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.scheduling import (
@@ -25,7 +26,7 @@ from crossfeed.cluster.coordinator.seeding import DonorState, copy_next_mirror
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, get_straggler_timeout, run_step
 from crossfeed.cluster.coordinator.view_store import ViewStore
-from crossfeed.cluster.messages import Attempt, RunStep, StepDone, ViewReport
+from crossfeed.cluster.messages import MAX_REVERSIBLE_STEP_COUNT, Attempt, RunStep, StepDone, ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.pipeline import Config
 from crossfeed.engine.dataflow import Step
@@ -36,6 +37,7 @@ from crossfeed.storage.object_store import ObjectStoreUnreachableError
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _IDLE_CHECK_INTERVAL = 0.25
+_MAX_SLICE_INTERVAL = 0.5
 _TRANSIENT_RETRY_DELAY = 0.1
 _MISSING_HISTORY_RETRY_DELAY = 0.5
 _DATA_ERROR_RETRY_DELAY = 3.0
@@ -83,6 +85,7 @@ class ViewMaintainer:
         self._shard_ids = list(definition.get_tables_by_shard())
         self._replicas = ReplicaSet(definition, builds.membership)
         self._access = AccessController(definition, builds.membership, builds.get_config())
+        self._fan_outs = FanOutController(definition.plan)
         self._errors = RepeatedErrorLog(f"view {definition.name!r}")
         self._latest = store.record  # The committed record, with newer `complete_at` times.
         self._progress = "starting"
@@ -131,6 +134,8 @@ class ViewMaintainer:
             try:
                 async with self._commit_lock:
                     has_committed = not self._is_paused() and await self._commit_next_version()
+            except StepRejectedError as error:
+                _logger.debug("view %r schedules a version again: %s", self.definition.name, error)
             except DataError as error:
                 # A later change may correct the row, and a netted step has only the corrected one.
                 self._is_taking_over = False
@@ -152,6 +157,7 @@ class ViewMaintainer:
                 if has_committed and self._latest.version is not None:
                     self._replicas.find_runners(self.store.record.manifest)
                     interval = self._builds.get_config().cluster.version_interval_seconds
+                    interval = min(interval, _MAX_SLICE_INTERVAL) if self._latest.fan_out else interval
                     await asyncio.sleep(started_at + interval - time.monotonic())
                 elif not has_committed:
                     await wait_for_event(next_change, _IDLE_CHECK_INTERVAL)
@@ -212,12 +218,20 @@ class ViewMaintainer:
         if record.partial_mirrors != self._latest.partial_mirrors:
             await self.store.commit_record(record)  # Only then does capture keep the history for lookups.
             self._latest = record
-        create_schedule = functools.partial(scheduler.create_schedule, record, step_size, self._is_netting)
+        may_stage = self._builds.get_config().cluster.fan_out_slice_rows > 0 and not self._is_netting
+        record, held_sources = self._fan_outs.plan_version(record, may_stage)
+        create_schedule = functools.partial(
+            scheduler.create_schedule, record, step_size, self._is_netting, held_sources
+        )
         is_idle = record.cursors and not record.repair_causes and not scheduler.find_unfinished_logs(record)
         schedule = create_schedule() if is_idle else await asyncio.to_thread(create_schedule)
         started_at = time.monotonic()
         try:
-            return await self._commit_schedule(schedule, scheduler, runners)
+            return await self._commit_schedule(add_fan_out_steps(schedule), scheduler, runners)
+        except StepRejectedError:
+            for runner in runners:
+                runner.has_failed_step = False  # All have replied, and roll back at their next request.
+            raise
         except TransientError:
             if not self._access.has_history(schedule.record):
                 await asyncio.sleep(max(_MISSING_HISTORY_RETRY_DELAY, time.monotonic() - started_at))
@@ -313,9 +327,8 @@ class ViewMaintainer:
             layers, record = [], schedule.record
             for index, access in enumerate(accesses):
                 step_input = schedule.steps[index] if index < len(schedule.steps) else StepInput()
-                results = await self._run_step(
-                    step_input, access, index, record.next_row_id, attempt, runners
-                )
+                results = await self._run_step(step_input, access, index, record, attempt, runners)
+                record = self._fan_outs.add_results(record, results, index == len(accesses) - 1)
                 layers.append(tuple(piece for result in results for piece in result.pieces))
                 record = replace(record, next_row_id=max(result.next_row_id for result in results))
                 record = self._access.add_results(record, access, results)
@@ -336,14 +349,22 @@ class ViewMaintainer:
         step_input: StepInput,
         access: StepAccess,
         step_index: int,
-        first_row_id: int,
+        record: ViewRecord,
         attempt: Attempt,
         runners: Sequence[ReplicaState],
     ) -> list[StepDone]:
         """Run one step on all ranges."""
         base = self.store.record
         is_exact = base.version is not None and not base.repair_causes
-        step = Step(first_row_id, step_input.has_partial_moves, is_exact, access.accesses)
+        step = Step(
+            record.next_row_id,
+            step_input.has_partial_moves,
+            is_exact,
+            access.accesses,
+            record.fan_out,
+            self._fan_outs.list_stageable_relations(record) if step_index < MAX_REVERSIBLE_STEP_COUNT else (),
+            self._builds.get_config().cluster.fan_out_slice_rows,
+        )
         addresses = [runner.worker.address for runner in runners]
         target = self.store.get_target(attempt, len(runners))
         requests = []

@@ -14,7 +14,7 @@ change reads another row, and that the view is not published before the replay h
 """
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -116,13 +116,15 @@ class Scheduler:
         self._captures = captures
         self._segments = segments
 
-    def create_schedule(self, record: ViewRecord, step_size: int, is_netted: bool) -> Schedule:
+    def create_schedule(
+        self, record: ViewRecord, step_size: int, is_netted: bool, held_sources: Collection[str] = ()
+    ) -> Schedule:
         """Return the next commit. Its record equals `record` if there is nothing to do.
 
-        No shard may be in `find_gaps`, and every pending repair must be ready.
+        No shard may be in `find_gaps`, and every pending repair must be ready. `held_sources` do not advance.
         """
         if record.cursors:
-            return self._schedule_logs(record, step_size, is_netted)
+            return self._schedule_logs(record, step_size, is_netted, held_sources)
         # Every range gets all chunks of a replicated table, so these steps set the workers' peak memory.
         schedule = self._schedule_chunks(record, step_size // 2)
         return self._preview_logs(schedule) if is_netted and schedule.steps else schedule
@@ -300,7 +302,9 @@ class Scheduler:
             step.groups += [group] if group else []
         return Schedule([step], replace(record, previewed_sequences=previewed_sequences))
 
-    def _schedule_logs(self, record: ViewRecord, step_size: int, is_netted: bool) -> Schedule:
+    def _schedule_logs(
+        self, record: ViewRecord, step_size: int, is_netted: bool, held_sources: Collection[str]
+    ) -> Schedule:
         steps: list[StepInput] = []
         cursors = []
         # One range reads all of a shard's share, so that share is also bounded on its own.
@@ -312,6 +316,8 @@ class Scheduler:
         for cursor in record.cursors:
             if cursor.shard_id.key in record.repair_causes:
                 reads, advanced = self._read_repair(record, cursor, limits)
+            elif cursor.shard_id.source in held_sources:
+                reads, advanced = [], cursor
             else:
                 starts = self._find_starts(record, cursor.shard_id)
                 reads, advanced = self._read_log(

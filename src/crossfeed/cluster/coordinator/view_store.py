@@ -63,6 +63,7 @@ def claim_view_record(
                 definition.plan.columns,
                 layout.key_count,
                 layout.overlay_columns,
+                has_tags=layout.has_tags,
                 partial_mirrors={
                     name: PartialMirror(estimate.path, estimate.needs_lookups(estimate.path))
                     for name, estimate in definition.estimates.items()

@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.messages import MirrorActivity, ReplicaId, RunStep, StepDone
+from crossfeed.cluster.messages import MAX_REVERSIBLE_STEP_COUNT, MirrorActivity, ReplicaId, RunStep, StepDone
 from crossfeed.cluster.worker.lookups import Request, StepLookups
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.relation import Relation
@@ -16,14 +16,13 @@ from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.model.fan_outs import TAG_COLUMN
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
 from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.segments import read_changes
-
-_MAX_REVERSIBLE_STEP_COUNT = 2
 
 
 class Replica:
@@ -96,7 +95,7 @@ class Replica:
             self._reach_manifest(request.base)
         elif self._uncommitted_head != request.target:
             raise TransientError("the replica has missed an earlier step of this version")
-        elif request.step_index >= _MAX_REVERSIBLE_STEP_COUNT:
+        elif request.step_index >= MAX_REVERSIBLE_STEP_COUNT:
             # Free the rows that a large transaction has replaced. No manifest has the resulting state, so
             # if the version fails now, the replica is loaded again.
             self._dataflow.commit()
@@ -109,7 +108,12 @@ class Replica:
         writer = LayerWriter(self._store, name, self._range)
         for relation, delta in result.deltas.items():
             writer.add_tables(relation, PieceKind.DELETED, [delta.deleted])
-            writer.add_tables(relation, PieceKind.INSERTED, [delta.inserted])
+            inserted = delta.inserted
+            if request.step.fan_out and relation == self._plan.stages[-1].name:
+                is_temporary = inserted[TAG_COLUMN].to_numpy() < 0
+                writer.add_tables(relation, PieceKind.TEMPORARY, [inserted.filter(is_temporary)])
+                inserted = inserted.filter(~is_temporary)
+            writer.add_tables(relation, PieceKind.INSERTED, [inserted])
             for patches in delta.patches:
                 writer.add_tables(relation, PieceKind.PATCHES, [patches])
         mirrors = {
@@ -124,7 +128,9 @@ class Replica:
             for delta in [result.deltas.get(name) or Delta.from_tables([], [])]
         }
         pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in writer.finish()]
-        done = StepDone(tuple(pieces), result.next_row_id, mirrors)
+        done = StepDone(
+            tuple(pieces), result.next_row_id, mirrors, result.rejected_relation, result.watermark_limit
+        )
         self._uncommitted_head, self.has_run_last_version = request.target, True
         return done
 
@@ -157,7 +163,7 @@ class Replica:
 
     def _apply_layers(self, layers: Sequence[Layer]) -> None:
         self.has_run_last_version = False
-        self._dataflow.clear_key_caches()
+        self._dataflow.clear_caches()
         for relation, fold in self._fold_layers(layers):
             inserted = list(fold.read_inserted())
             relation.apply_delta(Delta.from_tables(list(fold.read_deleted()), inserted))

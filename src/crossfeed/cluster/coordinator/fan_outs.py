@@ -1,0 +1,79 @@
+"""When a build stages a fan-out, and which sources wait meanwhile.
+
+Workers reject a step that would rewrite too many rows. The version is then run again as the start of a
+fan-out, in which the mirrors advance but the published positions of the dimension's sources do not. One
+fan-out is staged at a time, and the log of another rejected dimension is not read until its turn.
+
+A netted version or a repair needs every log, so it cancels the fan-out and rewrites the rows in one step.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from crossfeed.cluster.coordinator.scheduling import Schedule, StepInput
+from crossfeed.cluster.messages import StepDone
+from crossfeed.engine.dimensions import DimensionGroup, find_dimension_groups
+from crossfeed.model.errors import CrossfeedError
+from crossfeed.model.fan_outs import FanOut
+from crossfeed.model.plan import Plan
+from crossfeed.storage.records import ViewRecord
+
+
+class StepRejectedError(CrossfeedError):
+    """The version must be scheduled again, because a worker has found a fan-out to stage."""
+
+
+class FanOutController:
+    def __init__(self, plan: Plan) -> None:
+        self._groups = find_dimension_groups(plan)
+        self._eligible_groups: list[DimensionGroup] = []
+        self._queue: list[DimensionGroup] = []
+
+    def plan_version(self, record: ViewRecord, is_enabled: bool) -> tuple[ViewRecord, set[str]]:
+        """Return the record from which the next version starts, and the sources that it must not read."""
+        is_enabled = is_enabled and record.version is not None and not record.repair_causes
+        self._eligible_groups = [item for item in self._groups if is_enabled and _is_eligible(item, record)]
+        self._queue = [group for group in self._queue if group in self._eligible_groups]
+        held_groups = self._queue
+        if fan_out := record.fan_out:
+            active = [group for group in self._eligible_groups if group.relations == fan_out.relations]
+            self._queue = [group for group in self._queue if group not in active]
+            held_groups = active + self._queue
+            record = record if active else replace(record, fan_out=fan_out.cancel())
+        elif self._queue:
+            group, *held_groups = self._queue
+            cursors = tuple(cursor for cursor in record.cursors if cursor.shard_id.source in group.sources)
+            record = replace(
+                record, fan_out=FanOut(record.next_row_id, group.relations), held_cursors=cursors
+            )
+        return record, {source for group in held_groups for source in group.sources}
+
+    def list_stageable_relations(self, record: ViewRecord) -> tuple[str, ...]:
+        held = record.fan_out.relations if record.fan_out else ()
+        return tuple(name for group in self._eligible_groups for name in group.relations if name not in held)
+
+    def add_results(self, record: ViewRecord, results: Sequence[StepDone], is_last_step: bool) -> ViewRecord:
+        """Return `record` after one step, or raise `StepRejectedError`."""
+        if names := {result.rejected_relation for result in results if result.rejected_relation}:
+            self._queue += [group for group in self._groups if names.intersection(group.relations)]
+            raise StepRejectedError(f"the changes to {', '.join(sorted(names))} have a large fan-out")
+        # Any step of the first version may have changes of the held sources.
+        if record.fan_out is None or (record.fan_out.is_starting and not is_last_step):
+            return record
+        fan_out = record.fan_out.advance_watermark(result.watermark_limit for result in results)
+        return replace(record, fan_out=fan_out, held_cursors=record.held_cursors if fan_out else ())
+
+
+def add_fan_out_steps(schedule: Schedule) -> Schedule:
+    """Give a fan-out a step even if no log has changes, and a cancelled one a step to reset its watermark."""
+    if not (fan_out := schedule.record.fan_out):
+        return schedule
+    resets = [StepInput()] if fan_out.is_cancelled and fan_out.watermark else []
+    return Schedule([*resets, *(schedule.steps or [StepInput()])], schedule.record)
+
+
+def _is_eligible(group: DimensionGroup, record: ViewRecord) -> bool:
+    """Lookups by key and pages would change a held relation, or would cover only one of its snapshots."""
+    states = filter(None, map(record.partial_mirrors.get, group.mirrors))
+    return not any(state.path == "lookup" or state.next_path for state in states)
