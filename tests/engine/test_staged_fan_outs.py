@@ -2,12 +2,15 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from crossfeed.engine.dimensions import find_dimension_groups
 from crossfeed.model.fan_outs import FanOut
+from crossfeed.planner.planner import plan_view
 from tests.engine.random_view import RandomView
+from tests.engine.rated_orders import SLICE_ROW_COUNT, VIEW_SQL, RatedOrders, describe_table
 
 STEP_COUNT = 16
 
@@ -52,3 +55,34 @@ def test_every_step_shows_one_snapshot_of_the_held_tables(seed):
         cluster.hidden_tag = fan_out.tag if fan_out else 0
         view.assert_exact(cluster)
         cluster.assert_one_value_per_reference()
+
+
+def test_only_a_large_change_that_no_overlay_covers_is_rejected():
+    view = RatedOrders()
+    view.apply_step(orders=[(key, min(key // 99, 2), 1) for key in range(200)], rates=[(0, 1, 1), (2, 1, 1)])
+    for rate, is_expected in (((0, 2, 1), True), ((1, 1, 1), True), ((0, 1, 2), False), ((2, 2, 1), False)):
+        assert any(result.rejected_relation for result in view.run_step(rates=[rate])) == is_expected
+        view.cluster.roll_back()
+
+
+def test_each_step_is_bounded_and_exchanges_no_joined_row():
+    view = RatedOrders()
+    view.apply_step(orders=[(key, 0, key) for key in range(300)])
+    view.cluster.exchanged_relations.clear()
+    _, fan_out = view.apply_step(FanOut(view.next_row_id, view.relations), rates=[(0, 5, 1)])
+    while fan_out:
+        deltas, fan_out = view.apply_step(fan_out)
+        assert max(map(len, deltas)) <= 3 * SLICE_ROW_COUNT
+        assert (
+            sorted(tuple(row.values()) for row in view.cluster.read_view().to_pylist())
+            == view.compute_expected_rows()
+        )
+    assert view.cluster.exchanged_relations == {"warehouse_rates", *view.relations}
+    assert all(
+        np.count_nonzero(item.relations[view.relations[0]].states) == 1 for item in view.cluster.dataflows
+    )
+
+
+def test_dimension_in_the_source_of_a_partitioned_table_is_not_staged():
+    plan = plan_view("view", {"view": VIEW_SQL.replace("warehouse.", "erp.")}, describe_table)
+    assert find_dimension_groups(plan) == []

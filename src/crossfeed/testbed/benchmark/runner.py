@@ -57,7 +57,7 @@ def measure_pipeline(
                 if section not in environment.source_settings
             )
         )
-        return _BenchmarkRun(settings, environment, report_progress).measure_phases(len(available_cpus))
+        return BenchmarkRun(settings, environment, report_progress).measure_phases(len(available_cpus))
 
 
 @contextmanager
@@ -75,7 +75,7 @@ def _run_in_threads(functions: Sequence[Callable[[threading.Event], None]]) -> I
         future.result()
 
 
-class _BenchmarkRun:
+class BenchmarkRun:
     def __init__(
         self,
         settings: BenchmarkSettings,
