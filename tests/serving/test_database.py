@@ -1,6 +1,7 @@
 """Versions, atomicity and compaction, as a SQL client sees them."""
 
 import itertools
+import math
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -240,6 +241,19 @@ def test_open_transaction_does_not_keep_new_rows_from_being_checkpointed(gateway
         assert connection.execute("SELECT count(*) FROM numbers").fetchone() == (len(keys),)
 
 
+def test_query_whose_shape_was_slow_merges_pending_changes_first(gateway):
+    database, keys = gateway.database, np.arange(2 * SMALL_TABLE_ROW_COUNT)
+    replace_view(database, build_status("numbers"), VALUE_COLUMNS, 2, [build_rows(keys, keys, keys)])
+    table = database.get_latest_views()["numbers"].table
+    table.merge_timer.is_due = lambda: False
+    apply_delta(database, build_status("numbers"), build_keys([7], [7]), [])
+    assert table.state.pending_count == 1
+    with gateway.connect() as connection:
+        for limit in itertools.takewhile(lambda _: table.state.pending_count, itertools.count(10)):
+            sql = f"SELECT count(*) FROM numbers WHERE value < {limit}"
+            assert connection.execute(sql).fetchone() == (limit - 1,)
+
+
 def test_unconfirmed_version_is_an_error_and_is_asked_once_per_transaction(gateway):
     outcomes = [TransientError("the coordinator is unreachable"), None]
 
@@ -347,9 +361,12 @@ def test_small_deltas_to_a_large_table_stay_exact_through_merges_and_folding(gat
 
     columns = [*VALUE_COLUMNS, Column("tier", "BIGINT")]
     replace_view(database, build_status("numbers"), columns, 2, [build_view_rows(keys[is_present])], ((1,),))
+    timer = database.get_latest_views()["numbers"].table.merge_timer
     sql, tables, pending_counts = "SELECT count(*), sum(value), sum(tier) FROM numbers", set(), []
     with gateway.connect() as connection, gateway.connect(autocommit=False) as transaction:
         while len(tables) < 2 or len(pending_counts) < 40:
+            # Only every fifth version makes a merge worth its cost.
+            timer.duration = math.inf if len(pending_counts) % 5 else 0.0
             old_totals = transaction.execute(sql).fetchone()
             changed = np.unique([generator.integers(0, limit, 200) for limit in (500, len(keys))])
             deleted = build_view_rows(changed[is_present[changed]]).select([0, 1])
@@ -358,13 +375,14 @@ def test_small_deltas_to_a_large_table_stay_exact_through_merges_and_folding(gat
             patches = [pa.table({"ref0": [1], "sequence": [1], "c1": tiers[1:2]})]
             inserted = [build_view_rows(changed[is_present[changed]])]
             apply_delta(database, build_status("numbers"), deleted, inserted, patches)
+            tables.add(table := database.get_latest_views()["numbers"].table)
+            pending_counts.append(table.state.pending_count)
             expected = (is_present.sum(), values[is_present].sum(), tiers[keys[is_present] % 3].sum())
             assert connection.execute(sql).fetchone() == tuple(map(int, expected))
             assert transaction.execute(f"{sql} WHERE true").fetchone() == old_totals
             transaction.commit()
-            tables.add(table := database.get_latest_views()["numbers"].table)
-            pending_counts.append(table.state.pending_count)
     assert any(pending_counts)
+    timer.duration = 0.0
     wait_until(lambda: not database.get_latest_views()["numbers"].table.state.pending_count)
 
 

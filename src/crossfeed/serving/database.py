@@ -32,7 +32,7 @@ from crossfeed.serving.cache_errors import exit_if_unusable, translate_write_err
 from crossfeed.serving.compaction import Compaction, needs_compaction
 from crossfeed.serving.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
 from crossfeed.serving.lexer import fold_case
-from crossfeed.serving.maintenance_timer import MaintenanceTimer
+from crossfeed.serving.maintenance_timer import FOLD_POLICY, MERGE_POLICY, MaintenanceTimer, QueryHistory
 from crossfeed.serving.tables import (
     SMALL_TABLE_ROW_COUNT,
     VIEW_SCHEMA,
@@ -45,10 +45,6 @@ from crossfeed.serving.tables import (
 
 _CHECKPOINT_BYTES = 128 * 2**20
 _BYTES_PER_DELETE = 64
-# The least and the greatest share of the time for merging a view's pending changes, and for folding in its
-# overlays, which copies the table.
-_MERGE_TIME_SHARES = (0.03, 1.0)
-_FOLD_TIME_SHARES = (0.01, 0.25)
 
 _logger = logging.getLogger(__name__)
 
@@ -98,8 +94,9 @@ class QueryDatabase:
         self.system_catalog = read_system_catalog(self._instance)
         self.query_limits = get_query_limits(self._instance, config)
         self.query_queue = queue = AdmissionQueue(self.query_limits.slot_count)
+        self.query_history = QueryHistory()
         self._fold_timers: dict[str, MaintenanceTimer] = defaultdict(
-            lambda: MaintenanceTimer(queue, *_FOLD_TIME_SHARES)
+            lambda: MaintenanceTimer(queue, FOLD_POLICY)
         )
         self._writer = Writer(self.open_cursor(), self.open_cursor())
         self._write_lock = threading.Lock()
@@ -128,9 +125,7 @@ class QueryDatabase:
         self, layout: TableLayout, batches: Iterable[pa.Table], hidden_tag: int = 0
     ) -> StoredTable:
         """Return a new table that readers cannot see yet. Other views are updated meanwhile."""
-        table = StoredTable(
-            next(self._table_ids), layout, MaintenanceTimer(self.query_queue, *_MERGE_TIME_SHARES)
-        )
+        table = StoredTable(next(self._table_ids), layout, MaintenanceTimer(self.query_queue, MERGE_POLICY))
         table.state = replace(table.state, hidden_tag=hidden_tag)
         with self.open_cursor() as cursor:
             try:
@@ -179,6 +174,14 @@ class QueryDatabase:
             self._update_view(status.name, table, status, deltas, changed_keys if compaction else None)
             if compaction and changed_keys:
                 compaction.record_keys(pa.concat_tables(changed_keys))
+
+    def prepare_for_query(self, sql: str, view_names: Iterable[str]) -> None:
+        """Merge pending changes, if that should cost the query `sql` less than reading them. Thread-safe."""
+        budget = self.query_history.predict_duration(sql) * MERGE_POLICY.query_share
+        for name in view_names:
+            if (table := self._get_table(name)) and budget > table.merge_timer.duration:
+                with suppress(TransientError):
+                    self._merge_pending(name, table, lock_timeout=budget)
 
     def remove_view(self, name: str) -> None:
         """Remove the view `name`, if it exists. Open transactions keep it."""
@@ -347,14 +350,16 @@ class QueryDatabase:
         if needs_compaction(state) or (has_overlay and is_fold_due):
             with fold_timer.measure_work():
                 self._compact_view(name, table)
-        elif state.pending_count:
-            with self._write_lock:
-                if (
-                    self._get_table(name) is table
-                    and table.state.pending_count
-                    and table.merge_timer.is_due()
-                ):
+        elif table.merge_timer.is_due():
+            self._merge_pending(name, table, lock_timeout=0)
+
+    def _merge_pending(self, name: str, table: StoredTable, lock_timeout: float) -> None:
+        if table.state.pending_count and self._write_lock.acquire(timeout=lock_timeout):
+            try:
+                if self._get_table(name) is table and table.state.pending_count:
                     self._update_view(name, table, None, [TableDelta(table.key_schema.empty_table())])
+            finally:
+                self._write_lock.release()
 
     @translate_write_errors()
     def _write_checkpoint(self) -> None:

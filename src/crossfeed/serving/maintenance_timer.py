@@ -1,36 +1,53 @@
 """Decides when to do work that makes later queries faster."""
 
+import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
 from crossfeed.serving.admission import AdmissionQueue
 
-# Pending changes and overlays make a scan about twice as slow, so the work would save half of its time.
-_SAVED_QUERY_TIME_SHARE = 0.5
+_CONSTANT_PATTERN = re.compile(r"'[^']*'|\b\d+\b")
+_MAX_SHAPE_COUNT = 10_000
+
+
+class MaintenancePolicy(NamedTuple):
+    """Shares of the time for one kind of work.
+
+    Attributes:
+        idle_share: Of the elapsed time, whether or not there are queries.
+        query_share: In addition, of the time that queries took, which the work would have cut.
+        max_share: The limit on both together, as a share of the elapsed time.
+    """
+
+    idle_share: float
+    query_share: float
+    max_share: float
+
+
+# Tombstones make a scan three times as slow, and an overlay about twice. Folding one in copies the table.
+MERGE_POLICY = MaintenancePolicy(0.03, 2.0, 1.0)
+FOLD_POLICY = MaintenancePolicy(0.01, 0.5, 0.25)
 
 
 class MaintenanceTimer:
-    """The work is due once the queries of `queue` have lost as much time without it as it last took.
+    """The work is due once `policy` grants it the `duration` that it last took."""
 
-    With no queries it takes `min_share` of the time, and it never takes more than `max_share`.
-    """
-
-    def __init__(self, queue: AdmissionQueue, min_share: float, max_share: float) -> None:
+    def __init__(self, queue: AdmissionQueue, policy: MaintenancePolicy) -> None:
+        self.duration = 0.0
         self._queue = queue
-        self._min_share = min_share
-        self._max_share = max_share
-        self._duration = 0.0
+        self._policy = policy
         self._started_at = time.monotonic()
         self._scan_seconds_at_start = 0.0
 
     def is_allowed(self) -> bool:
-        return (time.monotonic() - self._started_at) * self._max_share >= self._duration
+        return (time.monotonic() - self._started_at) * self._policy.max_share >= self.duration
 
     def is_due(self) -> bool:
-        lost_seconds = (self._queue.scan_seconds - self._scan_seconds_at_start) * _SAVED_QUERY_TIME_SHARE
-        idle_budget = (time.monotonic() - self._started_at) * self._min_share
-        return self.is_allowed() and lost_seconds + idle_budget >= self._duration
+        query_budget = (self._queue.scan_seconds - self._scan_seconds_at_start) * self._policy.query_share
+        idle_budget = (time.monotonic() - self._started_at) * self._policy.idle_share
+        return self.is_allowed() and query_budget + idle_budget >= self.duration
 
     @contextmanager
     def measure_work(self) -> Iterator[None]:
@@ -38,4 +55,26 @@ class MaintenanceTimer:
         try:
             yield
         finally:
-            self._duration = time.monotonic() - self._started_at
+            self.duration = time.monotonic() - self._started_at
+
+
+class QueryHistory:
+    """How long queries took, by their text without its constants. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._durations: dict[int, float] = {}
+
+    def predict_duration(self, sql: str) -> float:
+        return self._durations.get(_hash_shape(sql), 0.0)
+
+    @contextmanager
+    def measure_query(self, sql: str) -> Iterator[None]:
+        started_at = time.monotonic()
+        yield
+        if len(self._durations) >= _MAX_SHAPE_COUNT:
+            self._durations.clear()
+        self._durations[_hash_shape(sql)] = time.monotonic() - started_at
+
+
+def _hash_shape(sql: str) -> int:
+    return hash(_CONSTANT_PATTERN.sub("", sql))

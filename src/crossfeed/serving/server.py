@@ -29,6 +29,7 @@ from crossfeed.serving.watchdog import watch_queries
 _STARTUP_TIMEOUT_SECONDS = 10.0
 # Connections beyond max_connections that may be in start-up, so that cancel requests still get through.
 _SPARE_CONNECTION_COUNT = 100
+_DISCONNECTION_POLL_INTERVAL = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -95,6 +96,7 @@ class _Server:
         self._max_session_count = context.config.max_connections
         self._session_slots = threading.Semaphore(self._max_session_count)
         self._connections: dict[bytes, _Connection] = {}
+        self._next_poll_at = 0.0
         self._process_ids = itertools.count(1)
 
     async def accept_clients(self, listener: socket.socket) -> None:
@@ -116,7 +118,9 @@ class _Server:
     def poll_connections(self) -> list[Cancellation]:
         """Cancel each running statement whose client has gone, and return every session's cancellation."""
         connections = list(self._connections.values())
-        for connection in connections:
+        if is_due := time.monotonic() >= self._next_poll_at:
+            self._next_poll_at = time.monotonic() + _DISCONNECTION_POLL_INTERVAL
+        for connection in connections if is_due else ():
             if connection.cancellation.running_seconds and _has_disconnected(connection.client):
                 error = FatalSqlError(SqlState.QUERY_CANCELED, "the client closed the connection")
                 connection.cancellation.cancel_statement(error)

@@ -143,12 +143,13 @@ class StoredTable:
         return replace(self.state, row_count=self.state.row_count + rows.num_rows)
 
     def can_defer(self, delta: TableDelta) -> bool:
-        """Return whether `delta` is small enough to be left pending, and no merge is due."""
+        """Return whether `delta` may be left pending. An empty one asks for a merge."""
         state = self.state
         return (
             state.row_count >= SMALL_TABLE_ROW_COUNT
             and (state.pending_count + delta.change_count) * _ROWS_PER_PENDING_CHANGE <= state.row_count
             and bool(delta.deleted_keys.num_rows or state.pending_count)
+            and bool(delta.change_count or delta.patches)
             and not self.merge_timer.is_due()
             and not delta.ends_fan_out
         )

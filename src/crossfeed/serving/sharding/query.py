@@ -1,6 +1,7 @@
 """One query of a gateway that holds no rows."""
 
 import time
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -20,7 +21,8 @@ from crossfeed.serving.sharding.spool import ByteBudget, Spool
 class ShardedQuery:
     """Gathers fragments into tables of `cursor`, which can be read until `close`.
 
-    It holds no admission slot of the gateway while the query nodes work.
+    Splitting is mostly Python, so it holds an admission slot: otherwise new queries would take the
+    interpreter from those that are about to finish. The slot is released while the query nodes work.
 
     Attributes:
         views: The states in the transaction's snapshot.
@@ -36,6 +38,7 @@ class ShardedQuery:
     is_dry_run: bool
     explanations: list[str] = field(default_factory=list)
     _spools: list[Spool] = field(default_factory=list)
+    _slot: ExitStack = field(default_factory=ExitStack)
 
     def __post_init__(self) -> None:
         self._budget = ByteBudget(self.context.config.max_gathered_bytes)
@@ -47,9 +50,12 @@ class ShardedQuery:
         }
         functions = self.context.database.system_catalog.functions
         try:
+            self._acquire_slot(is_continuation=False)
             return QuerySplitter(references.tree_text, view_columns, functions, self).split_query()
         except RecursionError:
             raise build_split_error() from None
+        finally:
+            self._slot.close()
 
     def gather_fragment(self, fragment: Fragment) -> str:
         table_name, summary = f"gathered_rows_{len(self.explanations)}", ""
@@ -71,12 +77,15 @@ class ShardedQuery:
             return None
 
     def fetch_rows(self, sql: str) -> list[tuple[Any, ...]]:
-        with self.context.database.query_queue.hold_slot(self.cancellation):
-            return self.cursor.execute(sql).fetchall()
+        return self.cursor.execute(sql).fetchall()
 
     def close(self) -> None:
         for spool in self._spools:
             spool.close()
+
+    def _acquire_slot(self, is_continuation: bool) -> None:
+        queue = self.context.database.query_queue
+        self._slot.enter_context(queue.hold_slot(self.cancellation, is_continuation))
 
     def _gather_rows(self, fragment: Fragment) -> Spool:
         query_nodes, snapshot_id = self.context.query_nodes, self.views[fragment.view_name].status.snapshot_id
@@ -84,5 +93,7 @@ class ShardedQuery:
         spool = Spool(self.context.database.cache_directory, self._budget)
         self._spools.append(spool)
         request = RunFragment(fragment.view_name, snapshot_id, fragment.sql, self.time_zone)
+        self._slot.close()
         self.cancellation.wait_for_coroutine(query_nodes.gather_rows(request, spool), self.context.loop)
+        self._acquire_slot(is_continuation=True)
         return spool

@@ -4,6 +4,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -59,11 +60,14 @@ class Spool:
             self._file.close()
 
     def __arrow_c_schema__(self) -> object:
-        return self._read_chunk(self.locations[0]).schema.__arrow_c_schema__()
+        return self._schema.__arrow_c_schema__()
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        schema = self._read_chunk(self.locations[0]).schema
-        return pa.RecordBatchReader.from_batches(schema, self._read_batches()).__arrow_c_stream__()
+        return pa.RecordBatchReader.from_batches(self._schema, self._read_batches()).__arrow_c_stream__()
+
+    @cached_property
+    def _schema(self) -> pa.Schema:
+        return self._read_chunk(self.locations[0]).schema
 
     def _read_batches(self) -> Iterator[pa.RecordBatch]:
         for location in self.locations:
