@@ -5,9 +5,9 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.cluster.messages import CompactorHello, Done, StepDone
-from crossfeed.cluster.network import SECRET_VARIABLE, Network
+from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message
-from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, DataError, TransientError
 from crossfeed.testbed.proxy import Proxy

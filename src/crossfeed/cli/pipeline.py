@@ -1,19 +1,20 @@
 """The commands that run a pipeline."""
 
 import asyncio
+import functools
 import logging
 import os
 import signal
 import socket
 import threading
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from enum import StrEnum
 from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
 from crossfeed.cli.options import DEFAULT_GATEWAY_ADDRESS, ConfigPath, WorkerCount
-from crossfeed.model.addresses import parse_address, raise_connection_limit
+from crossfeed.model.addresses import Address, parse_address, raise_connection_limit
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
 from crossfeed.monitoring.logs import configure_logging
 
@@ -48,18 +49,37 @@ def run_pipeline(
     """Run every role on this machine, and resume from storage. SIGHUP reloads the sources and views."""
     # Until the nodes run, the file has only just been read.
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
-    from crossfeed.cluster.catalog import check_config, store_catalog
-    from crossfeed.cluster.network import describe_bind_error
     from crossfeed.cluster.reload import reload_config
     from crossfeed.cluster.supervisor import list_node_arguments, supervise
     from crossfeed.config.loader import load_config
+
+    config, address = load_config(config_path), parse_address(listen)
+    configure_logging("supervisor", config.monitoring.log_format)
+
+    def load_next_config(running: "Config") -> "Config":
+        from crossfeed.cluster.catalog import check_config
+        from crossfeed.storage.pipeline_storage import open_storage
+
+        edited = reload_config(config_path, running)
+        check_config(edited, open_storage(running))
+        return edited
+
+    def list_nodes(running: "Config") -> list[list[str]]:
+        return list_node_arguments(config_path, running, workers, address, query_nodes)
+
+    prepare_storage = functools.partial(_prepare_storage, config, address)
+    raise typer.Exit(supervise(config, list_nodes, prepare_storage, load_next_config))
+
+
+def _prepare_storage(config: "Config", address: Address) -> None:
+    """Check that this is the only `run` and that its ports are free, then plan and store the views."""
+    from crossfeed.cluster.catalog import store_catalog
+    from crossfeed.cluster.network import describe_bind_error
     from crossfeed.monitoring.server import bind_server
     from crossfeed.serving.server import check_listen_address
     from crossfeed.storage.file_lock import acquire_file_lock
     from crossfeed.storage.pipeline_storage import open_storage
 
-    config, address = load_config(config_path), parse_address(listen)
-    configure_logging("supervisor", config.monitoring.log_format)
     check_listen_address(config.gateway, address.host)
     acquire_file_lock(config.local_directory / "run.lock", "another `crossfeed run`")
     try:
@@ -67,19 +87,8 @@ def run_pipeline(
     except OSError as error:
         raise describe_bind_error(address, error) from None
     bind_server(config.monitoring).server_close()
-    storage = open_storage(config)
-    store_catalog(config, storage)
-
-    def load_next_config(running: "Config") -> "Config":
-        edited = reload_config(config_path, running)
-        check_config(edited, storage)
-        return edited
-
-    def list_nodes(running: "Config") -> list[list[str]]:
-        return list_node_arguments(config_path, running, workers, address, query_nodes)
-
+    store_catalog(config, open_storage(config))
     _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
-    raise typer.Exit(supervise(config, list_nodes, load_next_config))
 
 
 def run_node(
@@ -123,51 +132,52 @@ def run_node(
     raise_connection_limit()
     threading.excepthook = _exit_on_thread_error
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
+    shard_count = shard_count or config.gateway.shard_count
+    run_role = _load_role(role, watcher, source, shard, workers, shard_count)
+    watcher.wait_for_start()
     storage = asyncio.run(retry_transient_errors(lambda: asyncio.to_thread(open_storage, config)))
     node = Node(config, storage, Network(config.cluster, storage.pipeline_id), address, advertise)
-    shard_count = shard_count or config.gateway.shard_count
-    asyncio.run(_exit_on_error(_start_role(role, node, watcher, source, shard, workers, shard_count)))
+    asyncio.run(_exit_on_error(run_role(node)))
 
 
-def _start_role(
-    role: Role,
-    node: "Node",
-    watcher: "ConfigWatcher",
-    source: str,
-    shard: int,
-    range_count: int,
-    shard_count: int,
-) -> Awaitable[None]:
+def _load_role(
+    role: Role, watcher: "ConfigWatcher", source: str, shard: int, range_count: int, shard_count: int
+) -> Callable[["Node"], Awaitable[None]]:
+    """Load the role's code, without using the storage or the network, and return its main function."""
     match role:
         case Role.CAPTURE:
             from crossfeed.cluster.capture.role import run_capture
+            from crossfeed.sources.registry import import_connector
             from crossfeed.storage.records import ShardId
 
-            return run_capture(node, watcher, ShardId(source, shard))
+            if source in watcher.config.sources:
+                import_connector(watcher.config.sources[source])
+            return lambda node: run_capture(node, watcher, ShardId(source, shard))
         case Role.WORKER:
-            from crossfeed.cluster.worker.role import run_worker
+            from crossfeed.cluster.worker.role import prepare_worker, run_worker
 
-            return run_worker(node)
+            prepare_worker()
+            return run_worker
         case Role.COORDINATOR:
             from crossfeed.monitoring.role import run_monitored_coordinator
 
-            return run_monitored_coordinator(node, watcher, range_count)
+            return lambda node: run_monitored_coordinator(node, watcher, range_count)
         case Role.COMPACTOR:
             from crossfeed.cluster.compactor import run_compactor
 
-            return run_compactor(node)
+            return run_compactor
         case Role.EXPORTER:
             from crossfeed.export.role import run_exporter
 
-            return run_exporter(node, watcher)
+            return lambda node: run_exporter(node, watcher)
         case Role.GATEWAY:
             from crossfeed.serving.role import run_gateway
 
-            return run_gateway(node, shard_count > 0)
+            return lambda node: run_gateway(node, shard_count > 0)
         case Role.QUERY:
             from crossfeed.serving.role import run_query_node
 
-            return run_query_node(node, shard_count)
+            return lambda node: run_query_node(node, shard_count)
 
 
 def _exit_on_thread_error(failure: threading.ExceptHookArgs) -> NoReturn:

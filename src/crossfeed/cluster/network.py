@@ -9,11 +9,9 @@ import socket
 import ssl
 
 from crossfeed.cluster.connection import SILENCE_TIMEOUT, Connection, Handler
-from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, TransientError
-
-SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
 
 _NONCE_SIZE = 32
 _STREAM_BUFFER_SIZE = 8 << 20

@@ -15,12 +15,15 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from crossfeed.config.loader import load_config
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, TransientError
 
 SUPERVISED_VARIABLE = "CROSSFEED_SUPERVISED"
+START_MESSAGE = "start"
+"""Follows a child's first configuration, once the supervisor has accepted that."""
 
 _RELOADABLE_SECTIONS = ("sources", "views")
 _logger = logging.getLogger(__name__)
@@ -50,16 +53,22 @@ class ConfigWatcher:
         self.check_config: Callable[[Config], None] = lambda config: None
         self._path = path
         self._is_supervised = bool(os.environ.get(SUPERVISED_VARIABLE))
+        self._may_start = threading.Event()
         if self._is_supervised:
             signal.signal(signal.SIGHUP, signal.SIG_IGN)
             self._input = os.fdopen(sys.stdin.fileno(), "rb", closefd=False)
-            self.config = self._receive_config()
+            self.config = self._receive_message()
             threading.Thread(target=self._follow_supervisor, daemon=True).start()
         else:
             self._signals: queue.SimpleQueue[int] = queue.SimpleQueue()
             signal.signal(signal.SIGHUP, lambda number, frame: self._signals.put(number))
             self.config = load_config(path)
             threading.Thread(target=self._follow_signals, daemon=True).start()
+
+    def wait_for_start(self) -> None:
+        """Wait until the supervisor, if there is one, has prepared the storage."""
+        if self._is_supervised:
+            self._may_start.wait()
 
     def read_file_again(self) -> None:
         """Adopt the file's current contents if they are valid, unless a supervisor decides that."""
@@ -75,15 +84,18 @@ class ConfigWatcher:
             self.config = config
             _logger.info("the configuration has been reloaded")
 
-    def _receive_config(self) -> Config:
+    def _receive_message(self) -> Any:
         try:
             return pickle.load(self._input)
         except (EOFError, pickle.UnpicklingError):
             os._exit(0)
 
     def _follow_supervisor(self) -> None:
+        message = self._receive_message()
+        assert message == START_MESSAGE
+        self._may_start.set()
         while True:
-            self.config = self._receive_config()
+            self.config = self._receive_message()
 
     def _follow_signals(self) -> None:
         while self._signals.get():

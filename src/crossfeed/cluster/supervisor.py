@@ -14,9 +14,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import IO
 
-from crossfeed.cluster.network import SECRET_VARIABLE
-from crossfeed.cluster.reload import SUPERVISED_VARIABLE
-from crossfeed.config.pipeline import Config
+from crossfeed.cluster.reload import START_MESSAGE, SUPERVISED_VARIABLE
+from crossfeed.config.pipeline import SECRET_VARIABLE, Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, CrossfeedError
 
@@ -62,23 +61,27 @@ class _Child:
     def start(self, config: Config) -> None:
         self.started_at = time.monotonic()
         self.process = subprocess.Popen(self._command, stdin=subprocess.PIPE, env=self._environment)
-        self.send_config(config)
+        self.send_message(config)
 
-    def send_config(self, config: Config) -> None:
-        def write_config(pipe: IO[bytes]) -> None:
-            pickle.dump(config, pipe)
+    def send_message(self, message: Config | str) -> None:
+        def write_message(pipe: IO[bytes]) -> None:
+            pickle.dump(message, pipe)
             pipe.flush()
 
         assert self.process.stdin is not None
-        self._writer.submit(write_config, self.process.stdin)
+        self._writer.submit(write_message, self.process.stdin)
 
 
 def supervise(
     config: Config,
     list_nodes: Callable[[Config], list[list[str]]],
+    prepare_storage: Callable[[], None],
     load_next_config: Callable[[Config], Config],
 ) -> int:
     """Run the nodes until SIGINT, SIGTERM or a node's configuration error. Return the exit code.
+
+    While `prepare_storage` runs, nodes load their code on the other cores. They do nothing else until it
+    has returned.
 
     On SIGHUP the nodes get `load_next_config(config)`, unless that raises. The capture of a shard that it
     lacks exits by itself, once it has released the log, and so does an exporter that is no longer needed.
@@ -87,17 +90,22 @@ def supervise(
     """
     environment = {SECRET_VARIABLE: secrets.token_hex(32), **os.environ, SUPERVISED_VARIABLE: "1"}
     signals: set[int] = set()
-    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, lambda number, frame: signals.add(number))
     children: dict[tuple[tuple[str, ...], int], _Child] = {}
     reload: Future[Config] | None = None
     try:
+        for key in _number_nodes(list_nodes(config))[: len(os.sched_getaffinity(0)) - 1]:
+            children[key] = _Child(key[0], environment, config)
+        prepare_storage()
+        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            signal.signal(signal_number, lambda number, frame: signals.add(number))
+        for child in children.values():
+            child.send_message(START_MESSAGE)
         while True:
-            counts = Counter(map(tuple, list_nodes(config)))
-            nodes = [(arguments, index) for arguments, count in counts.items() for index in range(count)]
+            nodes = _number_nodes(list_nodes(config))
             for key in nodes:
                 if key not in children:
                     children[key] = _Child(key[0], environment, config)
+                    children[key].send_message(START_MESSAGE)
             exited = {key: child for key, child in children.items() if child.process.poll() is not None}
             time.sleep(0.1)
             if signals - {signal.SIGHUP}:
@@ -113,6 +121,7 @@ def supervise(
                     )
                     child.process.communicate()
                     child.start(config)
+                    child.send_message(START_MESSAGE)
             if reload is None and signal.SIGHUP in signals:
                 signals.remove(signal.SIGHUP)
                 reload = ThreadPoolExecutor(1).submit(load_next_config, config)
@@ -125,12 +134,18 @@ def supervise(
             child.process.communicate()
 
 
+def _number_nodes(nodes: list[list[str]]) -> list[tuple[tuple[str, ...], int]]:
+    """Tell apart the nodes that have the same arguments."""
+    counts = Counter(map(tuple, nodes))
+    return [(arguments, index) for arguments, count in counts.items() for index in range(count)]
+
+
 def _finish_reload(reload: Future[Config], children: Iterable[_Child]) -> Config | None:
     if error := reload.exception():
         trace = None if isinstance(error, CrossfeedError) else error
         _logger.error("the configuration was not reloaded: %s", error, exc_info=trace)
         return None
     for child in children:
-        child.send_config(reload.result())
+        child.send_message(reload.result())
     _logger.info("the configuration has been reloaded")
     return reload.result()

@@ -12,6 +12,8 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.sources import SourceConfig
 
+SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
+
 SourceName = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][A-Za-z0-9_-]{0,62}$")]
 
 

@@ -138,7 +138,11 @@ class _Worker:
         return output
 
 
-async def run_worker(node: Node) -> None:
+def prepare_worker() -> None:
+    """Set up the process. Call it before `run_worker`."""
     start_releasing_free_memory()
     compile_kernels()
+
+
+async def run_worker(node: Node) -> None:
     await _Worker(node).run()
