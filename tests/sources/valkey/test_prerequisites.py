@@ -19,7 +19,7 @@ from tests.sources.valkey.support import (
 )
 
 DOCUMENTED_GRANTS = (
-    "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hmget +hlen +mget +eval_ro "
+    "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hget +hmget +hlen +mget +eval_ro "
     "+command|info"
 )
 
@@ -123,7 +123,7 @@ def test_documented_grants_suffice(server, client):
 
 
 @pytest.mark.parametrize(
-    "rule", ["-psync", "-replconf", "-hmget", "-scan", "-eval_ro", "-command", "resetkeys"]
+    "rule", ["-psync", "-replconf", "-hget", "-hmget", "-scan", "-eval_ro", "-command", "resetkeys"]
 )
 def test_missing_grant_is_rejected_with_the_fix(server, client, rule):
     run_commands(client, f"ACL SETUSER reader on >secret {DOCUMENTED_GRANTS} ~* {rule}")

@@ -42,6 +42,13 @@ def test_values_that_resemble_separators_or_each_other(server, client, values):
         assert dict(replica.rows) == fetch_expected_rows(client)
 
 
+def test_single_field_that_equals_the_packed_form_of_a_missing_one(server, client):
+    tables = {"items": {"key_pattern": "t:{id}", "columns": {"id": "BIGINT", "data": "BLOB"}}}
+    write_keys(client, [("HSET", "t:1", "data", b"\x91\xc2"), ("HSET", "t:2", "other", "a")])
+    with start_replica(server.url, tables) as replica:
+        assert [replica.rows["items"][key,]["data"] for key in (1, 2)] == [b"\x91\xc2", None]
+
+
 def test_keys_that_contain_every_separator(server, client):
     tables = {"items": {"key_pattern": "t:{id}", "columns": {"id": "BLOB", "name": "VARCHAR"}}}
     write_keys(client, [("HSET", b"t:" + ALL_BYTES, "name", ""), ("HSET", "t:", "other", "a")])
@@ -58,6 +65,18 @@ def test_large_values_end_the_script_and_are_read_by_plain_commands(server, clie
     assert (len(page.values), len(page.unread_keys)) == (3, 17)
     with start_replica(server.url) as replica:
         assert dict(replica.rows) == fetch_expected_rows(client)
+
+
+def test_page_is_never_older_than_an_earlier_read(server, client):
+    write_keys(client, [("SET", f"note:{key}", "old") for key in range(3000)])
+    context = build_source(server.url).context
+    layout = TableLayout(context, "notes")
+    with contextlib.closing(Client(context)) as reader:
+        first_page, _ = reader.read_scan_page(layout, b"0")
+        write_keys(client, [("SET", f"note:{key}", "new") for key in range(3000)])
+        read = reader.read_keys({layout: [b"note:1"]}, checks_existence=False)
+        second_page, _ = reader.read_scan_page(layout, first_page.next_cursor)
+    assert {*read.values[layout].values(), *second_page.values.values()} == {b"new"}
 
 
 def test_page_has_each_repeated_value_once_and_no_key_prefix(server, client):

@@ -40,6 +40,7 @@ class Client:
     def __init__(self, context: ShardContext) -> None:
         self.connection = Connection(context)
         self._lock = threading.Lock()
+        self._prefetched_requests: Sequence[Request] = ()
         # Both are optional. NO-TOUCH keeps scans out of the server's LRU and LFU statistics.
         self.connection.execute_pipeline([("CLIENT", "SETNAME", "crossfeed"), ("CLIENT", "NO-TOUCH", "ON")])
 
@@ -47,15 +48,16 @@ class Client:
         self.connection.close()
 
     def execute(self, *request: bytes | str | int) -> Any:
-        with self._lock:
-            return self.connection.execute(*request)
+        return self.execute_pipeline([request])[0]
 
     def execute_pipeline(self, requests: Sequence[Request]) -> list[Any]:
-        """Return the replies to `requests`. Raises for the first error reply."""
+        """Return the replies to `requests`. Raises for the first error reply other than WRONGTYPE."""
         with self._lock:
-            replies = self.connection.execute_pipeline(requests)
-        for request, error in _list_errors(requests, replies):
-            raise self.connection.translate_error_reply(request[0], error)
+            is_prefetched = requests == self._prefetched_requests
+            replies = self._finish_prefetch()
+            if not is_prefetched:
+                replies = self.connection.execute_pipeline(requests)
+        self._check_replies(requests, replies)
         return replies
 
     def fetch_info(self, section: str) -> dict[str, str]:
@@ -68,8 +70,19 @@ class Client:
         return bool(description and (description[first_key_index] or description[key_specifications]))
 
     def read_scan_page(self, layout: TableLayout, cursor: bytes) -> tuple[ScanPage, KeyRead]:
-        """Read the page at the SCAN `cursor` atomically."""
+        """Read the page at the SCAN `cursor` atomically.
+
+        The server reads the next page while the caller handles this one. So a page's offset may precede the
+        call, but never the offset of an earlier result: any other query discards the prefetched page.
+        """
         (reply,), info, later_info = self._run_transaction([build_scan_request(layout, cursor)])
+        next_cursor, *_, unread_keys = reply
+        if next_cursor != b"0" and not unread_keys:
+            requests = _build_transaction([build_scan_request(layout, next_cursor)])
+            with self._lock:
+                self._finish_prefetch()
+                self.connection.start_pipeline(requests)
+                self._prefetched_requests = requests
         page = decode_scan_reply(layout, reply)
         return page, KeyRead({layout: page.values}, info, later_info)
 
@@ -107,13 +120,22 @@ class Client:
 
     def _run_transaction(self, requests: Sequence[Request]) -> tuple[list, dict[str, str], dict[str, str]]:
         """Return the replies to `requests`, and `INFO replication` inside and after their transaction."""
-        *_, results, later_info = self.execute_pipeline(
-            [("MULTI",), *requests, _REPLICATION_INFO_REQUEST, ("EXEC",), _REPLICATION_INFO_REQUEST]
-        )
-        for request, error in _list_errors([*requests, _REPLICATION_INFO_REQUEST], results):
+        *_, results, later_info = self.execute_pipeline(_build_transaction(requests))
+        self._check_replies([*requests, _REPLICATION_INFO_REQUEST], results)
+        return results[:-1], _parse_info(results[-1]), _parse_info(later_info)
+
+    def _check_replies(self, requests: Sequence[Request], replies: Sequence[Any]) -> None:
+        for request, error in _list_errors(requests, replies):
             if not error.startswith("WRONGTYPE"):
                 raise self.connection.translate_error_reply(request[0], error)
-        return results[:-1], _parse_info(results[-1]), _parse_info(later_info)
+
+    def _finish_prefetch(self) -> list[Any]:
+        requests, self._prefetched_requests = self._prefetched_requests, ()
+        return self.connection.finish_pipeline(requests)
+
+
+def _build_transaction(requests: Sequence[Request]) -> list[Request]:
+    return [("MULTI",), *requests, _REPLICATION_INFO_REQUEST, ("EXEC",), _REPLICATION_INFO_REQUEST]
 
 
 def _list_errors(requests: Sequence[Request], replies: Sequence[Any]) -> list[tuple[Request, str]]:

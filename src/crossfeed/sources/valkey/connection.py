@@ -18,7 +18,7 @@ from crossfeed.sources.base import ShardContext
 
 _TIMEOUT_SECONDS = 10.0
 _ACL_COMMANDS = (
-    "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hmget +hlen +mget +eval_ro "
+    "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hget +hmget +hlen +mget +eval_ro "
     "+command|info"
 )
 
@@ -117,10 +117,21 @@ class Connection:
 
     def execute_pipeline(self, requests: Sequence[Request]) -> list[Any]:
         """Return the replies to `requests`, error replies included, in one round trip."""
+        self.start_pipeline(requests)
+        return self.finish_pipeline(requests)
+
+    def start_pipeline(self, requests: Sequence[Request]) -> None:
+        """Send `requests` as one query. The next call must be `finish_pipeline`."""
         self._context.charge_request()
-        replies: list[Any] = []
         try:
             self.send(requests)
+        except CrossfeedError:
+            self.close()
+            raise
+
+    def finish_pipeline(self, requests: Sequence[Request]) -> list[Any]:
+        replies: list[Any] = []
+        try:
             while len(replies) < len(requests):
                 if not (data := self.poll(_TIMEOUT_SECONDS)):
                     raise TransientError(f"{self.label} has not replied for {_TIMEOUT_SECONDS:g} seconds.")

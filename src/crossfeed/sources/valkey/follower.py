@@ -158,15 +158,15 @@ class Follower:
     ) -> None:
         layout_keys = {table.layout: table_keys for table, table_keys in keys.items() if table_keys}
         read = self._client.read_keys(layout_keys, checks_existence=is_reread)
-        self._queue_read(read, is_reread, finished_scan)
-
-    def _queue_read(self, read: KeyRead, is_reread: bool = False, finished_scan: Scan | None = None) -> None:
-        offset, later_offset = self._get_offset(read.info), self._get_offset(read.later_info)
-        if offset < self._stream.received_offset:
+        if self._get_offset(read.info) < self._stream.received_offset:
             raise TransientError(
                 f"{self._client.connection.label} is behind its own replication stream.",
                 "The URL must lead to one server, not to a load balancer over several.",
             )
+        self._queue_read(read, is_reread, finished_scan)
+
+    def _queue_read(self, read: KeyRead, is_reread: bool = False, finished_scan: Scan | None = None) -> None:
+        offset, later_offset = self._get_offset(read.info), self._get_offset(read.later_info)
         values = {table: read.values.get(table.layout, {}) for table in self._tables}
         self._reads.append(_PendingRead(values, offset, later_offset, is_reread, finished_scan))
 

@@ -16,7 +16,7 @@ from crossfeed.sources.valkey.packed_values import pack_fields
 from crossfeed.sources.valkey.table_copy import Value
 from crossfeed.sources.valkey.table_layout import TableLayout
 
-# The script blocks the server for 2 to 4 microseconds per key, and copies each value several times.
+# The script blocks the server for 3 to 5 microseconds per key, and copies each value several times.
 _MAX_PAGE_KEY_COUNT = 1000
 _MAX_PAGE_FIELD_COUNT = 2000
 _MAX_PAGE_VALUE_BYTES = 256 << 10
@@ -37,38 +37,36 @@ local function join_strings(strings)
   return strings
 end
 
--- Returns the captured values, with false for a missing field, or false after an error.
+-- Returns a string that identifies the captured values, and those as an array in which a missing field is
+-- false. A single value stands for itself, since an array costs a microsecond. Returns nil after an error.
 local function read_row(key)
-  local row, size = nil, 0
-  if not is_hash then
-    row = call('MGET', key)
-  else
-    row = field_count > 0 and call('HMGET', key, unpack(ARGV, 8)) or {}
+  if field_count == 1 or not is_hash then
+    local value
+    if is_hash then value = call('HGET', key, ARGV[8]) else value = call('MGET', key)[1] end
+    if type(value) == 'string' then return value end
   end
-  for index = 1, #row do
-    if row[index] then size = size + #row[index] + 1 end
-  end
-  remaining_bytes = remaining_bytes - size
-  if size > 0 then return row end
-  local length = call('HLEN', key)
-  return not row.err and type(length) == 'number' and length > 0 and row
+  if not is_hash then return nil end
+  local row = field_count > 0 and call('HMGET', key, unpack(ARGV, 8)) or {}
+  local length = row[1] and 1 or call('HLEN', key)
+  if not row.err and type(length) == 'number' and length > 0 then return cmsgpack.pack(row), row end
 end
 
 local page = redis.call('SCAN', cursor, 'MATCH', glob, 'COUNT', key_count, 'TYPE', key_type)
-local keys, groups, groups_by_row, values, null_indexes, unread_keys = page[2], {}, {}, {}, {}, {}
+local keys, groups, values, null_indexes, unread_keys = page[2], {}, {}, {}, {}
+local groups_by_value, groups_by_row = {}, {}
 for key_index = 1, #keys do
-  local key = keys[key_index]
+  local key, identity, row = keys[key_index], nil, nil
   local suffix = match(key, suffix_pattern, suffix_start)
-  local row = suffix and remaining_bytes > 0 and read_row(key)
-  if row then
-    local identity = row[1]
-    if #row ~= 1 then identity = cmsgpack.pack(row) end
-    local group = groups_by_row[identity]
+  if suffix and remaining_bytes > 0 then identity, row = read_row(key) end
+  if identity then
+    remaining_bytes = remaining_bytes - #identity
+    local groups_by_identity = row and groups_by_row or groups_by_value
+    local group = groups_by_identity[identity]
     if group then
       group[#group + 1] = suffix
     else
-      group = {suffix}
-      groups_by_row[identity], groups[#groups + 1] = group, group
+      group, row = {suffix}, row or {identity}
+      groups_by_identity[identity], groups[#groups + 1] = group, group
       for index = 1, #row do
         if not row[index] then null_indexes[#null_indexes + 1] = #values end
         values[#values + 1] = row[index] or ''

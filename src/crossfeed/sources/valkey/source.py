@@ -128,6 +128,8 @@ def _check_replication(client: Client) -> None:
 def _check_table(client: Client, layout: TableLayout, sample: Sequence[bytes]) -> None:
     example_key = layout.pattern.text.format_map(dict.fromkeys(layout.pattern.column_names, 0)).encode()
     client.read_keys({layout: [example_key]}, checks_existence=True)
+    if layout.is_hash:
+        client.execute("HGET", example_key, "")
     client.read_scan_page(layout, b"0")
     type_counts = Counter(client.execute_pipeline([("TYPE", key) for key in sample]))
     del type_counts[b"none"]
