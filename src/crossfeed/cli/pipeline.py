@@ -135,9 +135,13 @@ def run_node(
     shard_count = shard_count or config.gateway.shard_count
     run_role = _load_role(role, watcher, source, shard, workers, shard_count)
     watcher.wait_for_start()
-    storage = asyncio.run(retry_transient_errors(lambda: asyncio.to_thread(open_storage, config)))
-    node = Node(config, storage, Network(config.cluster, storage.pipeline_id), address, advertise)
-    asyncio.run(_exit_on_error(run_role(node)))
+
+    async def start_node() -> None:
+        storage = await retry_transient_errors(lambda: asyncio.to_thread(open_storage, config))
+        network = Network(config.cluster, storage.pipeline_id)
+        await run_role(Node(config, storage, network, address, advertise))
+
+    asyncio.run(_exit_on_error(start_node()))
 
 
 def _load_role(
@@ -146,12 +150,10 @@ def _load_role(
     """Load the role's code, without using the storage or the network, and return its main function."""
     match role:
         case Role.CAPTURE:
-            from crossfeed.cluster.capture.role import run_capture
-            from crossfeed.sources.registry import import_connector
+            from crossfeed.cluster.capture.role import prepare_capture, run_capture
             from crossfeed.storage.records import ShardId
 
-            if source in watcher.config.sources:
-                import_connector(watcher.config.sources[source])
+            prepare_capture(watcher.config, ShardId(source, shard))
             return lambda node: run_capture(node, watcher, ShardId(source, shard))
         case Role.WORKER:
             from crossfeed.cluster.worker.role import prepare_worker, run_worker

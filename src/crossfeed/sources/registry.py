@@ -29,8 +29,4 @@ def create_source(
         RateLimiter(config.max_queries_per_second),
         meter or EgressMeter(),
     )
-    return import_connector(config)(context)
-
-
-def import_connector(config: SourceConfig) -> type[Source]:
-    return pkgutil.resolve_name(_CONNECTOR_CLASSES[config.type])
+    return pkgutil.resolve_name(_CONNECTOR_CLASSES[config.type])(context)

@@ -27,7 +27,7 @@ from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import CaptureReport, ReadViews, ViewsRead
 from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
-from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
+from crossfeed.cluster.source_catalog import merge_tables
 from crossfeed.cluster.view_relay import ViewFollower
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import (
@@ -291,15 +291,21 @@ class _ActiveCapture:
                 _logger.warning("%s", error)
 
 
-async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> None:
-    if not _has_shard(node.config, shard_id):
+def prepare_capture(config: Config, shard_id: ShardId) -> None:
+    """Import and compile the connector, which would delay a start or takeover. Call before `run_capture`."""
+    if not _has_shard(config, shard_id):
         choices = [
-            f"--source {name} --shard 0..{len(item.urls) - 1}" for name, item in node.config.sources.items()
+            f"--source {name} --shard 0..{len(item.urls) - 1}" for name, item in config.sources.items()
         ]
         raise ConfigError(
             f"the configuration has no shard {shard_id.shard} of source {shard_id.source!r}",
             f"Use one of: {'; '.join(choices)}.",
         )
+    source = create_source(*shard_id, config.sources[shard_id.source], pipeline_id="")
+    threading.Thread(target=source.compile_kernels, daemon=True).start()
+
+
+async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> None:
     loop = asyncio.get_running_loop()
     last_report: CaptureReport | None = None
     totals = CaptureTotals()
@@ -324,9 +330,6 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
 
     def capture_while_elected() -> None:
         nonlocal last_report
-        # A standby imports and compiles the connector now, which would otherwise delay its takeover.
-        source = SourceCatalog(node.config, node.storage.pipeline_id).create_source(shard_id)
-        threading.Thread(target=source.compile_kernels, daemon=True).start()
         while True:
             lease = Lease(
                 node.storage.metadata, f"leases/{shard_id.key}", time_scale=node.config.polling_scale
