@@ -241,19 +241,6 @@ def test_open_transaction_does_not_keep_new_rows_from_being_checkpointed(gateway
         assert connection.execute("SELECT count(*) FROM numbers").fetchone() == (len(keys),)
 
 
-def test_query_whose_shape_was_slow_merges_pending_changes_first(gateway):
-    database, keys = gateway.database, np.arange(2 * SMALL_TABLE_ROW_COUNT)
-    replace_view(database, build_status("numbers"), VALUE_COLUMNS, 2, [build_rows(keys, keys, keys)])
-    table = database.get_latest_views()["numbers"].table
-    table.merge_timer.is_due = lambda: False
-    apply_delta(database, build_status("numbers"), build_keys([7], [7]), [])
-    assert table.state.pending_count == 1
-    with gateway.connect() as connection:
-        for limit in itertools.takewhile(lambda _: table.state.pending_count, itertools.count(10)):
-            sql = f"SELECT count(*) FROM numbers WHERE value < {limit}"
-            assert connection.execute(sql).fetchone() == (limit - 1,)
-
-
 def test_unconfirmed_version_is_an_error_and_is_asked_once_per_transaction(gateway):
     outcomes = [TransientError("the coordinator is unreachable"), None]
 

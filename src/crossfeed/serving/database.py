@@ -32,7 +32,7 @@ from crossfeed.serving.cache_errors import exit_if_unusable, translate_write_err
 from crossfeed.serving.compaction import Compaction, needs_compaction
 from crossfeed.serving.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
 from crossfeed.serving.lexer import fold_case
-from crossfeed.serving.maintenance_timer import FOLD_POLICY, MERGE_POLICY, MaintenanceTimer, QueryHistory
+from crossfeed.serving.maintenance_timer import FOLD_POLICY, MERGE_POLICY, MaintenanceTimer
 from crossfeed.serving.tables import (
     SMALL_TABLE_ROW_COUNT,
     VIEW_SCHEMA,
@@ -94,7 +94,6 @@ class QueryDatabase:
         self.system_catalog = read_system_catalog(self._instance)
         self.query_limits = get_query_limits(self._instance, config)
         self.query_queue = queue = AdmissionQueue(self.query_limits.slot_count)
-        self.query_history = QueryHistory()
         self._fold_timers: dict[str, MaintenanceTimer] = defaultdict(
             lambda: MaintenanceTimer(queue, FOLD_POLICY)
         )
@@ -175,14 +174,6 @@ class QueryDatabase:
             if compaction and changed_keys:
                 compaction.record_keys(pa.concat_tables(changed_keys))
 
-    def prepare_for_query(self, sql: str, view_names: Iterable[str]) -> None:
-        """Merge pending changes, if that should cost the query `sql` less than reading them. Thread-safe."""
-        budget = self.query_history.predict_duration(sql) * MERGE_POLICY.query_share
-        for name in view_names:
-            if (table := self._get_table(name)) and budget > table.merge_timer.duration:
-                with suppress(TransientError):
-                    self._merge_pending(name, table, lock_timeout=budget)
-
     def remove_view(self, name: str) -> None:
         """Remove the view `name`, if it exists. Open transactions keep it."""
         with self._write_lock, self._write_view(name, None):
@@ -256,7 +247,7 @@ class QueryDatabase:
         if is_deferred := bool(leading) and table.can_defer(leading[0]):
             leading += itertools.islice(remaining, 1)
             is_deferred = len(leading) == 1
-        for delta in itertools.chain(leading, remaining):
+        for delta in itertools.chain((leading.pop(0) for _ in range(len(leading))), remaining):
             keys, inserted = (
                 table.copy_key_columns(delta.deleted_keys),
                 list(table.coalesce_batches(delta.inserted)),
@@ -350,16 +341,10 @@ class QueryDatabase:
         if needs_compaction(state) or (has_overlay and is_fold_due):
             with fold_timer.measure_work():
                 self._compact_view(name, table)
-        elif table.merge_timer.is_due():
-            self._merge_pending(name, table, lock_timeout=0)
-
-    def _merge_pending(self, name: str, table: StoredTable, lock_timeout: float) -> None:
-        if table.state.pending_count and self._write_lock.acquire(timeout=lock_timeout):
-            try:
-                if self._get_table(name) is table and table.state.pending_count:
+        elif state.pending_count and table.merge_timer.is_due():
+            with self._write_lock:
+                if self._get_table(name) is table and table.state is state:
                     self._update_view(name, table, None, [TableDelta(table.key_schema.empty_table())])
-            finally:
-                self._write_lock.release()
 
     @translate_write_errors()
     def _write_checkpoint(self) -> None:

@@ -1,15 +1,11 @@
 """Decides when to do work that makes later queries faster."""
 
-import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
 from crossfeed.serving.admission import AdmissionQueue
-
-_CONSTANT_PATTERN = re.compile(r"'[^']*'|\b\d+\b")
-_MAX_SHAPE_COUNT = 10_000
 
 
 class MaintenancePolicy(NamedTuple):
@@ -56,25 +52,3 @@ class MaintenanceTimer:
             yield
         finally:
             self.duration = time.monotonic() - self._started_at
-
-
-class QueryHistory:
-    """How long queries took, by their text without its constants. Thread-safe."""
-
-    def __init__(self) -> None:
-        self._durations: dict[int, float] = {}
-
-    def predict_duration(self, sql: str) -> float:
-        return self._durations.get(_hash_shape(sql), 0.0)
-
-    @contextmanager
-    def measure_query(self, sql: str) -> Iterator[None]:
-        started_at = time.monotonic()
-        yield
-        if len(self._durations) >= _MAX_SHAPE_COUNT:
-            self._durations.clear()
-        self._durations[_hash_shape(sql)] = time.monotonic() - started_at
-
-
-def _hash_shape(sql: str) -> int:
-    return hash(_CONSTANT_PATTERN.sub("", sql))

@@ -174,7 +174,7 @@ class SnapshotReader:
     def _open_result(
         self, prefix: str, sql: str, references: QueryReferences, row_format: RowFormat
     ) -> tuple[list[ResultColumn], RowStream]:
-        with self._enter_query(references, reads_rows=True, sql=sql) as views:
+        with self._enter_query(references, reads_rows=True) as views:
             compute_result = partial(self._compute_result, prefix, sql, references, row_format)
             snapshot_ids = frozenset(views[name].status.snapshot_id for name in references.view_names)
             if references.is_deterministic and snapshot_ids and all(snapshot_ids) and not prefix:
@@ -201,7 +201,6 @@ class SnapshotReader:
     ) -> QueryResult:
         with ExitStack() as resources:
             relation, plan_lines = self._cursor.sql(sql), []
-            measurement = self._database.query_history.measure_query(sql)
             columns = [_PLAN_COLUMN] if prefix else _describe_relation(relation, references)
             _check_result_types(columns, row_format.expected_columns)
             flags = expand_format_flags(row_format.binary_flags, len(columns))
@@ -219,7 +218,7 @@ class SnapshotReader:
                 relation, plan_lines = self._cursor.sql(sql), sharded.explanations
                 if relation.types != expected_types:
                     raise build_split_error()
-            with self._hold_slot(references, is_continuation=bool(plan_lines)), measurement:
+            with self._hold_slot(references, is_continuation=bool(plan_lines)):
                 if prefix:
                     plan = "\n".join([*plan_lines, self._cursor.execute(f"{prefix} {sql}").fetchall()[0][1]])
                     relation = self._cursor.sql(
@@ -249,10 +248,8 @@ class SnapshotReader:
             yield
 
     @contextmanager
-    def _enter_query(
-        self, references: QueryReferences, reads_rows: bool, sql: str = ""
-    ) -> Iterator[ViewStates]:
-        """Prepare the connection for a query with `references`, and the tables for `sql` if it is given."""
+    def _enter_query(self, references: QueryReferences, reads_rows: bool) -> Iterator[ViewStates]:
+        """Prepare the connection for a query with `references`."""
         self.spool_running_stream()
         self.expire_snapshot()
         if references.needs_snapshot and self._snapshot_error:
@@ -264,7 +261,6 @@ class SnapshotReader:
             published_names = {name for name, state in self._get_views().items() if state.is_published}
             if needs_pin or references.view_names - published_names:
                 self._cancellation.wait_for_coroutine(self._context.confirm_version(), self._context.loop)
-            self._database.prepare_for_query(sql, references.view_names)
         try:
             with self._allow_interrupt():
                 if not self._is_pinned:

@@ -58,7 +58,6 @@ class FragmentServer:
     ) -> FragmentDone:
         try:
             snapshots.check_version_reached(request.view_name, request.snapshot_id)
-            self._database.prepare_for_query(request.sql, [request.view_name])
             with self._database.query_queue.hold_slot(cancellation):
                 with self._database.open_parser() as parser, translate_query_errors():
                     check_query(parser, request.sql, [request.view_name], self._database.system_catalog)
@@ -66,7 +65,6 @@ class FragmentServer:
                     snapshots.borrow_cursor(request.view_name, request.snapshot_id, cancellation) as cursor,
                     cancellation.allow_interrupt(cursor.connection.interrupt),
                     translate_query_errors(),
-                    self._database.query_history.measure_query(request.sql),
                 ):
                     return FragmentDone(
                         "complete", self._send_rows(connection, request, cursor, cancellation)
