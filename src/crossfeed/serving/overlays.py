@@ -17,18 +17,33 @@ from crossfeed.columnar.patches import find_patches, get_patched_names, keep_las
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.types import get_carried_type, quote_literal
 
+_INPUT_BATCH_ROW_COUNT = 122_880  # One row group. DuckDB's threads each scan one batch at a time.
 # Within these limits an expression is faster than a hash join (journal/gateway-apply.md).
 _MAX_CASE_ENTRY_COUNT = 8
 _MAX_LIST_LENGTH = 4096
 _MIN_LIST_ENTRY_COUNT = 3
 
 
+@dataclass
+class _InputRows:
+    """DuckDB keeps a registered object until its transaction ends, so the rows are detached from it."""
+
+    table: pa.Table
+
+    def __arrow_c_schema__(self) -> object:
+        return self.table.schema.__arrow_c_schema__()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self.table.to_reader(_INPUT_BATCH_ROW_COUNT).__arrow_c_stream__()
+
+
 def execute_with_input(connection: duckdb.DuckDBPyConnection, sql: str, rows: pa.Table) -> None:
     """Run `sql`, which reads `rows` as `input_rows`, unless there are none."""
     if rows.num_rows:
-        connection.register("input_rows", rows)
+        connection.register("input_rows", holder := _InputRows(rows))
         connection.execute(sql)
         connection.unregister("input_rows")
+        holder.table = rows.schema.empty_table()
 
 
 def find_differing_entries(entries: pa.Table, others: pa.Table) -> pa.Table:
