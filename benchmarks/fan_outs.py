@@ -23,9 +23,6 @@ _DESIGNS = {
     "staged": _NO_OVERLAYS,
     "default": "",
 }
-# Tier changes at 15 s and 45 s, and a rate card at 30 s.
-_RATES = LoadRates(40_000, 10_000, 20, 0.5, fanout_interval_seconds=30, rate_card_interval_seconds=60)
-_DURATION_SECONDS = 52
 
 
 def _read_object_sizes(directory: Path) -> dict[str, int]:
@@ -51,11 +48,28 @@ def _measure_design(
     return report, sum(new_sizes[name] for name in new_sizes.keys() - old_sizes if "merged" not in name)
 
 
-def compare_designs(designs: list[str], orders: int = 10_000_000, sql: str = FREIGHT_VIEW_SQL) -> None:
+def compare_designs(
+    designs: list[str],
+    orders: int = 10_000_000,
+    order_rate: int = 40_000,
+    analysts: int = 8,
+    interval: int = 30,
+    duration: int = 52,
+    sql: str = FREIGHT_VIEW_SQL,
+) -> None:
     """Print a line of JSON for each design: plain, overlay, default, staged or staged:SLICE_ROWS."""
     size = FreightSize(orders, orders * 3 // 10)
+    # The tier changes after 0.5 and 1.5 times `interval`, and the rate card half way between.
+    rates = LoadRates(
+        order_rate,
+        order_rate / 4,
+        20,
+        0.5,
+        fanout_interval_seconds=interval,
+        rate_card_interval_seconds=2 * interval,
+    )
     settings = BenchmarkSettings(
-        size, _RATES, _DURATION_SECONDS, worker_count=4, sample_count=3, analyst_count=16, seed=1
+        size, rates, duration, worker_count=4, sample_count=3, analyst_count=analysts, seed=1
     )
     with FreightEnvironment(size, extra_views={FREIGHT_VIEW_NAME: sql}) as environment:
         for design in designs:

@@ -25,7 +25,7 @@ from crossfeed.serving.sharding.served_views import ServedViews
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.records import read_view_snapshot
 
-_PIN_REPORT_INTERVAL = 1.0
+_PIN_CHECK_INTERVAL = 0.05  # The next slice of a staged fan-out waits for the report.
 
 
 async def run_gateway(node: Node, is_sharded: bool) -> None:
@@ -94,9 +94,11 @@ def _serve_views(
         receive_report(message)
 
     async def report_pins() -> None:
+        reported_pins = None
         while True:
-            await asyncio.sleep(_PIN_REPORT_INTERVAL)
-            link.notify(GatewayReport(get_pins()))
+            await asyncio.sleep(_PIN_CHECK_INTERVAL)
+            if (pins := get_pins()) != reported_pins:
+                link.notify(GatewayReport(reported_pins := pins))
 
     async def accept_clients() -> None:
         try:

@@ -4,13 +4,18 @@ Workers reject a step that would rewrite too many rows. The version is then run 
 fan-out, in which the mirrors advance but the published positions of the dimension's sources do not. One
 fan-out is staged at a time, and the log of another rejected dimension is not read until its turn.
 
+Workers write slices faster than a gateway applies them, and a backlog there would delay every source again.
+So versions have no slice until all readers have applied the previous one.
+
 A netted version or a repair needs every log, so it cancels the fan-out and rewrites the rows in one step.
 """
 
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.scheduling import Schedule, StepInput
 from crossfeed.cluster.messages import StepDone
 from crossfeed.engine.dimensions import DimensionGroup, find_dimension_groups
@@ -19,16 +24,26 @@ from crossfeed.model.fan_outs import FanOut
 from crossfeed.model.plan import Plan
 from crossfeed.storage.records import ViewRecord
 
+# A reader that is loading or has stalled must not hold back the dimension's source for long.
+_READER_TIMEOUT = 1.2
+
 
 class StepRejectedError(CrossfeedError):
     """The version must be scheduled again, because a worker has found a fan-out to stage."""
 
 
 class FanOutController:
-    def __init__(self, plan: Plan) -> None:
+    def __init__(
+        self, plan: Plan, membership: Membership, clock: Callable[[], float] = time.monotonic
+    ) -> None:
+        self._clock = clock
+        self._membership = membership
         self._groups = find_dimension_groups(plan)
         self._eligible_groups: list[DimensionGroup] = []
         self._queue: list[DimensionGroup] = []
+        self._slice_base_sequence = 0
+        self._slice_ended_at = 0.0
+        self._is_waiting_for_readers = False
 
     def plan_version(self, record: ViewRecord, is_enabled: bool) -> tuple[ViewRecord, set[str]]:
         """Return the record from which the next version starts, and the sources that it must not read."""
@@ -47,7 +62,20 @@ class FanOutController:
             record = replace(
                 record, fan_out=FanOut(record.next_row_id, group.relations), held_cursors=cursors
             )
+        self._is_waiting_for_readers = self._has_unapplied_slice(record)
         return record, {source for group in held_groups for source in group.sources}
+
+    def add_steps(self, schedule: Schedule) -> Schedule:
+        """Give a slice a step even if no log has changes, and a cancellation one to reset the watermark."""
+        if not (fan_out := schedule.record.fan_out) or self._is_waiting_for_readers:
+            return schedule
+        resets = [StepInput()] if fan_out.is_cancelled and fan_out.watermark else []
+        return Schedule([*resets, *(schedule.steps or [StepInput()])], schedule.record)
+
+    def get_step_fan_out(self, record: ViewRecord) -> FanOut | None:
+        if record.fan_out and self._is_waiting_for_readers:
+            return replace(record.fan_out, next_watermark=record.fan_out.watermark)
+        return record.fan_out
 
     def list_stageable_relations(self, record: ViewRecord) -> tuple[str, ...]:
         held = record.fan_out.relations if record.fan_out else ()
@@ -58,19 +86,24 @@ class FanOutController:
         if names := {result.rejected_relation for result in results if result.rejected_relation}:
             self._queue += [group for group in self._groups if names.intersection(group.relations)]
             raise StepRejectedError(f"the changes to {', '.join(sorted(names))} have a large fan-out")
-        # Any step of the first version may have changes of the held sources.
-        if record.fan_out is None or (record.fan_out.is_starting and not is_last_step):
+        if record.fan_out is None or self._is_waiting_for_readers:
             return record
+        if record.fan_out.is_starting and not is_last_step:
+            return record  # Any step of the first version may have changes of the held sources.
+        self._slice_base_sequence, self._slice_ended_at = record.manifest.sequence, self._clock()
         fan_out = record.fan_out.advance_watermark(result.watermark_limit for result in results)
         return replace(record, fan_out=fan_out, held_cursors=record.held_cursors if fan_out else ())
 
-
-def add_fan_out_steps(schedule: Schedule) -> Schedule:
-    """Give a fan-out a step even if no log has changes, and a cancelled one a step to reset its watermark."""
-    if not (fan_out := schedule.record.fan_out):
-        return schedule
-    resets = [StepInput()] if fan_out.is_cancelled and fan_out.watermark else []
-    return Schedule([*resets, *(schedule.steps or [StepInput()])], schedule.record)
+    def _has_unapplied_slice(self, record: ViewRecord) -> bool:
+        if not record.fan_out or record.fan_out.is_cancelled or record.fan_out.watermark == 0:
+            return False
+        gateways = [report for report in self._membership.gateways.values() if not report.is_exporter]
+        pins = [item.pins for item in gateways] + [
+            item.pins for item in self._membership.query_nodes.values()
+        ]
+        return self._clock() - self._slice_ended_at < _READER_TIMEOUT and any(
+            item[record.build] <= self._slice_base_sequence for item in pins if record.build in item
+        )
 
 
 def _is_eligible(group: DimensionGroup, record: ViewRecord) -> bool:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.access import AccessController, StepAccess, abandon_moves
-from crossfeed.cluster.coordinator.fan_outs import FanOutController, StepRejectedError, add_fan_out_steps
+from crossfeed.cluster.coordinator.fan_outs import FanOutController, StepRejectedError
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.scheduling import (
@@ -85,7 +85,7 @@ class ViewMaintainer:
         self._shard_ids = list(definition.get_tables_by_shard())
         self._replicas = ReplicaSet(definition, builds.membership)
         self._access = AccessController(definition, builds.membership, builds.get_config())
-        self._fan_outs = FanOutController(definition.plan)
+        self._fan_outs = FanOutController(definition.plan, builds.membership)
         self._errors = RepeatedErrorLog(f"view {definition.name!r}")
         self._latest = store.record  # The committed record, with newer `complete_at` times.
         self._progress = "starting"
@@ -227,7 +227,7 @@ class ViewMaintainer:
         schedule = create_schedule() if is_idle else await asyncio.to_thread(create_schedule)
         started_at = time.monotonic()
         try:
-            return await self._commit_schedule(add_fan_out_steps(schedule), scheduler, runners)
+            return await self._commit_schedule(self._fan_outs.add_steps(schedule), scheduler, runners)
         except StepRejectedError:
             for runner in runners:
                 runner.has_failed_step = False  # All have replied, and roll back at their next request.
@@ -361,7 +361,7 @@ class ViewMaintainer:
             step_input.has_partial_moves,
             is_exact,
             access.accesses,
-            record.fan_out,
+            self._fan_outs.get_step_fan_out(record),
             self._fan_outs.list_stageable_relations(record) if step_index < MAX_REVERSIBLE_STEP_COUNT else (),
             self._builds.get_config().cluster.fan_out_slice_rows,
         )
