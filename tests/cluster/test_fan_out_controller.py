@@ -1,5 +1,7 @@
 """Which sources wait for a staged fan-out, and when its next slice is taken."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,8 +9,9 @@ from crossfeed.cluster.coordinator.fan_outs import FanOutController, StepRejecte
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import GatewayReport, StepDone
 from crossfeed.model.fan_outs import MAX_WATERMARK, FanOut
+from crossfeed.model.positions import Position
 from crossfeed.planner.planner import plan_view
-from crossfeed.storage.records import PartialMirror, ViewRecord
+from crossfeed.storage.records import Cursor, PartialMirror, ShardId, ViewRecord
 from tests.engine.rated_orders import VIEW_SQL, describe_table
 
 PLAN = plan_view("view", {"view": f"{VIEW_SQL} JOIN crm.rates c ON c.id = o.amount"}, describe_table)
@@ -51,3 +54,12 @@ def test_move_of_a_held_mirror_to_lookups_cancels_the_fan_out():
     record = replace(RECORD, fan_out=FanOut(100, (FIRST,), 10, 20), partial_mirrors=states)
     record, held_sources = FanOutController(PLAN, Membership(1, 0, 0)).plan_version(record, is_enabled=True)
     assert record.fan_out.is_cancelled and not held_sources
+
+
+@pytest.mark.parametrize(("backlog_seconds", "expected_count"), [(0, 18), (30, 6), (600, 1)])
+def test_source_that_has_waited_longer_gets_fewer_slices(backlog_seconds, expected_count):
+    membership, shard_id = Membership(1, 0, 0), ShardId("crm", 0)
+    membership.captures[shard_id] = SimpleNamespace(record=SimpleNamespace(complete_at=backlog_seconds))
+    controller = FanOutController(PLAN, membership, lambda: 0)
+    controller.plan_version(replace(RECORD, cursors=(Cursor(shard_id, 0, Position(1, 0), "", 0),)), True)
+    assert controller.count_remaining_slices() == expected_count

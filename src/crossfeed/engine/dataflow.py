@@ -21,6 +21,7 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.collapse import collapse_changes
+from crossfeed.columnar.indexed_table import NO_LIMIT
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.layout import build_layouts
 from crossfeed.engine.partial_mirror import Lookups, PartialAccess, PartialMirrorOperator
@@ -59,6 +60,7 @@ class Step:
         partial_accesses: By the name of each partial mirror.
         stageable_relations: The view's inputs for which a large fan-out rejects the step.
         slice_row_count: The rows of the view's input 0 that each range should stage in the next step.
+        max_slice_count: The slices in which the fan-out must end. It overrides `slice_row_count`.
     """
 
     first_row_id: int
@@ -68,6 +70,7 @@ class Step:
     fan_out: FanOut | None = None
     stageable_relations: tuple[str, ...] = ()
     slice_row_count: int = 0
+    max_slice_count: int = NO_LIMIT
 
 
 @dataclass(frozen=True)
@@ -203,7 +206,10 @@ class Dataflow:
             if not self._staged_join or any(len(item.added) + len(item.deleted) for item in held.values()):
                 self._staged_join = StagedJoin(self._view_operator, held, fan_out.tag)
             delta = self._staged_join.compute_delta(fan_out, step.first_row_id, patches)
-            result = delta, self._staged_join.find_watermark_limit(fan_out, step.slice_row_count)
+            limit = self._staged_join.find_watermark_limit(
+                fan_out, step.slice_row_count, step.max_slice_count
+            )
+            result = delta, limit
         if fan_out.is_ending:
             self._staged_join = None
             for relation in held.values():

@@ -26,9 +26,6 @@ from crossfeed.engine.stage import StageOperator
 from crossfeed.model.deltas import PATCH_SEQUENCE_COLUMN, Delta
 from crossfeed.model.fan_outs import MAX_WATERMARK, TAG_COLUMN, FanOut
 
-# Larger fan-outs get larger slices, which bounds the lag of the held sources.
-_MAX_SLICE_COUNT = 32
-
 
 def apply_held_delta(relation: Relation, delta: Delta, tag: int) -> None:
     """Apply `delta` to the new snapshot only."""
@@ -85,7 +82,6 @@ class StagedJoin:
         # A superset of the rows of input 0 whose tuples differ. A slot may since have been reused.
         self._slots = view.find_affected_slots({name: np.concatenate(pair) for name, pair in changes.items()})
         self._row_ids = self._read_row_ids(self._slots)
-        self._min_slice_row_count = len(self._slots) // _MAX_SLICE_COUNT
 
     def compute_delta(self, fan_out: FanOut, sequence: int, patches: Sequence[pa.Table]) -> Delta:
         """Return the delta of the current step and of its slice."""
@@ -116,10 +112,10 @@ class StagedJoin:
             patches.append(pa.table({TAG_COLUMN: [-fan_out.tag], PATCH_SEQUENCE_COLUMN: [sequence]}))
         return Delta(_set_tags(delta.deleted, deleted_tags), inserted, patches)
 
-    def find_watermark_limit(self, fan_out: FanOut, slice_row_count: int) -> int:
+    def find_watermark_limit(self, fan_out: FanOut, slice_row_count: int, max_slice_count: int) -> int:
         """Return the end of the next slice. Rows newer than `fan_out` all go in the last slice."""
         remaining = self._row_ids[(self._row_ids >= fan_out.next_watermark) & (self._row_ids < fan_out.tag)]
-        count = max(slice_row_count, self._min_slice_row_count, 1)
+        count = max(slice_row_count, -(-len(remaining) // max_slice_count))
         if len(remaining) <= count:
             return MAX_WATERMARK
         return int(np.partition(remaining, count - 1)[count - 1]) + 1

@@ -55,7 +55,7 @@ def merge_layers(
     prefetched = prefetch_layers(store, layers, ranges)
     for relation in sorted(ranges):
         fold = LayerFold(store, layers, relation, partitions, prefetched)
-        writer.add_tables(relation, PieceKind.INSERTED, fold.read_inserted())
+        writer.add_inserted_rows(relation, fold.read_inserted())
         writer.add_tables(relation, PieceKind.DELETED, fold.read_deleted())
         for patches in fold.get_patches() if has_older_layers else ():
             writer.add_tables(relation, PieceKind.PATCHES, [patches])

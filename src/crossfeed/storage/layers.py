@@ -16,6 +16,7 @@ from crossfeed.columnar.patches import apply_patches, keep_last_patches
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.deltas import PATCH_SEQUENCE_COLUMN
 from crossfeed.model.errors import DataError
+from crossfeed.model.fan_outs import TAG_COLUMN
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
 from crossfeed.storage.object_store import ObjectStore
@@ -75,6 +76,17 @@ class LayerWriter:
                 pending, pending_size = [], 0
         if pending:
             self._add_pieces(relation, kind, pending)
+
+    def add_inserted_rows(self, relation: str, tables: Iterable[pa.Table]) -> None:
+        """Like `add_tables`, with each row in a piece of the kind that its tag implies."""
+
+        def store_temporary_rows(rows: pa.Table) -> pa.Table:
+            if TAG_COLUMN in rows.column_names and (is_temporary := rows[TAG_COLUMN].to_numpy() < 0).any():
+                self.add_tables(relation, PieceKind.TEMPORARY, [rows.filter(is_temporary)])
+                return rows.filter(~is_temporary)
+            return rows
+
+        self.add_tables(relation, PieceKind.INSERTED, map(store_temporary_rows, tables))
 
     def finish(self) -> Layer:
         """Make all pieces durable, and return them."""

@@ -26,6 +26,8 @@ from crossfeed.storage.records import ViewRecord
 
 # A reader that is loading or has stalled must not hold back the dimension's source for long.
 _READER_TIMEOUT = 1.2
+# Each fan-out may use half of what the waiting sources have left of this, so no series of them exceeds it.
+_MAX_HOLD_SECONDS = 45.0
 
 
 class StepRejectedError(CrossfeedError):
@@ -43,6 +45,7 @@ class FanOutController:
         self._queue: list[DimensionGroup] = []
         self._slice_base_sequence = 0
         self._slice_ended_at = 0.0
+        self._deadline: float | None = None
         self._is_waiting_for_readers = False
 
     def plan_version(self, record: ViewRecord, is_enabled: bool) -> tuple[ViewRecord, set[str]]:
@@ -50,6 +53,8 @@ class FanOutController:
         is_enabled = is_enabled and record.version is not None and not record.repair_causes
         self._eligible_groups = [item for item in self._groups if is_enabled and _is_eligible(item, record)]
         self._queue = [group for group in self._queue if group in self._eligible_groups]
+        if self._deadline is None or not record.fan_out:
+            self._deadline = self._clock() + (_MAX_HOLD_SECONDS - self._measure_backlog(record)) / 2
         held_groups = self._queue
         if fan_out := record.fan_out:
             active = [group for group in self._eligible_groups if group.relations == fan_out.relations]
@@ -77,6 +82,10 @@ class FanOutController:
             return replace(record.fan_out, next_watermark=record.fan_out.watermark)
         return record.fan_out
 
+    def count_remaining_slices(self) -> int:
+        """Return how many slices fit before the fan-out's deadline."""
+        return max(1, int(((self._deadline or 0) - self._clock()) / _READER_TIMEOUT))
+
     def list_stageable_relations(self, record: ViewRecord) -> tuple[str, ...]:
         held = record.fan_out.relations if record.fan_out else ()
         return tuple(name for group in self._eligible_groups for name in group.relations if name not in held)
@@ -93,6 +102,13 @@ class FanOutController:
         self._slice_base_sequence, self._slice_ended_at = record.manifest.sequence, self._clock()
         fan_out = record.fan_out.advance_watermark(result.watermark_limit for result in results)
         return replace(record, fan_out=fan_out, held_cursors=record.held_cursors if fan_out else ())
+
+    def _measure_backlog(self, record: ViewRecord) -> float:
+        """Return the most seconds of a dimension's log that are captured but not published."""
+        sources = {source for group in self._groups for source in group.sources}
+        cursors = (cursor for cursor in record.published_cursors if cursor.shard_id.source in sources)
+        captures = self._membership.captures
+        return max([0.0, *(captures[c.shard_id].record.complete_at - c.complete_at for c in cursors)])
 
     def _has_unapplied_slice(self, record: ViewRecord) -> bool:
         if not record.fan_out or record.fan_out.is_cancelled or record.fan_out.watermark == 0:

@@ -364,6 +364,7 @@ class ViewMaintainer:
             self._fan_outs.get_step_fan_out(record),
             self._fan_outs.list_stageable_relations(record) if step_index < MAX_REVERSIBLE_STEP_COUNT else (),
             self._builds.get_config().cluster.fan_out_slice_rows,
+            self._fan_outs.count_remaining_slices(),
         )
         addresses = [runner.worker.address for runner in runners]
         target = self.store.get_target(attempt, len(runners))

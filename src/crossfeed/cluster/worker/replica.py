@@ -16,7 +16,6 @@ from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CrossfeedError, TransientError
-from crossfeed.model.fan_outs import TAG_COLUMN
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
 from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind, prefetch_layers
@@ -108,12 +107,7 @@ class Replica:
         writer = LayerWriter(self._store, name, self._range)
         for relation, delta in result.deltas.items():
             writer.add_tables(relation, PieceKind.DELETED, [delta.deleted])
-            inserted = delta.inserted
-            if request.step.fan_out and relation == self._plan.stages[-1].name:
-                is_temporary = inserted[TAG_COLUMN].to_numpy() < 0
-                writer.add_tables(relation, PieceKind.TEMPORARY, [inserted.filter(is_temporary)])
-                inserted = inserted.filter(~is_temporary)
-            writer.add_tables(relation, PieceKind.INSERTED, [inserted])
+            writer.add_inserted_rows(relation, [delta.inserted])
             for patches in delta.patches:
                 writer.add_tables(relation, PieceKind.PATCHES, [patches])
         mirrors = {
