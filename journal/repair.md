@@ -48,8 +48,9 @@ by count and sum. One run each, on a machine with a load average of 50 to 100.
 | Valkey | 1M | 43,164,794 | 43,088,541 | 99.8% | 13.8 |
 | Delta Lake | 10M | 138,432,363 | 138,658,062 | 100.2% | 11.0 |
 
-Valkey's connector rescans on a full resynchronization, before capture sees a gap. Checksums in a Lua script
-could cut that, and were not tried. Delta Lake has no server that could compute one.
+Valkey's connector rescans on a full resynchronization, before capture sees a gap. The scan has since become
+smaller; [valkey-scan.md](valkey-scan.md) says why checksums cannot skip its pages.
+Delta Lake has no server that could compute one.
 
 ## Values and expressions
 

@@ -73,7 +73,7 @@ on busy cores, three times. Microseconds of CPU per key:
 
 What remains is per-key Python: parsing replies, and dictionary probes that miss the CPU's cache. A columnar
 copy with a compiled parser would remove it, and was not built, because tiers change rarely. It would matter
-for the scan: 5 million keys take about 50 s.
+for the scan: 5 million keys take about 50 s. [valkey-scan.md](valkey-scan.md) continues from here.
 
 ## Snapshots of the copy
 
