@@ -38,11 +38,11 @@ def test_second_dimension_waits_for_the_first():
     assert (record.fan_out.relations, held_sources) == ((SECOND,), set())
 
 
-def test_slice_waits_for_gateways_until_the_timeout():
+def test_slice_waits_for_gateways_until_the_deadline():
     membership, now = Membership(1, 0, 0), 0
     controller = FanOutController(PLAN, membership, lambda: now)
     record, watermarks = replace(RECORD, fan_out=FanOut(100, (FIRST,), 0, 10)), []
-    for pin, now in ((0, 0), (0, 0), (1, 0), (0, 0), (0, 5)):  # noqa: B007
+    for pin, now in ((0, 0), (0, 0), (1, 0), (0, 20), (0, 25)):  # noqa: B007
         membership.gateways = {"gateway": GatewayReport({1: pin}), "exporter": GatewayReport({1: 0}, True)}
         record, _ = run_version(controller, record, watermark_limit=record.fan_out.next_watermark + 10)
         watermarks.append(record.fan_out.watermark)

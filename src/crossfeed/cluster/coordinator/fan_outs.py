@@ -5,7 +5,8 @@ fan-out, in which the mirrors advance but the published positions of the dimensi
 fan-out is staged at a time, and the log of another rejected dimension is not read until its turn.
 
 Workers write slices faster than a gateway applies them, and a backlog there would delay every source again.
-So versions have no slice until all readers have applied the previous one.
+So versions have no slice until all readers have applied the previous one. At the fan-out's deadline the
+remaining rows become one slice, which is no larger than the plain rewrite.
 
 A netted version or a repair needs every log, so it cancels the fan-out and rewrites the rows in one step.
 """
@@ -24,8 +25,7 @@ from crossfeed.model.fan_outs import FanOut
 from crossfeed.model.plan import Plan
 from crossfeed.storage.records import ViewRecord
 
-# A reader that is loading or has stalled must not hold back the dimension's source for long.
-_READER_TIMEOUT = 1.2
+_EXPECTED_SLICE_SECONDS = 1.2
 # Each fan-out may use half of what the waiting sources have left of this, so no series of them exceeds it.
 _MAX_HOLD_SECONDS = 45.0
 
@@ -44,7 +44,6 @@ class FanOutController:
         self._eligible_groups: list[DimensionGroup] = []
         self._queue: list[DimensionGroup] = []
         self._slice_base_sequence = 0
-        self._slice_ended_at = 0.0
         self._deadline: float | None = None
         self._is_waiting_for_readers = False
 
@@ -84,7 +83,7 @@ class FanOutController:
 
     def count_remaining_slices(self) -> int:
         """Return how many slices fit before the fan-out's deadline."""
-        return max(1, int(((self._deadline or 0) - self._clock()) / _READER_TIMEOUT))
+        return max(1, int(((self._deadline or 0) - self._clock()) / _EXPECTED_SLICE_SECONDS))
 
     def list_stageable_relations(self, record: ViewRecord) -> tuple[str, ...]:
         held = record.fan_out.relations if record.fan_out else ()
@@ -99,7 +98,7 @@ class FanOutController:
             return record
         if record.fan_out.is_starting and not is_last_step:
             return record  # Any step of the first version may have changes of the held sources.
-        self._slice_base_sequence, self._slice_ended_at = record.manifest.sequence, self._clock()
+        self._slice_base_sequence = record.manifest.sequence
         fan_out = record.fan_out.advance_watermark(result.watermark_limit for result in results)
         return replace(record, fan_out=fan_out, held_cursors=record.held_cursors if fan_out else ())
 
@@ -117,7 +116,7 @@ class FanOutController:
         pins = [item.pins for item in gateways] + [
             item.pins for item in self._membership.query_nodes.values()
         ]
-        return self._clock() - self._slice_ended_at < _READER_TIMEOUT and any(
+        return self._clock() < (self._deadline or 0) and any(
             item[record.build] <= self._slice_base_sequence for item in pins if record.build in item
         )
 
