@@ -77,3 +77,56 @@ What the design had to allow for:
 
 No joined row crosses between workers under any design, because the view's stage runs after the last exchange.
 `test_each_step_is_bounded_and_exchanges_no_joined_row` checks every message of a staged fan-out.
+
+## Measurements
+
+`python benchmarks/fan_outs.py --orders 5000000 --order-rate 16000 plain overlay staged`: each design by itself, with
+20,000 changes/s for 52 s, two tier changes of 1.5M rows, one rate card, 4 workers and 8 analysts. Sources, load,
+pipeline and gateway shared 10 cores. Every run in this entry passed the oracle. Times are in seconds, and *lag* is
+the orders' maximum.
+
+| Design | Cores | Lag in fan-outs | Lag otherwise | Fan-out shows after | CPU: workers, gateway | MB from workers | Query ms: p50, max |
+|---|---|---|---|---|---|---|---|
+| Plain | Exclusive | 3.8 | 0.8 | 2.2 to 3.6 | 34, 52 | 126 | 84, 272 |
+| Plain | Shared | 3.5 | 0.9 | 2.7 to 3.0 | 34, 51 | 130 | 82, 311 |
+| Plain | Overloaded | 8.2 | 1.4 | 4.7 to 6.2 | 34, 51 | 136 | 148, 837 |
+| Overlay | Exclusive | 1.0 | 1.2 | 0.3 to 0.4 | 27, 46 | 38 | 59, 404 |
+| Overlay | Shared | 1.5 | 0.9 | 0.3 to 0.6 | 27, 44 | 37 | 101, 420 |
+| Staged, not paced | Exclusive | 7.8 | 0.8 | 6.0 to 8.9 | 37, 75 | 182 | 74, 192 |
+| Staged | Exclusive | 1.6 | 0.7 | 9.4 to 10.3 | 40, 71 | 206 | 87, 183 |
+| Staged | Shared | 1.5 | 0.6 | 8.5 to 9.6 | 38, 69 | 193 | 67, 376 |
+| Staged | Overloaded | 16.6 | 1.0 | 25 to 35 | 43, 77 | 169 | 159, 821 |
+| Staged, slices of 10,000 | Exclusive | 1.4 | 0.6 | 13 to 15 | 40, 80 | 182 | 65, 247 |
+
+At 10M orders there is one pair of runs, on cores shared with test suites. Its view filters on the tier and has
+`amount * rate`, so no overlay applies. The lag was 4.2 s for the tier and 7.9 s for the rate card with the plain
+rewrite. Staged, the two overlapped: the lag was 5.5 s, and each showed after 30 s. The gateway applied the last
+slice of the 3M-row change, with the switch, in 0.29 s, against 0.3 to 1.4 s for the other slices.
+
+## Wrong guesses
+
+**That bounded steps were enough.** Workers wrote a slice every 0.2 s, and the gateway needed 0.6 s for one. It
+caught up in ever larger transactions, with 1.5 times the plain rewrite's rows. At 10M orders, with the 10 cores
+saturated by 42,000 changes/s, the lag was 40 s against 17 s for the plain rewrite. Commit a75bb2f has that version.
+Versions now carry no slice until the readers report the previous one, which by itself took the lag from 7.8 to 1.6 s.
+
+**That a slice should wait at most 1.2 s for a reader.** The paced rows above have that timeout. On overloaded cores
+every slice took longer, and the backlog came back. A slice now waits until the fan-out's deadline, where the
+remaining rows become one slice without old copies.
+
+**That a limit of 32 slices bounds the held source's lag.** A change can wait for its own source's fan-out, another
+source's, and then its own. Each fan-out now gets half of what the waiting sources have left of 45 s.
+
+## Decision
+
+Overlays come first: they cost the least CPU and bytes, and delay no source. Their price is the slowest queries, about
+400 ms against 300. Staging takes what they cannot. It more than halves the other sources' lag, for three times the
+dimension's own lag, 35% more gateway CPU and 55% more bytes. `fan_out_slice_rows = 0` keeps the plain rewrite for
+those who prefer that trade.
+
+The gateway is the limit, at about 0.7M deleted or inserted rows a second. Once a fan-out needs more than its deadline
+at that rate, staging gains little, and the view needs more query nodes. Smaller slices gained only 0.2 s, probably
+because each checkpoint of the gateway's cache stalls it for 0.3 to 0.9 s anyway.
+
+Not covered: a dimension in the same source as a partitioned table, one too large to replicate, one in an earlier
+stage, and one on the `lookup` path.
