@@ -13,6 +13,8 @@ from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, TransientError
 
+MAX_HANDSHAKE_TIMEOUT = 20.0
+
 _NONCE_SIZE = 32
 _STREAM_BUFFER_SIZE = 8 << 20
 _logger = logging.getLogger(__name__)
@@ -41,7 +43,7 @@ class Network:
         async def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             peer_name = str(Address(*writer.get_extra_info("peername")[:2]))
             try:
-                async with asyncio.timeout(SILENCE_TIMEOUT):
+                async with asyncio.timeout(MAX_HANDSHAKE_TIMEOUT):
                     await self._authenticate(reader, writer, b"server", b"client")
             except (OSError, EOFError) as error:
                 _logger.warning("refused a connection from %s: %r", peer_name, error)
@@ -59,7 +61,7 @@ class Network:
         default_host = socket.gethostname() if address.host in ("0.0.0.0", "::") else address.host
         return Address(advertised_host or default_host, server.sockets[0].getsockname()[1])
 
-    async def connect(self, address: Address, handler: Handler) -> Connection:
+    async def connect(self, address: Address, handler: Handler, handshake_timeout: float = SILENCE_TIMEOUT) -> Connection:
         self._check_secret(address)
         writer = None
         try:
@@ -67,6 +69,7 @@ class Network:
                 reader, writer = await asyncio.open_connection(
                     *address, ssl=self._client_tls, limit=_STREAM_BUFFER_SIZE
                 )
+            async with asyncio.timeout(handshake_timeout):
                 await self._authenticate(reader, writer, b"client", b"server")
         except BaseException as error:
             if writer:

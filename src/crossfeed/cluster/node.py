@@ -2,16 +2,18 @@
 
 import asyncio
 import logging
+import random
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
+from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.connection import Connection, Handler
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY
 from crossfeed.cluster.messages import LeaseOverdue, Message
-from crossfeed.cluster.network import Network
+from crossfeed.cluster.network import MAX_HANDSHAKE_TIMEOUT, Network
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
@@ -79,7 +81,8 @@ class CoordinatorLink:
     """Stays connected to whichever process holds the coordinator's lease.
 
     While connected, it rarely reads the lease, unless the coordinator reports that it is overdue. Otherwise
-    it polls, less often as the metadata store gets slower, so that many nodes cannot overload that.
+    it polls, less often as the metadata store gets slower, so that many nodes cannot overload that. Likewise,
+    it backs off from a coordinator that does not take its connection.
 
     Attributes:
         is_partitioned: The coordinator renewed its lease while this node's last attempt to connect failed.
@@ -104,17 +107,20 @@ class CoordinatorLink:
         return await self._connection.request(message, reply_type)
 
     async def run(self) -> None:
-        connected_epoch, delay = 0, 0.2
+        connected_epoch, delay, backoff = 0, 0.2, Backoff(random.uniform(0.1, 0.3), random.uniform(1.0, 2.0))
         while True:
             self._next_poll_at = time.monotonic() + _CONNECTED_POLL_INTERVAL
             try:
                 started_at = time.monotonic()
                 lease = await self._read_lease()
                 delay = min(max(0.2, 20 * (time.monotonic() - started_at)), _MAX_POLL_INTERVAL)
-                if lease and lease.address and (self._connection is None or lease.epoch != connected_epoch):
+                if is_new := lease is not None and lease.epoch != connected_epoch:
+                    backoff.reset()
+                if lease and lease.address and (self._connection is None or is_new) and backoff.is_due():
                     connected_epoch = lease.epoch
                     await self._connect(lease.address)
                     self.is_partitioned = self._connection is None and await self._is_renewed(lease)
+                    backoff.record_attempt()
             except TransientError as error:
                 _logger.debug("no connection to the coordinator: %s", error)
             if self._connection is None:
@@ -123,6 +129,8 @@ class CoordinatorLink:
                 if await wait_for_event(self._connection.closed, 0.5):
                     self._connection = None
                     await asyncio.sleep(0.1)
+                else:
+                    backoff.reset()
 
     async def _handle_message(
         self, connection: Connection, message: Message, payload: bytes
@@ -151,9 +159,11 @@ class CoordinatorLink:
         if self._connection:
             self._connection.close()
             self._connection = None
-        # A paused coordinator accepts connections and never answers. Look for its successor soon.
+        # A paused coordinator accepts connections and never answers. Look for its successor soon. One that
+        # renews its lease may be busy with other nodes, and giving up would only add to its work.
+        timeout = MAX_HANDSHAKE_TIMEOUT if self.is_partitioned else 1.5
         with suppress(TimeoutError):
-            async with asyncio.timeout(1.5):
-                self._connection = await self._node.network.connect(address, self._handle_message)
+            async with asyncio.timeout(timeout):
+                self._connection = await self._node.network.connect(address, self._handle_message, MAX_HANDSHAKE_TIMEOUT)
         if hello := self._create_hello():
             self.notify(hello)

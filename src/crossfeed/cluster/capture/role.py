@@ -159,7 +159,7 @@ class _ActiveCapture:
         if not tables:
             self._release_source()
             self._send_report(None)
-            time.sleep(_TRANSIENT_RETRY_DELAY)
+            time.sleep(_TRANSIENT_RETRY_DELAY * self._config.polling_scale)
             return
         requests = self._suspensions.select_runnable(list_backfill_requests(views, self._shard_id))
         interval = self._config.cluster.version_interval_seconds

@@ -19,6 +19,7 @@ from crossfeed.cluster.messages import CaptureReport, LeaseOverdue, LookUpRows, 
 from crossfeed.cluster.node import Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.view_relay import ViewRelay
+from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
 from crossfeed.storage.owned_record import OwnedRecord
@@ -189,8 +190,13 @@ async def run_coordinator(
     attach_monitor: Callable[[Address, Callable[[], Membership | None]], None],
 ) -> None:
     """Coordinate with `range_count` partition ranges per view, until the number of workers differs."""
-    # A standby checks too, or it would take over with a configuration that cannot run.
-    watcher.check_config = lambda config: check_config(config, node.storage)
+
+    def check_changed_config(config: Config) -> None:
+        """A standby checks too, or it would take over with a configuration that cannot run."""
+        if config != watcher.config:
+            check_config(config, node.storage)
+
+    watcher.check_config = check_changed_config
     membership: Membership | None = None
     connections: set[Connection] = set()
     segments = SegmentCache(node.storage.objects)
@@ -222,12 +228,12 @@ async def run_coordinator(
     attach_monitor(address, lambda: membership)
     while True:
         lease = await asyncio.to_thread(Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address)
-        # A standby's copy may predate views that its predecessor added, and would remove them.
-        await asyncio.to_thread(watcher.read_file_again)
         membership = Membership(
             range_count, node.config.standby_count, node.config.cluster.shrink_delay_seconds
         )
         lease_reporter = asyncio.create_task(report_overdue_lease(lease))
+        # A standby's copy may predate views that its predecessor added, and would remove them.
+        await asyncio.to_thread(watcher.read_file_again)
         try:
             coordinator = await asyncio.to_thread(
                 _ActiveCoordinator, node, watcher, lease, membership, segments

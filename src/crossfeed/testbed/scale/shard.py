@@ -43,7 +43,9 @@ from crossfeed.testbed.scale.scenario import SOURCE_TABLES, Member
 from crossfeed.testbed.servers import MinioServer, Server
 from crossfeed.testbed.servers.ports import get_bind_host
 
-_CACHE_DIVISOR = 4  # A small host also holds the shard's load generator, capture and oracle.
+# A small host also holds the shard's load generator, capture and oracle.
+_CACHE_DIVISOR = 4
+_MONGO_CACHE_GIGABYTES = "1.5"
 
 
 class ShardLoad(msgspec.Struct, frozen=True):
@@ -129,6 +131,8 @@ class SourceShardRunner:
             return get_source_url(member)
         cache_divisor = _CACHE_DIVISOR * len(self._members[member.role])
         server = build_server(member.role, self._directory, self._scenario.size, cache_divisor)
+        if self._table is SHIPMENTS:
+            server.settings["wiredTigerCacheSizeGB"] = _MONGO_CACHE_GIGABYTES
         self._start_server(server)
         if member.role != "erp":
             return server.url

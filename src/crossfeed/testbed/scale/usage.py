@@ -36,6 +36,7 @@ class UsageMonitor:
         self.process_ids: dict[str, int] = {}
         self.counters: dict[str, Callable[[], Mapping[str, float]]] = {}
         self._directory = directory
+        self._first_disk_bytes = psutil.disk_usage(directory).used
         self._members: dict[str, MemberUsage] = defaultdict(MemberUsage)
         self._cpu_seconds: dict[psutil.Process, float] = {}
 
@@ -53,7 +54,7 @@ class UsageMonitor:
         for name, process_id in list(self.process_ids.items()):
             with contextlib.suppress(psutil.Error):
                 self._members[name].connection_count = len(psutil.Process(process_id).net_connections("tcp"))
-        disk_bytes = psutil.disk_usage(self._directory).used
+        disk_bytes = psutil.disk_usage(self._directory).used - self._first_disk_bytes
         return HostUsage(psutil.cpu_count() or 1, cpu_percent, disk_bytes, dict(self._members))
 
     def _sample_processes(self) -> None:
