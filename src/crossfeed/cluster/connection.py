@@ -14,13 +14,11 @@ from crossfeed.cluster.messages import Done, Failure, Message
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError, DataError, TransientError
 
-HEARTBEAT_INTERVAL = 0.5
-SILENCE_TIMEOUT = 3.0
-
 Handler = Callable[["Connection", Message, bytes], Awaitable[Message | None]]
 """Handles a message and its payload. Handlers start in the order of arrival, and run concurrently."""
 ReplyT = TypeVar("ReplyT")
 
+_MAX_SILENT_INTERVAL_COUNT = 6
 _FRAME_PREFIX = struct.Struct("<IQ")
 _logger = logging.getLogger(__name__)
 
@@ -49,7 +47,12 @@ class Connection:
     """
 
     def __init__(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, handler: Handler, peer_name: str
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        handler: Handler,
+        peer_name: str,
+        silence_timeout: float,
     ) -> None:
         self.peer_name = peer_name
         self.closed = asyncio.Event()
@@ -62,7 +65,7 @@ class Connection:
         self._has_sent_recently = False
         self._tasks: set[asyncio.Task[None]] = set()
         self._start_task(self._read_frames())
-        self._start_task(self._exchange_heartbeats())
+        self._start_task(self._exchange_heartbeats(silence_timeout))
 
     def notify(self, message: Message) -> None:
         """Send `message` without waiting. It is lost if the connection closes."""
@@ -109,16 +112,16 @@ class Connection:
             self._has_sent_recently = True
             self._writer.write(b"".join([prefix, header, *payload]))
 
-    async def _exchange_heartbeats(self) -> None:
+    async def _exchange_heartbeats(self, silence_timeout: float) -> None:
         # Counting intervals instead of seconds keeps a stall of this process from looking like the peer's.
-        while self._silent_interval_count * HEARTBEAT_INTERVAL < SILENCE_TIMEOUT:
+        while self._silent_interval_count < _MAX_SILENT_INTERVAL_COUNT:
             if self._has_sent_recently:
                 self._has_sent_recently = False
             else:
                 self._send(None)
-            await asyncio.sleep(HEARTBEAT_INTERVAL)
+            await asyncio.sleep(silence_timeout / _MAX_SILENT_INTERVAL_COUNT)
             self._silent_interval_count += 1
-        _logger.warning("%s has been silent for %.0f s", self.peer_name, SILENCE_TIMEOUT)
+        _logger.warning("%s has been silent for %.0f s", self.peer_name, silence_timeout)
         self.close()
 
     async def _read_bytes(self, size: int) -> bytes:

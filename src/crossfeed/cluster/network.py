@@ -8,7 +8,7 @@ import secrets
 import socket
 import ssl
 
-from crossfeed.cluster.connection import SILENCE_TIMEOUT, Connection, Handler
+from crossfeed.cluster.connection import Connection, Handler
 from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, TransientError
@@ -30,6 +30,7 @@ class Network:
 
     def __init__(self, config: ClusterConfig, pipeline_id: str) -> None:
         secret = config.secret.get_secret_value() if config.secret else os.environ.get(SECRET_VARIABLE, "")
+        self._silence_timeout = config.silence_timeout_seconds
         self._has_secret = bool(secret)
         self._key = f"{pipeline_id}:{secret}".encode()
         self._server_tls = self._create_tls_context(config, ssl.PROTOCOL_TLS_SERVER)
@@ -49,7 +50,7 @@ class Network:
                 _logger.warning("refused a connection from %s: %r", peer_name, error)
                 writer.transport.abort()
             else:
-                await Connection(reader, writer, handler, peer_name).closed.wait()
+                await Connection(reader, writer, handler, peer_name, self._silence_timeout).closed.wait()
 
         try:
             server = await asyncio.start_server(
@@ -61,15 +62,17 @@ class Network:
         default_host = socket.gethostname() if address.host in ("0.0.0.0", "::") else address.host
         return Address(advertised_host or default_host, server.sockets[0].getsockname()[1])
 
-    async def connect(self, address: Address, handler: Handler, handshake_timeout: float = SILENCE_TIMEOUT) -> Connection:
+    async def connect(
+        self, address: Address, handler: Handler, handshake_timeout: float | None = None
+    ) -> Connection:
         self._check_secret(address)
         writer = None
         try:
-            async with asyncio.timeout(SILENCE_TIMEOUT):
+            async with asyncio.timeout(self._silence_timeout):
                 reader, writer = await asyncio.open_connection(
                     *address, ssl=self._client_tls, limit=_STREAM_BUFFER_SIZE
                 )
-            async with asyncio.timeout(handshake_timeout):
+            async with asyncio.timeout(handshake_timeout or self._silence_timeout):
                 await self._authenticate(reader, writer, b"client", b"server")
         except BaseException as error:
             if writer:
@@ -77,7 +80,7 @@ class Network:
             if isinstance(error, OSError | EOFError):
                 raise TransientError(f"cannot connect to {address}: {str(error) or 'timeout'}") from error
             raise
-        return Connection(reader, writer, handler, str(address))
+        return Connection(reader, writer, handler, str(address), self._silence_timeout)
 
     def _check_secret(self, address: Address) -> None:
         if not self._has_secret and not address.is_loopback:

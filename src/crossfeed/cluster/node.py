@@ -161,9 +161,15 @@ class CoordinatorLink:
             self._connection = None
         # A paused coordinator accepts connections and never answers. Look for its successor soon. One that
         # renews its lease may be busy with other nodes, and giving up would only add to its work.
-        timeout = MAX_HANDSHAKE_TIMEOUT if self.is_partitioned else 1.5
+        timeout = (
+            MAX_HANDSHAKE_TIMEOUT
+            if self.is_partitioned
+            else self._node.config.cluster.silence_timeout_seconds / 2
+        )
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout):
-                self._connection = await self._node.network.connect(address, self._handle_message, MAX_HANDSHAKE_TIMEOUT)
+                self._connection = await self._node.network.connect(
+                    address, self._handle_message, MAX_HANDSHAKE_TIMEOUT
+                )
         if hello := self._create_hello():
             self.notify(hello)

@@ -67,6 +67,7 @@ class ClusterConfig(Section):
 
     Attributes:
         standby_count: Warm copies of each worker's state. Defaults to 1 with etcd, otherwise 0.
+        silence_timeout_seconds: When a silent node counts as lost. It also sets the rate of heartbeats.
         shrink_delay_seconds: How long lost workers are awaited before views are split into fewer ranges.
         version_interval_seconds: The shortest time between two versions of a view.
         overlay_threshold_rows: The fan-out from which a dimension's update is published as an overlay,
@@ -80,6 +81,7 @@ class ClusterConfig(Section):
     tls_key_file: Path | None = None
     tls_ca_file: Path | None = None
     standby_count: int | None = Field(default=None, ge=0, le=3)
+    silence_timeout_seconds: float = Field(default=3.0, ge=1, le=20)
     shrink_delay_seconds: float = Field(default=300.0, ge=0)
     version_interval_seconds: float = Field(default=0.2, ge=0.01, le=30)
     overlay_threshold_rows: int = Field(default=200_000, ge=1)
