@@ -114,7 +114,8 @@ class Director:
             self._print_progress(error.diag.message_primary or "Waiting for the gateway")
             return False
         self._print_progress(f"Version {version} reports a lag of {lag_seconds:.1f} s")
-        return lag_seconds < _FRESH_LAG_SECONDS
+        interval = self._layout.scenario.settings.get("cluster", {}).get("version_interval_seconds", 0)
+        return lag_seconds < _FRESH_LAG_SECONDS + 2 * float(interval)
 
     def _wait_for_last_commits(self, poller: PositionPoller, loads: dict[str, ShardLoad]) -> None:
         deadline = time.monotonic() + _CATCH_UP_TIMEOUT_SECONDS
