@@ -112,7 +112,9 @@ Versions now carry no slice until the readers report the previous one, which by 
 
 **That a slice should wait at most 1.2 s for a reader.** The paced rows above have that timeout. On overloaded cores
 every slice took longer, and the backlog came back. A slice now waits until the fan-out's deadline, where the
-remaining rows become one slice without old copies.
+remaining rows become one slice without old copies. In one later pair of runs on overloaded cores, the lag was 9.6 s
+staged and 8.6 s plain, and the fan-outs showed after 21 to 28 s against 6 to 8 s. So staging needs spare CPU in the
+gateway, and gains nothing without it. The runs on quiet cores were not repeated with the deadline.
 
 **That a limit of 32 slices bounds the held source's lag.** A change can wait for its own source's fan-out, another
 source's, and then its own. Each fan-out now gets half of what the waiting sources have left of 45 s.
@@ -120,7 +122,8 @@ source's, and then its own. Each fan-out now gets half of what the waiting sourc
 ## Decision
 
 Overlays come first: they cost the least CPU and bytes, and delay no source. Their price is the slowest queries, about
-400 ms against 300. Staging takes what they cannot. It more than halves the other sources' lag, for three times the
+400 ms against 300. Staging takes what they cannot. At 5M orders with spare CPU it more than halves the other
+sources' lag, for three times the
 dimension's own lag, 35% more gateway CPU and 55% more bytes. `fan_out_slice_rows = 0` keeps the plain rewrite for
 those who prefer that trade.
 
