@@ -19,3 +19,26 @@ Rows cross the network twice, so up to 12 ranges form one group and use one hop.
 One range, which changes with each step, now stores a replicated relation's whole delta. Storing a copy with
 every range would have made ranges self-contained, but a change of their number would then have to remove
 duplicates.
+
+## Measurements
+
+Worker processes on 10 cores of one machine, 8 source shards, 5,000 changes/s, a version a second. One run
+each, and the machine was busier for the later ones, so only the counts are precise.
+
+| Workers | 8 | 32 | 96 |
+|---|---|---|---|
+| Messages of a worker in a round, computed | 7, then 7 | 31, then 10 | 95, then 18 |
+| Most connections of a worker | 25, then 22 | 78, then 28 | 252, then 47 |
+| Object reads in a version | 72, then 38 | 348, then 134 | 3,285, then 339 |
+| Cores of all workers | 0.74, then 0.67 | 4.1, then 2.7 | saturated |
+| Versions in the run | 32, then 32 | 32, then 32 | 9, then 21 |
+
+The connections fell through the two hops alone, and the reads mostly through the replicated delta. The gain in
+CPU was not measured for each change. With 340 ranges and 403 shards, four workers to a core, a version took 2.0 s.
+
+On separate machines, throughput per worker fell to 62% from 4 to 16 workers, and to 52% at 64, against a goal of
+70%. Most of the loss comes where the second hop begins, but a version also waits for the slowest of more machines,
+and the two were not separated. The next experiment is one hop for large steps, up to about 64 ranges.
+
+One range still reads all of a shard's changes in a step, and a failed worker still costs the whole attempt.
+Losing 17 of 340 workers cost one retry, and did not raise the maximum lag, so partial retries were not built.
