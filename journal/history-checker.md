@@ -77,3 +77,7 @@ often. It was not tried.
 At 40,000 changes/s the writers take 3 cores, PostgreSQL 2.1 and MongoDB 0.7. On 8 cores the cluster then lagged
 by 5 to 7 s without any fault. A higher priority for the cluster moves the shortage to the load instead, which the
 report shows as a lower rate. Only separate machines avoid both (journal/separate-machines.md).
+
+Lowering the silence timeout from 4 s to 3 s did help. On 18 cores at 40,000 changes/s, the three kinds of silent worker
+gave 5.7 to 7.4 s before and 4.5 to 5.1 s after, in two alternating runs each. In a third pair, on a host so overloaded that
+the load reached only half its rate, a pause gave 8.3 and 7.2 s, and a killed coordinator 10.9 and 10.6 s.
