@@ -36,7 +36,12 @@ def test_lag_ends_at_the_first_position_of_the_same_shard_that_includes_the_comm
         ("crm", 1): [Observation(50, 104.0)],
     }
     lags = compute_lags(record, observations, start_time=100.0, end_time=200.0)
-    assert lags["crm"] == SourceLag(Latencies(3, 4.0, 7.0, 7.0), unseen_commit_count=0, fanout_seconds=[7.0])
+    assert lags["crm"] == SourceLag(
+        Latencies(3, 4.0, 7.0, 7.0),
+        unseen_commit_count=0,
+        fanout_seconds=[7.0],
+        max_seconds_by_fanout={"crm": 7.0, "none": 4.0},
+    )
     assert lags["erp"].commits.count == 0
 
 
@@ -44,7 +49,12 @@ def test_commit_that_is_never_seen_lags_until_the_end(record):
     append_tier_changes(record, token=[10, 11], committed_at=[101.0, 102.0])
     append_tier_changes(record, token=[1], committed_at=150.0, shard=1)
     lag = compute_lags(record, {("crm", 0): [Observation(10, 103.0)]}, 100.0, 200.0)["crm"]
-    assert lag == SourceLag(Latencies(3, 50.0, 98.0, 98.0), unseen_commit_count=2, fanout_seconds=[])
+    assert lag == SourceLag(
+        Latencies(3, 50.0, 98.0, 98.0),
+        unseen_commit_count=2,
+        fanout_seconds=[],
+        max_seconds_by_fanout={"none": 98.0},
+    )
 
 
 def test_position_that_goes_back_within_a_generation_is_reported():
