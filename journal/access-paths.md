@@ -2,8 +2,8 @@
 
 ## Problem
 
-Every view scanned and stored every row of its tables. A view of 2% of the orders read 321 MB for 5M orders, of
-which it needed about 30 MB.
+Every view scanned and stored every row of its tables. A view of 2% of the orders read 303 MB for 5M orders, of
+which it needed 12 MB.
 
 ## Where the lookup happens (reasoning; only the last was built)
 
@@ -70,7 +70,7 @@ was refused. Except per row, every sampled version was exact and the lag was at 
 | 83%; a burst outgrows a budget of 23.2 MB | 130.8 + 6.3 | 130.8 + 6.2, **23.7 MB mirror** | 130.8 + 7.6 | 121.4 + 7.5 | Not run | 6.4% |
 
 Per row is `lookup` with one key a query. The 2% view took 23,957 queries and 152 s to load, against 1,257 and 9 s. In
-the shifting scenario it was still behind 300 s after the load had ended. It reached only about 160 queries/s on that
+the shifting scenario it was still behind 300 s after the load had ended. A shorter repeat was as far behind, and exact. It reached only about 160 queries/s on that
 machine, so its own overhead stopped it before the cap did.
 
 In the last scenario `auto` began with a full mirror and ended on `lookup` with 19.6 MB. No run is long enough for

@@ -26,9 +26,15 @@ from tests.serving.gateway import (
 LARGE_SQL = "SELECT order_id * 400 + i AS n, repeat('x', 20) FROM freight, range(400) t(i) ORDER BY n"
 
 
+@pytest.fixture
+def no_long_query_slots(monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", float("inf"))
+
+
 def is_queue_full(connection):
+    """The query is volatile, so that the result cache cannot answer it."""
     try:
-        connection.execute("SET LOCAL statement_timeout = 300; SELECT count(*) FROM freight")
+        connection.execute("SET LOCAL statement_timeout = 300; SELECT max(random()) FROM freight")
     except errors.QueryCanceled:
         return True
     return False
@@ -168,7 +174,7 @@ def test_statement_timeout_from_connection_options(shared_gateway):
         assert fetch_count(connection) == 1000
 
 
-def test_full_queue_blocks_neither_apply_nor_status_and_cancel_frees_it(tmp_path):
+def test_full_queue_blocks_neither_apply_nor_status_and_cancel_frees_it(tmp_path, no_long_query_slots):
     with Gateway(tmp_path, max_concurrent_queries=1) as gateway, ThreadPoolExecutor() as pool:
         load_view(gateway.database, "freight", FREIGHT_SQL)
         with gateway.connect() as busy, gateway.connect() as other:
@@ -190,7 +196,7 @@ def test_query_that_cannot_spill_is_canceled_while_the_writer_still_has_memory(t
         assert fetch_count(connection) == 1000
 
 
-def test_disconnected_client_frees_its_slot(tmp_path):
+def test_disconnected_client_frees_its_slot(tmp_path, no_long_query_slots):
     with Gateway(tmp_path, max_concurrent_queries=1) as gateway, gateway.connect() as other:
         load_view(gateway.database, "freight", FREIGHT_SQL)
         busy = gateway.connect()

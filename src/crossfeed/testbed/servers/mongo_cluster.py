@@ -35,6 +35,8 @@ class ShardedMongoCluster:
             return MongoServer(Path(directory) / name, {role: "", "replSet": name, **(settings or {})})
 
         self.config_server = create_member("configuration", "configsvr")
+        # The default of 5 s aborts resharding on a busy machine.
+        self.config_server.parameters |= {"reshardingCriticalSectionTimeoutMillis": 120_000}
         self.shards = [create_member(f"shard{index}", "shardsvr") for index in range(shard_count)]
         self.router = MongosServer(Path(directory) / "router", self.config_server)
 
