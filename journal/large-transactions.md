@@ -29,3 +29,21 @@ Peak memory in MB, before and during the transaction:
 Capture is bounded by its 64 MB batches. The workers and the gateway are not: they grew by about 170 B and 180 B
 for each changed row. The workers' 1M figure is no evidence against that, because it fits in memory that the
 backfill had left allocated (reasoning).
+
+## Bounding the other roles
+
+- Workers kept every replaced row for a rollback. From a version's third step they free them, and reload if it fails.
+- The gateway held the whole delta. It now streams slices of 16 MB into one transaction.
+- That was not enough: DuckDB keeps each registered Arrow table until the commit. They are now released one by one.
+
+`python -m tests.rebuild.measure large-transaction 10000000` updates all orders of the freight view. Its figures leave
+out mapped files, which now hold the workers' state. One run each on a busy machine, in MB before and at the peak:
+
+| | Capture | Workers | Gateway | Served after |
+|---|---|---|---|---|
+| The first two changes, default `memory_limit` | 650, 736 | 541, 1,399 | 428, 2,509 | 93 s |
+| With `memory_limit = "600MB"` | 673, 778 | 570, 1,355 | 314, 1,810 | 90 s |
+| And the third change | 663, 774 | 504, 1,450 | 367, 1,150 | 98 s |
+
+Every read showed none or all of the transaction. A transaction this large takes the view past 60 s of lag on two
+workers. That the workers' peak follows the step and not the transaction is reasoning: only one size was measured.
