@@ -269,7 +269,7 @@ class ViewMaintainer:
         self, schedule: Schedule, scheduler: Scheduler, runners: Sequence[ReplicaState]
     ) -> bool:
         async with AsyncExitStack() as locks:
-            record = await self._assign_version(schedule.record, scheduler)
+            record = await self._assign_version(schedule, scheduler)
             is_first_version = self._latest.version is None and record.version is not None
             if is_first_version:
                 await locks.enter_async_context(self._builds.catalog_lock)
@@ -291,10 +291,13 @@ class ViewMaintainer:
             self.publish_report()
         return has_changed
 
-    async def _assign_version(self, record: ViewRecord, scheduler: Scheduler) -> ViewRecord:
-        """Number `record` if it may be published and has moved."""
+    async def _assign_version(self, schedule: Schedule, scheduler: Scheduler) -> ViewRecord:
+        """Number the record of `schedule` if it may be published and has moved."""
+        record = schedule.record
         if record.version is not None:
-            has_moved = _clear_times(record) != _clear_times(self._latest)
+            # A step that ends a fan-out changes the published rows and positions, even if no cursor moves.
+            has_fan_out_step = bool(record.fan_out and schedule.steps)
+            has_moved = has_fan_out_step or _clear_times(record) != _clear_times(self._latest)
             return replace(record, version=record.version + has_moved)
         if not scheduler.is_exact(record):
             return record
