@@ -203,7 +203,8 @@ class Dataflow:
         if fan_out.is_cancelled and fan_out.is_ending:
             result = compute_cancelled_delta(self._view_operator, held, fan_out.tag, patches), 0
         else:
-            if not self._staged_join or any(len(item.added) + len(item.deleted) for item in held.values()):
+            has_changed = any(len(item.added) + len(item.deleted) for item in held.values())
+            if not self._staged_join or self._staged_join.tag != fan_out.tag or has_changed:
                 self._staged_join = StagedJoin(self._view_operator, held, fan_out.tag)
             delta = self._staged_join.compute_delta(fan_out, step.first_row_id, patches)
             limit = self._staged_join.find_watermark_limit(

@@ -56,6 +56,7 @@ class StagedJoin:
     """The join of `view` with both snapshots of the `held` relations, valid until those change."""
 
     def __init__(self, view: StageOperator, held: Mapping[str, Relation], tag: int) -> None:
+        self.tag = tag
         self._view = view
         self._facts = view.inputs[0]
         is_old, is_new = (
