@@ -114,7 +114,11 @@ Versions now carry no slice until the readers report the previous one, which by 
 every slice took longer, and the backlog came back. A slice now waits until the fan-out's deadline, where the
 remaining rows become one slice without old copies. In one later pair of runs on overloaded cores, the lag was 9.6 s
 staged and 8.6 s plain, and the fan-outs showed after 21 to 28 s against 6 to 8 s. So staging needs spare CPU in the
-gateway, and gains nothing without it. The runs on quiet cores were not repeated with the deadline.
+gateway, and gains nothing without it.
+
+One more run of each design, with the deadline, on 14 cores: the lag was 2.8 s plain, 0.7 s with overlays and 1.3 s
+staged, against 0.6 s outside fan-outs. The changes showed after 2.0 to 2.6 s, 0.2 to 0.5 s and 7.8 to 8.8 s. Tests
+shared the cores during the plain run.
 
 **That a limit of 32 slices bounds the held source's lag.** A change can wait for its own source's fan-out, another
 source's, and then its own. Each fan-out now gets half of what the waiting sources have left of 45 s.
