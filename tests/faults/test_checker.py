@@ -62,7 +62,7 @@ def test_history_must_end_at_the_last_commit():
         (Fault("kill", 10, 12, 10), 11, 1),
         (Fault("kill", 10, 12, 60), 11, 0),
         (Fault("kill", 3, 5, 10, recovery_seconds=5), 11, 1),
-        (Fault("cut", 10, 12, 10, unreachable_source="erp"), 0, 0),
+        (Fault("cut", 10, 12, 10, unreachable_source="erp"), 8, 0),
         (Fault("cut", 10, 12, 10, unreachable_source="tms"), 11, 1),
     ],
 )
@@ -70,6 +70,24 @@ def test_commit_just_before_a_fault_counts_against_its_limit(fault, expected_lag
     reads = [build_read((1, 2), 1), build_read((19, 20), 2)]
     lags, violations = measure_lags(reads, [fault], build_commits([0, 9]))
     assert (lags[0].max_seconds, len(violations)) == (expected_lag, expected_count)
+
+
+@pytest.mark.parametrize("text", ["cut:erp", "blackhole:erp", "kill:all-minio", "delay-log:erp"])
+@pytest.mark.parametrize(("committed_at", "deadline"), [(200, 760), (710, 770)])
+def test_backlog_must_be_served_within_a_minute_of_the_repair(text, committed_at, deadline):
+    faults = FaultSpec.parse(text, 600).build_faults(100, 700, 900)
+    for seen_at, expected_count in ((deadline - 1, 0), (deadline + 1, 1)):
+        reads = [build_read((1, 2), 1), build_read((seen_at, seen_at), 2)]
+        lags, violations = measure_lags(reads, faults, build_commits([0, committed_at]))
+        assert min(len(violations), 1) == expected_count
+        assert max(lag.max_seconds for lag in lags) == seen_at - deadline + 60
+
+
+@pytest.mark.parametrize(("seen_at", "expected_count"), [(769, 0), (771, 1)])
+def test_delayed_commit_must_be_served_within_a_minute_of_its_delivery(seen_at, expected_count):
+    faults = FaultSpec("delay-log", "erp", 600).build_faults(100, 790, 800)
+    reads = [build_read((1, 2), 1), build_read((seen_at, seen_at), 2)]
+    assert len(measure_lags(reads, faults, build_commits([0, 110]))[1]) == expected_count
 
 
 def test_commit_that_waits_for_the_next_fault_does_not_count_against_a_recovery():

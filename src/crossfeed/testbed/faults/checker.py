@@ -45,9 +45,8 @@ class CheckResult(msgspec.Struct, frozen=True):
         """Return a Markdown table of the lags, and the first violations of each promise."""
         lines = ["| Fault | Duration (s) | Recovery (s) | Maximum lag (s) | Limit (s) |", "|---" * 5 + "|"]
         for lag in self.lags:
-            limit = "none" if lag.limit_seconds is None else f"{lag.limit_seconds:g}"
             times = f"{lag.duration_seconds:.0f} | {lag.recovery_seconds:.0f} | {lag.max_seconds:.1f}"
-            lines.append(f"| {lag.name} | {times} | {limit} |")
+            lines.append(f"| {lag.name} | {times} | {lag.limit_seconds:g} |")
         lines += [
             "",
             f"{self.read_count} reads, {self.failed_read_count} of them failed; "

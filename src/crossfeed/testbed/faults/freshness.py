@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from crossfeed.testbed.benchmark.lag import Commits, Observation, find_seen_times
-from crossfeed.testbed.faults.history import Fault, Read, Violation
+from crossfeed.testbed.faults.history import MAX_LAG_SECONDS, Fault, Read, Violation
 from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT
 from crossfeed.testbed.oracle import SourceShard
 
@@ -27,7 +27,7 @@ class FaultLag(msgspec.Struct, frozen=True):
     duration_seconds: float
     recovery_seconds: float
     max_seconds: float
-    limit_seconds: float | None
+    limit_seconds: float
 
 
 def measure_lags(
@@ -36,7 +36,8 @@ def measure_lags(
     """Return the lag of each fault and then of the time between faults, and the limits that were exceeded.
 
     A commit belongs to the faults with the loosest limit among those during which it waited to be seen.
-    A commit from before a view's first version lags from that version on.
+    A commit from before a view's first version lags from that version on, and one that an outage or a
+    delay has withheld lags from the end of that.
     """
     periods = [*faults, Fault("no fault", 0, 0)]
     maxima = [0.0] * len(periods)
@@ -47,22 +48,25 @@ def measure_lags(
         for source in sorted(sources):
             starts = np.maximum(commits[source].times, published_at)
             ends = np.minimum(find_seen_times(commits[source], observations), reads[-1].completed_at)
-            lags, limits = ends - starts, np.zeros(len(starts))
-            masks = _assign_commits(starts, ends, faults)
-            exemptions = [p.unreachable_source in sources or p.delayed_source == source for p in periods]
+            masks, limits = _assign_commits(starts, ends, faults), np.zeros(len(starts))
+            offers = [
+                np.where(mask, _compute_offer_times(starts, fault, source, sources), starts)
+                for fault, mask in zip(faults, masks, strict=False)
+                if fault.affects_status
+            ]
+            lags = ends - np.max([starts, *offers], axis=0)
             period_limits = [
-                math.inf if is_exempt else period.max_lag_seconds or math.inf
-                for period, is_exempt in zip(periods, exemptions, strict=True)
+                MAX_LAG_SECONDS if period.delayed_source == source else period.max_lag_seconds
+                for period in periods
             ]
             for mask, limit in zip(masks, period_limits, strict=True):
                 limits[mask] = np.maximum(limits[mask], limit)
             for index, period in enumerate(periods):
-                if exemptions[index]:
-                    continue
-                mask = masks[index] & (limits == period_limits[index])
-                maxima[index] = max(maxima[index], float(lags[mask].max(initial=0)))
-                if excess := lags[mask & (lags > limits)].max(initial=0):
-                    message = f"{period.name}: {view_name} trailed {source} by {excess:.1f} s"
+                lag = float(lags[masks[index] & (limits == period_limits[index])].max(initial=0))
+                if period.delayed_source != source:
+                    maxima[index] = max(maxima[index], lag)
+                if lag > period_limits[index]:
+                    message = f"{period.name}: {view_name} trailed {source} by {lag:.1f} s"
                     violations.append(Violation("freshness", message))
     return [
         FaultLag(
@@ -104,8 +108,7 @@ def check_statuses(reads: Sequence[Read], faults: Sequence[Fault]) -> Iterator[V
     """Check each fault of a source or the storage from `STALE_DETECTION_SECONDS` on. None may overlap."""
     for fault in faults:
         start_time = fault.started_at + STALE_DETECTION_SECONDS
-        affects_status = fault.unreachable_source or fault.delayed_source or fault.stops_all_views
-        if not affects_status or start_time >= fault.ended_at:
+        if not fault.affects_status or start_time >= fault.ended_at:
             continue
         selected = [r for r in reads if r.invoked_at >= start_time and r.completed_at <= fault.ended_at]
         if not any(read.contents for read in selected):
@@ -114,6 +117,13 @@ def check_statuses(reads: Sequence[Read], faults: Sequence[Fault]) -> Iterator[V
         for read in selected:
             for message in _find_status_errors(read, fault, stopped_versions):
                 yield Violation.from_read("staleness", read, f"{fault.name}: {message}")
+
+
+def _compute_offer_times(starts: np.ndarray, fault: Fault, source: str, view_sources: set[str]) -> np.ndarray:
+    """Return from when a view of `view_sources` can apply the commits that waited during `fault`."""
+    if fault.stops_all_views or fault.unreachable_source in view_sources:
+        return np.full(len(starts), fault.ended_at)
+    return np.minimum(starts + fault.delay_seconds * (fault.delayed_source == source), fault.ended_at)
 
 
 def _assign_commits(starts: np.ndarray, ends: np.ndarray, faults: Sequence[Fault]) -> list[np.ndarray]:

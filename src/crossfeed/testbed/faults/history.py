@@ -60,10 +60,11 @@ class Fault(msgspec.Struct, frozen=True):
 
     Attributes:
         max_lag_seconds: The limit for each commit that was waiting to be served at some time during the
-            fault. None if no limit is promised, as without a quorum of etcd.
-        unreachable_source: Views that read this source must be stale, and have no lag limit.
-        delayed_source: This source must be reported as lagging, and has no lag limit.
-        stops_all_views: Every view must be stale, as while nothing can be stored.
+            fault.
+        unreachable_source: Views that read this source must be stale. Their lag counts from `ended_at`.
+        delayed_source: Its log offers a commit after `delay_seconds`, or at `ended_at` if that is earlier.
+            The lag counts from then, and its limit is `MAX_LAG_SECONDS`.
+        stops_all_views: Every view must be stale, as while nothing can be stored. Lag counts from `ended_at`.
         recovery_seconds: How long after `ended_at` the limit still applies, to cover a node's return.
         clock_skew_seconds: The offset of a node's clock, by which `lag_seconds` and `status` may be wrong.
     """
@@ -71,16 +72,21 @@ class Fault(msgspec.Struct, frozen=True):
     name: str
     started_at: float
     ended_at: float
-    max_lag_seconds: float | None = MAX_LAG_SECONDS
+    max_lag_seconds: float = MAX_LAG_SECONDS
     unreachable_source: str | None = None
     delayed_source: str | None = None
     stops_all_views: bool = False
     recovery_seconds: float = 0
     clock_skew_seconds: float = 0
+    delay_seconds: float = 0
 
     @property
     def recovered_at(self) -> float:
         return self.ended_at + self.recovery_seconds
+
+    @property
+    def affects_status(self) -> bool:
+        return bool(self.unreachable_source or self.delayed_source or self.stops_all_views)
 
 
 class History(msgspec.Struct):

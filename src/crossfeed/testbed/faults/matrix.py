@@ -69,21 +69,19 @@ class FaultSpec(NamedTuple):
         return self.duration_seconds * (1 + _DELAYED_DELIVERY_SHARE * (self.kind == "delay-log"))
 
     def build_faults(self, started_at: float, ended_at: float, recovered_at: float) -> list[Fault]:
-        """Return the entries for the history, with what is promised during this fault.
-
-        A source's backlog has no limit but the timeout of the recovery, since its size has none.
-        """
+        """Return the entries for the history, with what is promised during this fault."""
         name = f"{self.kind}:{self.target}"
         if self.kind == "delay-log":
+            fault = Fault(name, started_at, ended_at, _DELAYED_LOG_MAX_LAG_SECONDS)
             return [
-                Fault(name, started_at, ended_at, _DELAYED_LOG_MAX_LAG_SECONDS, delayed_source=self.target),
-                Fault(f"catch-up after {name}", ended_at, recovered_at, delayed_source=self.target),
+                replace(fault, delayed_source=self.target, delay_seconds=self.duration_seconds),
+                Fault(f"catch-up after {name}", ended_at, recovered_at),
             ]
         fault = Fault(name, started_at, ended_at, recovery_seconds=recovered_at - ended_at)
         if self.kind in SOURCE_KINDS:
             return [replace(fault, unreachable_source=self.target)]
         if self.target == "all-minio":
-            return [replace(fault, max_lag_seconds=None, stops_all_views=True)]
+            return [replace(fault, stops_all_views=True)]
         if self.target in NODE_TARGETS and self.kind != "slow":
             return [replace(fault, max_lag_seconds=_ONE_NODE_MAX_LAG_SECONDS)]
         return [fault]
