@@ -70,3 +70,12 @@ def test_file_url_of_missing_directory_is_not_created(lake):
     with pytest.raises(ConfigError, match="does not exist"):
         source.describe_table(["rates"])
     assert not Path(lake.url).exists()
+
+
+def test_problems_of_all_tables_are_reported_together(lake):
+    names = ["rates", "zones"]
+    for name in names:
+        lake.create(build_rates([1]), name, properties={FEED_PROPERTY: "false"})
+    source = lake.create_source()
+    with pytest.raises(ConfigError, match=r"(?s)rates.*zones"):
+        source.check_prerequisites([source.describe_table([name]).schema for name in names])

@@ -131,3 +131,15 @@ def test_authentication_and_privileges(tmp_path):
                 replica.reopen()
                 replica.catch_up()
                 assert get_rows(replica) == {"1": ('{"a":2}',), "2": (None,)}
+
+
+def test_problems_of_all_collections_are_reported_together(database):
+    names = ["shipments", "parcels"]
+    source = build_source(get_url(database), table_names=names)
+    tables = []
+    for name in names:
+        database[name].insert_one({})
+        tables.append(source.describe_table([name]).schema)
+        database.drop_collection(name)
+    with pytest.raises(ConfigError, match=r"(?s)no collection 'shipments'.*no collection 'parcels'"):
+        source.check_prerequisites(tables)

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import ClickHouseConfig
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.positions import Position
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
@@ -49,12 +49,15 @@ class ClickHouseSource(Source[ClickHouseConfig]):
         return TableProfile(selectivity=result[0][0].as_py())
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
+        problems = ProblemList()
         with closing(Client(self.context)) as client:
             for table in tables:
-                catalog_table = fetch_catalog_table(client, table.name)
-                catalog_table.check_columns(table, ConfigError)
-                # Reads no rows, but fails without the SELECT grant.
-                client.fetch_table(TableQueries(catalog_table, table).build_chunk_query([0]) + " LIMIT 0")
+                with problems.collect():
+                    catalog_table = fetch_catalog_table(client, table.name)
+                    catalog_table.check_columns(table, ConfigError)
+                    # Reads no rows, but fails without the SELECT grant.
+                    client.fetch_table(TableQueries(catalog_table, table).build_chunk_query([0]) + " LIMIT 0")
+        problems.raise_errors()
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return ClickHouseSession(self.context, request)

@@ -8,7 +8,7 @@ import pyarrow as pa
 from deltalake.exceptions import TableNotFoundError
 
 from crossfeed.config.sources import DeltaConfig
-from crossfeed.model.errors import ConfigError, DataError
+from crossfeed.model.errors import ConfigError, DataError, ProblemList
 from crossfeed.model.names import match_name
 from crossfeed.model.positions import Position
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
@@ -50,10 +50,13 @@ class DeltaSource(Source[DeltaConfig]):
             return profile_snapshot(snapshot, table)
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
+        problems = ProblemList()
         for table in tables:
-            snapshot = self._load_snapshot(self._find_directory(table.name))
-            snapshot.check_feed(ConfigError)
-            snapshot.check_columns(table, ConfigError)
+            with problems.collect():
+                snapshot = self._load_snapshot(self._find_directory(table.name))
+                snapshot.check_feed(ConfigError)
+                snapshot.check_columns(table, ConfigError)
+        problems.raise_errors()
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return DeltaSession(self.context, request)

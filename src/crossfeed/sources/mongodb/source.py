@@ -1,13 +1,13 @@
 """The MongoDB connector's entry points and prerequisites."""
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import pyarrow as pa
 
 from crossfeed.config.sources import MongoConfig
-from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.model.errors import ConfigError, ProblemList, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
@@ -48,24 +48,29 @@ class MongoSource(Source[MongoConfig]):
         with Client(self.context) as client:
             _check_server(client)
             schema = build_schema(self.context, name, client.is_sharded)
-            _check_collections(client, [name])
+            _check_collection(client, name)
             return TableDescription(schema, estimate_document_count(client, name))
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         with Client(self.context) as client:
-            _check_collections(client, [table.name])
+            _check_collection(client, table.name)
             return profile_collection(client, _build_layouts(self.context, client, [table])[table.name])
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         with Client(self.context) as client:
             _check_server(client)
-            _check_collections(client, [table.name for table in tables])
+            problems = ProblemList()
+            for table in tables:
+                with problems.collect():
+                    _check_collection(client, table.name)
+                    _build_layouts(self.context, client, [table])
             command = {"aggregate": 1, "pipeline": [{"$changeStream": {}}], "cursor": {"batchSize": 0}}
-            with Cursor(client, command) as cursor:
+            with problems.collect(), Cursor(client, command) as cursor:
                 cursor.fetch_batch()
-            _build_layouts(self.context, client, tables)
             if client.is_sharded:
-                list_committing_transactions(client)
+                with problems.collect():
+                    list_committing_transactions(client)
+            problems.raise_errors()
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         with ExitStack() as on_error:
@@ -249,17 +254,16 @@ def _check_server(client: Client) -> None:
         )
 
 
-def _check_collections(client: Client, names: Collection[str]) -> None:
-    collections = client.list_collections(names)
-    for name in names:
-        if name not in collections:
-            raise ConfigError(
-                f"{client.label}: database {client.database_name!r} has no collection {name!r}",
-                "Check the database in the URL and the table's name in the configuration, which are "
-                f'case-sensitive, or run db.createCollection("{name}").',
-            )
-        if (collection_type := collections[name]["type"]) != "collection":
-            raise ConfigError(
-                f"{client.label}: {name!r} has the type {collection_type!r}, which has no change events",
-                "Declare an ordinary collection instead.",
-            )
+def _check_collection(client: Client, name: str) -> None:
+    collection = client.list_collections([name]).get(name)
+    if collection is None:
+        raise ConfigError(
+            f"{client.label}: database {client.database_name!r} has no collection {name!r}",
+            "Check the database in the URL and the table's name in the configuration, which are "
+            f'case-sensitive, or run db.createCollection("{name}").',
+        )
+    if collection["type"] != "collection":
+        raise ConfigError(
+            f"{client.label}: {name!r} has the type {collection['type']!r}, which has no change events",
+            "Declare an ordinary collection instead.",
+        )
