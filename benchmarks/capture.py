@@ -26,6 +26,8 @@ import psutil
 import psycopg
 import pyarrow as pa
 import typer
+from log_ceilings import copy_slot, time_postgres_log
+from pipeline_shapes import ORDER_COLUMNS, POSTGRES_SETTINGS, WIDE_COLUMNS, run_pgbench
 
 from crossfeed.cluster.catalog import store_catalog
 from crossfeed.config.loader import load_config
@@ -38,19 +40,8 @@ from crossfeed.storage.records import CaptureRecord, ShardId
 from crossfeed.testbed.freight.environment import format_toml
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.proxy import Proxy
-from crossfeed.testbed.servers import EtcdCluster, MinioServer, PostgresServer, get_executable
+from crossfeed.testbed.servers import EtcdCluster, MinioServer, PostgresServer
 from crossfeed.testbed.servers.process import GuardedProcess
-
-_ORDER_COLUMNS = """(random() ^ 3 * 1e6)::int8 AS customer_id, 'shipped' AS status,
-    (random() * 1e4)::numeric(12,2) AS amount, 'EUR' AS currency, round(random() * 5e5) / 1e3 AS weight_kg,
-    (random() * 200)::int AS item_count, random() < 0.5 AS is_express, to_timestamp(n / 10.0) AS created_at,
-    current_date + (random() * 999)::int AS due_date, left(md5(n::text), 16) AS reference,
-    repeat(md5(n::text), 2) AS note"""
-_WIDE_COLUMNS = ", ".join(
-    f"(random() * 1e6)::int AS count{i}, random() AS ratio{i}, left(md5(random()::text), 12) AS label{i}, "
-    f"(random() * 1e4)::numeric(12,2) AS price{i}"
-    for i in range(10)
-)
 
 
 @dataclass(frozen=True)
@@ -58,7 +49,7 @@ class Workload:
     """`key` is an expression of the row's number. The view selects `outputs`."""
 
     key: str = "({})::int8"
-    columns: str = _ORDER_COLUMNS
+    columns: str = ORDER_COLUMNS
     outputs: str = "id, customer_id, status, amount, created_at, due_date"
     transaction_row_count: int = 100
 
@@ -66,7 +57,7 @@ class Workload:
 WORKLOADS = {
     "orders": Workload(),
     "one-row": Workload(transaction_row_count=1),
-    "wide": Workload(columns=f"{_ORDER_COLUMNS}, {_WIDE_COLUMNS}", outputs="*"),
+    "wide": Workload(columns=f"{ORDER_COLUMNS}, {WIDE_COLUMNS}", outputs="*"),
     "text-key": Workload(key="md5(({})::text)"),
     "uuid-key": Workload(key="md5(({})::text)::uuid"),
 }
@@ -77,8 +68,7 @@ class Setup:
 
     def __init__(self, stack: ExitStack, workload: Workload, row_count: int, latency: float | None) -> None:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="crossfeed-")))
-        settings = {"fsync": "off", "full_page_writes": "off", "shared_buffers": "2GB", "autovacuum": "off"}
-        self.server = stack.enter_context(PostgresServer(directory / "postgres", settings))
+        self.server = stack.enter_context(PostgresServer(directory / "postgres", POSTGRES_SETTINGS))
         self.database = stack.enter_context(psycopg.connect(self.server.url, autocommit=True))
         self.database.execute(
             f"CREATE TABLE orders AS SELECT {workload.key.format('n')} AS id, {workload.columns} "
@@ -116,10 +106,7 @@ class Setup:
         )
 
     def write_changes(self, change_count: int, rate: int = 0) -> None:
-        options = ["-n", "-c4", "-j4", "-Mprepared", f"-t{change_count // self._size // 4}"]
-        options += [f"-R{rate / self._size}"] if rate else []
-        command = [get_executable("pgbench"), *options, "-f", self._script_path, self.server.url]
-        subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
+        run_pgbench(self.server.url, {self._script_path: 1}, change_count // self._size, rate / self._size)
 
     def count_bytes(self, pid: int) -> Counter[str]:
         """Return the TCP payload of the open connections of `pid`, by peer and direction."""
@@ -198,24 +185,14 @@ def measure_saturated(
 
         def measure_backlog() -> None:
             setup.write_changes(changes)
-            [(slot, end_text, _)] = setup.database.execute(
-                "SELECT slot_name, pg_current_wal_flush_lsn()::text, "
-                "pg_copy_logical_replication_slot(slot_name, 'ceiling') FROM pg_replication_slots"
-            )
+            end_text = copy_slot(setup.server.url)
             start, end = get_offset(), parse_lsn(end_text)
             with setup.run_capture() as process:
                 _time_progress(
                     "backlog", process, changes, lambda: (get_offset() - start) / (end - start) or -1
                 )
-            options = ["-oproto_version=1", f"-opublication_names={slot}", "-obinary=true", f"-E{end_text}"]
-            command = [str(get_executable("pg_recvlogical")), f"-d{setup.server.url}", "-Sceiling", "--start"]
-            with subprocess.Popen([*command, "-F0", "-f/dev/null", *options]) as receiver:
-                while psutil.Process(receiver.pid).io_counters().write_count < 1000:
-                    time.sleep(0.005)
-                started_at = time.monotonic()
-            _print_result("pg_recvlogical", per_second=round(changes / (time.monotonic() - started_at)))
-            time.sleep(0.2)
-            setup.database.execute("SELECT pg_drop_replication_slot('ceiling')")
+            seconds = time_postgres_log(setup.server.url, end_text)
+            _print_result("pg_recvlogical", per_second=round(changes / seconds))
 
         with setup.run_capture() as process:
             _time_progress("backfill", process, rows, get_loaded_share)

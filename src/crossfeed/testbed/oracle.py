@@ -23,7 +23,7 @@ SourceShard = tuple[str, int]
 TextRow = tuple[str | None, ...]
 
 # DuckDB combines the hashes of a row's columns with XOR. The second hash makes the sum depend on whole rows.
-_CHECKSUM_SQL = "SELECT count(*), coalesce(sum(hash(hash(view_row))), 0)::VARCHAR FROM {view} AS view_row"
+CHECKSUM_SQL = "SELECT count(*), coalesce(sum(hash(hash(view_row))), 0)::VARCHAR FROM {view} AS view_row"
 _ROWS_SQL = "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM {view}"
 _POSITIONS_SQL = "SELECT version, source, shard, position FROM crossfeed.positions WHERE view_name = %s"
 _MAX_SHOWN_ROW_COUNT = 10
@@ -45,7 +45,7 @@ def read_sample(connection: psycopg.Connection, view_name: str, fetch_rows: bool
     """Read a view and its positions from the gateway."""
     view = quote_identifier(view_name)
     with connection.transaction():
-        [(row_count, checksum)] = connection.execute(_CHECKSUM_SQL.format(view=view)).fetchall()
+        [(row_count, checksum)] = connection.execute(CHECKSUM_SQL.format(view=view)).fetchall()
         shards = connection.execute(_POSITIONS_SQL, [view_name]).fetchall()
         rows = Counter(connection.execute(_ROWS_SQL.format(view=view)).fetchall()) if fetch_rows else None
     versions = {version for version, *_ in shards}
@@ -104,7 +104,7 @@ class Oracle:
 
     def compute_checksum(self, view_name: str, positions: Mapping[SourceShard, int]) -> tuple[int, str]:
         """Return the view's row count and checksum at `positions`. Both are sums over its rows."""
-        [(row_count, checksum)] = self._query_view(_CHECKSUM_SQL, view_name, positions).fetchall()
+        [(row_count, checksum)] = self._query_view(CHECKSUM_SQL, view_name, positions).fetchall()
         return row_count, checksum
 
     def compute_table(self, view_name: str, positions: Mapping[SourceShard, int]) -> pa.Table:

@@ -29,7 +29,7 @@ class Pipeline:
     """`crossfeed run` on a loopback port that stays the same across restarts.
 
     As a context manager it starts on entry and kills all processes on exit. The output of all runs goes to
-    `log_path`, and their temporary files go beside it.
+    `log_path`, and their temporary files go beside it. A start adds `environment` to their variables.
     """
 
     def __init__(self, config_path: Path, worker_count: int = 2, query_node_count: int = 0) -> None:
@@ -37,6 +37,7 @@ class Pipeline:
         self.worker_count = worker_count
         self.query_node_count = query_node_count
         self.log_path = config_path.with_name("pipeline.log")
+        self.environment = {"TMPDIR": str(config_path.parent)}
         self._reservation = PortReservation()
         self.port = self._reservation.port
         self.url = f"postgresql://crossfeed@{LOOPBACK_HOST}:{self.port}/crossfeed"
@@ -59,7 +60,7 @@ class Pipeline:
                 [sys.executable, "-P", "-m", "crossfeed", "run", self.config_path, *options],
                 stdout=log_file,
                 stderr=subprocess.STDOUT,
-                env={**os.environ, "TMPDIR": str(self.config_path.parent)},
+                env=os.environ | self.environment,
             )
 
     def stop(self) -> int:

@@ -36,6 +36,7 @@ class LoadRates:
     Likewise, all rates change at once every `rate_card_interval_seconds`.
     In the middle third of a run with a duration, all rates are multiplied by `burst_factor`.
     `writer_multiplier` gives orders and shipments more writers, to hide the round trip to a remote store.
+    With `has_uniform_updates`, all changes are updates, and every row is equally likely.
     """
 
     orders: float = 400
@@ -46,6 +47,7 @@ class LoadRates:
     writer_multiplier: float = 1
     rate_card_interval_seconds: float | None = None
     burst_factor: float = 1
+    has_uniform_updates: bool = False
 
     def __post_init__(self) -> None:
         for name, value in asdict(self).items():
@@ -191,6 +193,7 @@ class LoadGenerator:
                     fanout_interval_seconds=fanout_intervals.get(name),
                     duration_seconds=self._duration_seconds,
                     burst_factor=self._rates.burst_factor,
+                    has_uniform_updates=self._rates.has_uniform_updates,
                     planning_interval_seconds=_PLANNING_INTERVAL_SECONDS * self._rates.writer_multiplier,
                 )
                 for writer_index in range(writer_count)

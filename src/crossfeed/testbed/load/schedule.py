@@ -43,6 +43,7 @@ class WriterSpec(msgspec.Struct, frozen=True):
     duration_seconds: float | None
     planning_interval_seconds: float
     burst_factor: float = 1
+    has_uniform_updates: bool = False
 
 
 class RowImage(NamedTuple):
@@ -86,6 +87,8 @@ class WriterSchedule:
         self._kinds = [
             kind for kind in self._table.change_kinds if kind.operation != "move" or self._shard_count > 1
         ]
+        if spec.has_uniform_updates:
+            self._kinds = [kind for kind in self._kinds if kind.operation == "update"]
         self._kind_shares = [kind.share for kind in self._kinds]
         self._code_pool: list[list[int]] = []
         self._deleted_keys: deque[int] = deque(maxlen=1_000)
@@ -216,7 +219,7 @@ class WriterSchedule:
         """Return a distance from the writer's newest key: 10% hot rows, 80% recent rows and 10% any row."""
         key_count = 1 + self.next_key // self._spec.writer_count
         draw = self._random.random()
-        if draw < 0.1 or not self._table.has_recency_skew:
+        if draw < 0.1 or self._spec.has_uniform_updates or not self._table.has_recency_skew:
             return int(self._random.random() * key_count)
         return int(self._random.expovariate(1 / 50 if draw < 0.2 else 20 / key_count))
 

@@ -1,0 +1,167 @@
+"""Measures whole pipelines, from real sources to a SQL client, and prints each phase as a line of JSON.
+
+The last version is compared with a from-scratch join. The exit code is 1 if it differs, or a node has died.
+
+    python benchmarks/pipeline.py --help
+"""
+
+import dataclasses
+import functools
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated
+
+import psycopg
+import typer
+from pipeline_phases import PhaseTimer
+from pipeline_shapes import POSTGRES_SETTINGS, SHAPES, ShapeDatabase
+
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL, FreightEnvironment, format_toml
+from crossfeed.testbed.freight.tables import TABLES, FreightSize
+from crossfeed.testbed.load.generator import LoadRates
+from crossfeed.testbed.oracle import read_sample
+from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.testbed.servers import PostgresServer
+
+_FREIGHT_CASES = {
+    "orders": (["orders"], "SELECT order_id, customer_id, amount FROM erp.orders"),
+    "shipments": (["shipments"], "SELECT _id, order_id, carrier_id, city FROM tms.shipments"),
+    "tiers": (["tiers"], "SELECT customer_id, tier FROM crm.tiers"),
+    "freight": (list(TABLES), FREIGHT_VIEW_SQL),
+    "uniform": (list(TABLES), FREIGHT_VIEW_SQL),
+}
+_PEAK_RATES = LoadRates(orders=40_000, shipments=10_000, tiers=100, rates=1, fanout_interval_seconds=None)
+
+Checkout = Annotated[Path | None, typer.Option(help="Run the pipeline of this checkout of another commit.")]
+app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
+
+
+def _start_pipeline(
+    stack: ExitStack, config_path: Path, worker_count: int, checkout: Path | None
+) -> Pipeline:
+    pipeline = Pipeline(config_path, worker_count)
+    if checkout:
+        pipeline.environment["PYTHONPATH"] = str((checkout / "src").resolve(strict=True))
+    return stack.enter_context(pipeline)
+
+
+def _report_verdict(timer: PhaseTimer, pipeline: Pipeline, is_correct: bool) -> None:
+    # A restarted worker would be outside its control group, and a dead node's CPU time would be missing.
+    restart_count = pipeline.log_path.read_text().count("restarting the")
+    timer.print_result("check", is_correct=is_correct, restart_count=restart_count)
+    if restart_count or not is_correct:
+        raise typer.Exit(1)
+
+
+@app.command("freight")
+def measure_freight(
+    cases: Annotated[list[str], typer.Argument(help=f"Any of: {', '.join(_FREIGHT_CASES)}.")],
+    orders: int = 10_000_000,
+    shipments: int = 3_000_000,
+    seconds: Annotated[float, typer.Option(help="The duration of each load.")] = 40,
+    load_factor: Annotated[float, typer.Option(help="Multiplies the rate of 50,000 changes/s.")] = 1,
+    workers: int = 4,
+    seed: int = 1,
+    cgroup: Annotated[Path | None, typer.Option(help="A control group for the workers of `uniform`.")] = None,
+    checkout: Checkout = None,
+) -> None:
+    """Backfill one table of the freight data, or the freight view.
+
+    `freight` then drains a backlog, and `uniform` follows uniformly random updates.
+    """
+    size = FreightSize(orders, shipments)
+    rates = dataclasses.replace(
+        _PEAK_RATES, **{name: getattr(_PEAK_RATES, name) * load_factor for name in TABLES}
+    )
+    with FreightEnvironment(size, seed=seed) as environment:
+        environment.proxies.clear()
+        urls = {source: url for source, [url] in environment.dataset.urls.items()}
+        with psycopg.connect(urls["erp"], autocommit=True) as connection:
+            # Uniform updates would otherwise write a page image each, to the disk that the workers read.
+            connection.execute("ALTER SYSTEM SET full_page_writes = off")
+            connection.execute("SELECT pg_reload_conf()")
+
+        def write_changes(has_uniform_updates: bool = False) -> dict[str, int]:
+            case_rates = dataclasses.replace(rates, has_uniform_updates=has_uniform_updates)
+            with environment.create_load(case_rates, seconds) as load:
+                return {
+                    TABLES[name].source: item.change_count
+                    for name, item in load.wait_until_finished().items()
+                }
+
+        for case in cases:
+            table_names, sql = _FREIGHT_CASES[case]
+            with ExitStack() as stack:
+                stack.callback(_release_postgres_log, urls["erp"])
+                directory = stack.enter_context(tempfile.TemporaryDirectory(dir=environment.directory))
+                environment.views, environment.storage_directory = {"result": sql}, Path(directory)
+                environment.write_config()
+                pipeline = _start_pipeline(stack, environment.config_path, workers, checkout)
+                timer = PhaseTimer(stack, case, pipeline, urls)
+                if cgroup and case == "uniform":
+                    timer.move_workers(cgroup)
+                timer.measure_backfill(environment.views, sum(map(size.get_row_count, table_names)))
+                if case == "freight":
+                    timer.measure_backlog(write_changes)
+                elif case == "uniform":
+                    timer.measure_load("steady", functools.partial(write_changes, has_uniform_updates=True))
+                with environment.open_oracle() as oracle, pipeline.connect() as connection:
+                    pipeline.wait_until_served("result", oracle.get_last_positions())
+                    mismatch = oracle.find_mismatch(read_sample(connection, "result", fetch_rows=False))
+                if case == "freight":
+                    timer.measure_idle(min(seconds, 5))
+                _report_verdict(timer, pipeline, mismatch is None)
+
+
+def _release_postgres_log(url: str) -> None:
+    """Drop the slot and the publications of a killed pipeline."""
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots")
+        connection.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+        for (name,) in connection.execute("SELECT quote_ident(pubname) FROM pg_publication").fetchall():
+            connection.execute(f"DROP PUBLICATION {name}")
+
+
+@app.command("shape")
+def measure_shape(
+    case: Annotated[str, typer.Argument(help=f"One of: {', '.join(SHAPES)}.")],
+    scale: Annotated[float, typer.Option(help="Multiplies the rows, the rate and the backlog.")] = 1,
+    seconds: Annotated[float, typer.Option(help="The duration of the steady load.")] = 10,
+    workers: int = 4,
+    checkout: Checkout = None,
+) -> None:
+    """Backfill views of PostgreSQL tables, follow a steady load, drain a backlog, and stay idle."""
+    sizes = ("row_count", "changes_per_second", "backlog_change_count")
+    shape = dataclasses.replace(
+        SHAPES[case], **{name: round(getattr(SHAPES[case], name) * scale) for name in sizes}
+    )
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="crossfeed-")))
+        server = stack.enter_context(PostgresServer(directory / "postgres", POSTGRES_SETTINGS))
+        database = ShapeDatabase(shape, server.url, directory)
+        config = {
+            "storage": {"url": str(directory / "data")},
+            "sources": {"erp": {"type": "postgres", "urls": [server.url]}},
+            "views": {name: {"sql": sql} for name, sql in database.views.items()},
+        }
+        config_path = directory / "crossfeed.toml"
+        config_path.write_text("".join(f"{name} = {format_toml(value)}\n" for name, value in config.items()))
+        pipeline = _start_pipeline(stack, config_path, workers, checkout)
+        timer = PhaseTimer(stack, case, pipeline, {"erp": server.url})
+        row_share = sum(table.row_share for table in shape.tables.values())
+        timer.measure_backfill(database.views, round(shape.row_count * row_share))
+        rate = shape.changes_per_second
+        timer.measure_load("steady", lambda: database.write_changes(round(rate * seconds), rate))
+        if shape.backlog_change_count:
+            timer.measure_backlog(lambda: database.write_changes(shape.backlog_change_count))
+        with pipeline.connect() as connection:
+            samples = [read_sample(connection, name, fetch_rows=False) for name in database.views]
+        actual = {sample.view_name: (sample.row_count, sample.checksum) for sample in samples}
+        expected = database.compute_checksums()
+        timer.measure_idle(min(seconds, 5))
+        _report_verdict(timer, pipeline, actual == expected)
+
+
+if __name__ == "__main__":
+    app()
