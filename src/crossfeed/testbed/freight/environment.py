@@ -91,6 +91,7 @@ class FreightEnvironment:
         source_settings: Further keys of the configuration's `[sources.NAME]`, by source name.
         mongo_history_seconds: The servers' `minSnapshotHistoryWindowInSeconds`, if not the default.
         has_order_id_index: Whether `shipments.order_id` has an index.
+        mongo_directory: Where to create a directory for MongoDB's files, if not in `directory`.
 
     Attributes:
         servers: The servers of each networked source, by source name and shard index.
@@ -111,6 +112,7 @@ class FreightEnvironment:
         source_settings: Mapping[str, Mapping[str, Any]] | None = None,
         mongo_history_seconds: int | None = None,
         has_order_id_index: bool = False,
+        mongo_directory: Path | None = None,
     ) -> None:
         self.size = size or FreightSize()
         self.shard_counts = {table.source: 1 for table in TABLES.values()} | dict(shard_counts or {})
@@ -128,6 +130,7 @@ class FreightEnvironment:
         self._limits = DEFAULT_LIMITS | dict(limits or {})
         self._mongo_history_seconds = mongo_history_seconds
         self._has_order_id_index = has_order_id_index
+        self._mongo_directory = mongo_directory
         self._seed = seed
         self._parent_directory = parent_directory
         self._report_progress = report_progress
@@ -184,6 +187,12 @@ class FreightEnvironment:
         for source in ("erp", "tms", "crm"):
             self._report_progress(f"Starting the servers of {source} (the first run installs them)")
             shards = range(self.shard_counts[source])
+            if source == "tms" and self._mongo_directory:
+                directory = tempfile.TemporaryDirectory(prefix="crossfeed-", dir=self._mongo_directory)
+                target = Path(resources.enter_context(directory)).resolve()
+                for shard in shards:
+                    (target / str(shard)).mkdir()
+                    (self.directory / f"{source}-{shard}").symlink_to(target / str(shard))
             self.servers[source] = [self._build_server(source, shard) for shard in shards]
             for server in self.servers[source]:
                 resources.callback(server.discard)
@@ -263,7 +272,7 @@ def build_server(source: str, directory: Path, size: FreightSize, shard_count: i
         cache_megabytes = min(8192, max(128, size.orders // 2_500 // shard_count))
         settings = {
             "shared_buffers": f"{cache_megabytes}MB",
-            "max_wal_size": f"{min(4 * cache_megabytes, 8192)}MB",
+            "max_wal_size": f"{min(4 * cache_megabytes, 4096)}MB",
         }
         return PostgresServer(directory, settings)
     if source == "tms":

@@ -1,8 +1,10 @@
 """Loads the initial rows of a data set into its stores, in parallel chunks."""
 
+import multiprocessing
 import os
+import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor, as_completed
 from contextlib import closing
 
 import numpy as np
@@ -13,7 +15,8 @@ from crossfeed.testbed.record import CommitRecord, annotate_rows
 from crossfeed.testbed.stores import STORE_WRITERS
 
 _CHUNK_ROW_COUNT = 50_000
-_MAX_THREAD_COUNT = 8
+_MAX_WORKER_COUNT = 8
+_MIN_SHIPMENTS_FOR_PROCESSES = 1_000_000
 _SHIPMENT_DELAY_ORDERS = 1_000
 
 
@@ -24,12 +27,13 @@ def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> No
         for table in dataset.tables.values()
         for url in dataset.urls[table.source]
     ]
-    executor = ThreadPoolExecutor(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
+    executor = _create_executor(dataset)
     try:
         for writer in writers:
             writer.create_table()
         CommitRecord(dataset.record_directory).append_commit_lsns(0, [])
-        states = {name: TableState(dataset, table) for name, table in dataset.tables.items()}
+        for table in dataset.tables.values():
+            TableState(dataset, table)  # Creates the file, which the chunks then map concurrently.
         row_counts = {name: dataset.get_row_count(name) for name in dataset.tables}
         # Sorted by their fraction of the table, so that all stores load at the same time.
         chunks = sorted(
@@ -38,7 +42,7 @@ def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> No
             for first_key in range(0, row_count, _CHUNK_ROW_COUNT)
         )
         futures = [
-            executor.submit(_load_chunk, dataset, TABLES[name], states[name], first_key)
+            executor.submit(_load_chunk, dataset, TABLES[name], first_key)
             for _, name, first_key in chunks
         ]
         loaded_row_count = 0
@@ -54,7 +58,25 @@ def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> No
             writer.close()
 
 
-def _load_chunk(dataset: Dataset, table: FreightTable, state: TableState, first_key: int) -> int:
+def _create_executor(dataset: Dataset) -> Executor:
+    """Building BSON documents holds the GIL, so many shipments are worth the start-up time of processes."""
+    worker_count = min(_MAX_WORKER_COUNT, len(os.sched_getaffinity(0)))
+    if "shipments" not in dataset.tables or dataset.get_row_count("shipments") < _MIN_SHIPMENTS_FOR_PROCESSES:
+        return ThreadPoolExecutor(worker_count)
+    return ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn"), _exit_with_parent)
+
+
+def _exit_with_parent() -> None:
+    def wait_for_parent() -> None:
+        parent = multiprocessing.parent_process()
+        assert parent is not None
+        parent.join()
+        os._exit(1)
+
+    threading.Thread(target=wait_for_parent, daemon=True).start()
+
+
+def _load_chunk(dataset: Dataset, table: FreightTable, first_key: int) -> int:
     row_count = dataset.get_row_count(table.name)
     keys = np.arange(first_key, min(first_key + _CHUNK_ROW_COUNT, row_count))
     random = np.random.default_rng([dataset.seed, list(TABLES).index(table.name), first_key])
@@ -68,6 +90,6 @@ def _load_chunk(dataset: Dataset, table: FreightTable, state: TableState, first_
         if shard in shards:
             with closing(STORE_WRITERS[table.name](url)) as writer:
                 writer.load_rows(rows.filter(shards == shard))
-    state.set_rows(keys, shards, codes)
+    TableState(dataset, table).set_rows(keys, shards, codes)
     CommitRecord(dataset.record_directory).append_rows(table.name, annotate_rows(rows, shards))
     return len(keys)

@@ -33,7 +33,9 @@ class ShipmentsWriter(StoreWriter):
         self._session = self._client.start_session(causal_consistency=False)
 
     def create_table(self) -> None:
-        self._collection.database.create_collection(self._collection.name)
+        # Each scattered update reads and rewrites a page, which by default holds up to 128 KB of documents.
+        engine = {"wiredTiger": {"configString": "leaf_page_max=16KB,memory_page_image_max=32KB"}}
+        self._collection.database.create_collection(self._collection.name, storageEngine=engine)
 
     def load_rows(self, rows: pa.Table) -> None:
         self._collection.insert_many(map(_build_document, rows.to_pylist()), ordered=False)
