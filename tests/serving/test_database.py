@@ -227,7 +227,7 @@ def test_compaction_under_writes_keeps_new_rows_and_old_snapshots(gateway):
 
 
 def test_open_transaction_does_not_keep_new_rows_from_being_checkpointed(gateway, monkeypatch):
-    monkeypatch.setattr("crossfeed.serving.database._CHECKPOINT_BYTES", 1)
+    monkeypatch.setattr("crossfeed.serving.maintenance._CHECKPOINT_BYTES", 1)
     database, keys = gateway.database, np.arange(SMALL_TABLE_ROW_COUNT)
     replace_view(database, build_status("numbers"), VALUE_COLUMNS, 2, [build_rows(keys, keys, keys)])
     table = database.get_latest_views()["numbers"].table

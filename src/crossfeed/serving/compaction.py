@@ -6,7 +6,8 @@ analysts are querying. A copy needs no such moment.
 The writer records the keys of each transaction after it commits, from before the copy's first snapshot.
 A catch-up takes the recorded keys, then starts a snapshot and copies those keys again. So a key whose row
 differs between the tables is always either recorded, or in a transaction that has yet to record it. While
-the writer is locked out there is no such transaction, and one more catch-up makes the tables equal.
+the writer is locked out there is no such transaction, so a catch-up that starts then makes the target equal
+to its snapshot. The writer leaves all later changes pending, and the target takes those over as they are.
 Nothing depends on the ranges being copied from one snapshot.
 
 The copy also folds in the overlays as they were at its start. Entries that differ from those at its end
@@ -23,7 +24,7 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.serving.overlays import find_differing_entries
-from crossfeed.serving.tables import StoredTable, TableState, Writer
+from crossfeed.serving.tables import StoredTable, TableState
 
 _MIN_DEAD_ROW_COUNT = 500_000
 _ROWS_PER_RANGE = 1_000_000
@@ -73,26 +74,34 @@ class Compaction:
                     self.target.copy_rows(connection, self.source, f"k0 BETWEEN {lower} AND {upper - 1}")
                 yield
         for _ in range(_MAX_CATCH_UP_ROUNDS):
-            keys = self._take_keys()
+            keys = self.take_keys()
             with run_transaction():
                 self._catch_up(connection, keys)
             if keys.num_rows < _FINAL_KEY_COUNT:
                 return
             yield
 
-    def finish(self, writer: Writer) -> TableState:
-        """Make the tables equal while the writer is locked out. Return the target's new state."""
-        self._catch_up(writer.file, self._take_keys())
+    def copy_last_keys(
+        self, connection: duckdb.DuckDBPyConnection, keys: pa.Table, copied: TableState
+    ) -> None:
+        """Make the target equal to the source at `copied`, when `keys` and the snapshot were taken."""
+        self._catch_up(connection, keys)
+        dead_count = self.target.delete_old_snapshots(connection, copied.hidden_tag)
+        self.target.state = replace(self.target.state, dead_count=dead_count)
+
+    def finish(self, connection: duckdb.DuckDBPyConnection, copied: TableState) -> TableState:
+        """Hand over what is pending since `copied`, while the writer is locked out. Return the new state."""
+        self.target.copy_pending(connection, self.source, copied.delta_number)
         current, folded = self.source.state, self.target.state
-        dead_count = self.target.delete_old_snapshots(writer.file, current.hidden_tag)
-        folded = replace(folded, dead_count=dead_count, hidden_tag=current.hidden_tag)
         pairs = zip(current.overlays, folded.overlays, strict=True)
         entries = [find_differing_entries(new.entries, old.entries) for new, old in pairs]
-        return self.target.write_overlays(
-            writer.memory, replace(folded, row_count=current.row_count), entries
+        pending_count = current.pending_count - copied.pending_count
+        state = replace(
+            current, overlays=folded.overlays, dead_count=folded.dead_count, pending_count=pending_count
         )
+        return self.target.write_overlays(connection, state, entries)
 
-    def _take_keys(self) -> pa.Table:
+    def take_keys(self) -> pa.Table:
         recorded = [self._changed_keys.get() for _ in range(self._changed_keys.qsize())]
         return pa.concat_tables([self.source.key_schema.empty_table(), *recorded])
 

@@ -6,9 +6,9 @@ import msgspec
 
 from crossfeed.model.errors import TransientError
 from crossfeed.monitoring.report import STATUS_KEY, compute_cost, decode_status
-from crossfeed.serving.database import ViewStates
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.startup import Login
+from crossfeed.serving.view_writer import ViewStates
 from crossfeed.storage.metadata_store import MetadataStore
 
 

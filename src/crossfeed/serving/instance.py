@@ -104,7 +104,8 @@ def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.Duc
             "allow_community_extensions": False,
             "temp_directory": str(cache_directory / "spill"),
             "checkpoint_threshold": "1000TB",
-            # A checkpoint blocks the writer, and merging row groups is its only unbounded part.
+            "fsync_mode": "NONE",  # The file is never reopened.
+            # A checkpoint blocks merges, and merging row groups is its only unbounded part.
             "max_vacuum_tasks": 4,
             **({"threads": config.threads} if config.threads else {}),
         }

@@ -29,7 +29,7 @@ from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
 from crossfeed.serving.commands import Query
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.database import ViewStates, list_snapshot_ids
+from crossfeed.serving.database import list_snapshot_ids
 from crossfeed.serving.dialect import translate_query
 from crossfeed.serving.egress import encode_egress_variable
 from crossfeed.serving.encoding import build_value_expression
@@ -42,6 +42,7 @@ from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostE
 from crossfeed.serving.sharding.query import ShardedQuery
 from crossfeed.serving.sharding.splitter import build_split_error
 from crossfeed.serving.startup import Login
+from crossfeed.serving.view_writer import ViewStates
 
 _PLAN_COLUMN = ResultColumn("QUERY PLAN", pg_types.TEXT)
 

@@ -11,11 +11,11 @@ import msgspec
 
 from crossfeed.model.schema import Column
 from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
-from crossfeed.serving.database import ViewState, ViewStates
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.instance import STATUS_SCHEMA, SystemCatalog
 from crossfeed.serving.pg_types import describe_column
 from crossfeed.serving.tables import VIEW_SCHEMA
+from crossfeed.serving.view_writer import ViewState, ViewStates
 
 _FIRST_USER_OID = 16384
 

@@ -5,6 +5,10 @@ table are therefore *pending* at first: deleted keys go to a table of tombstones
 table, and inserted rows go to a small table of recent rows. A *merge* applies many versions to the base table
 in one scan (journal/gateway-apply.md).
 
+A merge may read the pending changes from a snapshot while the writer adds more. Each has the number of its
+delta, and those past the snapshot stay pending. That is exact because every deleted key gets a tombstone,
+even if its row was recent, so the tombstone also hides the copy that the merge puts in the base table.
+
 Only base tables are in the database file. After any DDL in a database, DuckDB refuses to checkpoint it
 until all older transactions have ended, so whatever is often replaced lives in the in-memory database.
 """
@@ -29,7 +33,12 @@ FILE_SCHEMA = "cache.storage"
 MEMORY_SCHEMA = "memory.storage"
 VIEW_SCHEMA = "public"
 SMALL_TABLE_ROW_COUNT = 500_000
-_ROWS_PER_PENDING_CHANGE = 64
+# Pending changes per row. At the first share a merge starts, and at the second the writer waits for it.
+_MERGED_PENDING_SHARE = 1 / 64
+_MAX_PENDING_SHARE = 1 / 16
+_MIN_PENDING_LIMIT = 500_000
+_MAX_FOREGROUND_MERGE_COUNT = 100_000
+_DELTA_COLUMN = Column("delta_number", "BIGINT")
 _INSERT_BYTES = 128 * 2**20
 
 
@@ -79,6 +88,7 @@ class TableState:
         dead_count: The rows that have been deleted from the base table.
         pending_count: The tombstones and recent rows that have been written since the last merge.
         hidden_tag: The tag of the staged fan-out, or 0.
+        delta_number: The number of the last delta that was left pending.
     """
 
     overlays: tuple[OverlayState, ...]
@@ -86,6 +96,7 @@ class TableState:
     dead_count: int = 0
     pending_count: int = 0
     hidden_tag: int = 0
+    delta_number: int = 0
 
 
 class StoredTable:
@@ -114,13 +125,19 @@ class StoredTable:
             Overlay(f"{prefix}_{reference.name}", [reference, *(data[index] for index in indexes)])
             for reference, indexes in zip(references, layout.overlay_columns, strict=True)
         ]
-        self._columns_by_table = {self.name: columns, self._recent: columns, self._tombstones: keys}
+        self._columns_by_table = {
+            self.name: columns,
+            self._recent: [*columns, _DELTA_COLUMN],
+            self._tombstones: [*keys, _DELTA_COLUMN],
+        }
         self._columns_by_table |= {overlay.name: overlay.columns for overlay in self._overlays}
         self.state = TableState(tuple(overlay.empty_state for overlay in self._overlays))
 
     def create(self, connection: duckdb.DuckDBPyConnection) -> None:
         """`connection` must not be in a transaction."""
-        self._create_tables(connection, self._columns_by_table)
+        for name, columns in self._columns_by_table.items():
+            definitions = ", ".join(f"{item.name} {item.type}" for item in columns)
+            connection.execute(f"CREATE OR REPLACE TABLE {name} ({definitions})")
 
     def drop(self, writer: Writer) -> None:
         for name in self._columns_by_table:
@@ -137,22 +154,62 @@ class StoredTable:
         condition = f" WHERE {TAG_COLUMN} <> {state.hidden_tag}" if state.hidden_tag else ""
         return f"CREATE OR REPLACE VIEW {name} AS SELECT {select_list} FROM ({query}){condition}"
 
+    def update_view(self, connection: duckdb.DuckDBPyConnection, view_name: str, state: TableState) -> None:
+        """Redefine the view `view_name`, if the new `state` needs other SQL than the committed one."""
+        sql = self.build_view_statement(view_name, state)
+        if sql != self.build_view_statement(view_name, self.state):
+            connection.execute(sql)
+
     def append_rows(self, connection: duckdb.DuckDBPyConnection, rows: pa.Table) -> TableState:
         """Add `rows`, which have `row_schema`, while no change is pending. INSERT casts the carried types."""
         execute_with_input(connection, f"INSERT INTO {self.name} FROM input_rows", rows)
         return replace(self.state, row_count=self.state.row_count + rows.num_rows)
 
     def can_defer(self, delta: TableDelta) -> bool:
-        """Return whether `delta` may be left pending. An empty one asks for a merge."""
+        """Return whether `delta` may be left pending."""
         state = self.state
-        return (
-            state.row_count >= SMALL_TABLE_ROW_COUNT
-            and (state.pending_count + delta.change_count) * _ROWS_PER_PENDING_CHANGE <= state.row_count
-            and bool(delta.deleted_keys.num_rows or state.pending_count)
-            and bool(delta.change_count or delta.patches)
-            and not self.merge_timer.is_due()
-            and not delta.ends_fan_out
-        )
+        pending_count = state.pending_count + delta.change_count
+        limit = max(state.row_count * _MAX_PENDING_SHARE, _MIN_PENDING_LIMIT)
+        return pending_count <= limit and not delta.ends_fan_out
+
+    def prefers_merge(self, delta: TableDelta) -> bool:
+        """Return whether the writer should merge `delta` at once, if the base table is not locked.
+
+        Only that leaves no tombstone, which is worth a short delay while queries are frequent.
+        """
+        pending_count = self.state.pending_count
+        needs_scan = self.state.row_count >= SMALL_TABLE_ROW_COUNT and (delta.deleted_keys or pending_count)
+        return not needs_scan or (pending_count <= _MAX_FOREGROUND_MERGE_COUNT and self.merge_timer.is_due())
+
+    def needs_merge(self) -> bool:
+        state = self.state
+        is_due = state.row_count < SMALL_TABLE_ROW_COUNT or self.merge_timer.is_due()
+        return state.pending_count > (0 if is_due else state.row_count * _MERGED_PENDING_SHARE)
+
+    def merge_pending(self, connection: duckdb.DuckDBPyConnection, keys: pa.Table | None = None) -> int:
+        """Apply the pending changes to the base table, and delete `keys` in the same scan.
+
+        Return the count of deleted rows. The commit must be atomic with that of `remove_merged`.
+        """
+        connection.register("input_rows", self.key_schema.empty_table() if keys is None else keys)
+        all_keys = f"({_select_changes(self._tombstones)} UNION ALL FROM input_rows)"
+        [(deleted_count,)] = connection.execute(self._build_delete(self.name, all_keys)).fetchall()
+        join = f"ANTI JOIN input_rows d ON {self._build_key_condition('d')}" if keys else ""
+        connection.execute(f"INSERT INTO {self.name} FROM {_select_changes(self._recent)} t {join}")
+        connection.unregister("input_rows")
+        return deleted_count
+
+    def remove_merged(
+        self, connection: duckdb.DuckDBPyConnection, state: TableState, merged: TableState, deleted_count: int
+    ) -> TableState:
+        """Remove the changes that were pending in the state `merged`, which `merge_pending` has read."""
+        for name in (self._recent, self._tombstones):
+            connection.execute(
+                f"CREATE OR REPLACE TABLE {name} AS FROM {name} "
+                f"WHERE {_DELTA_COLUMN.name} > {merged.delta_number}"
+            )
+        pending_count = state.pending_count - merged.pending_count
+        return replace(state, dead_count=state.dead_count + deleted_count, pending_count=pending_count)
 
     def write_delta(
         self, writer: Writer, state: TableState, delta: TableDelta, is_deferred: bool
@@ -162,10 +219,12 @@ class StoredTable:
         Its tables have `key_schema` and `row_schema`.
         """
         keys = delta.deleted_keys
+        query = f"SELECT *, {state.delta_number + 1} FROM input_rows" if is_deferred else "FROM input_rows"
         if is_deferred:
             sql = f"{self._build_delete(self._recent)}; " if state.pending_count else ""
-            execute_with_input(writer.memory, f"{sql}INSERT INTO {self._tombstones} FROM input_rows", keys)
-            state = replace(state, pending_count=state.pending_count + delta.change_count)
+            execute_with_input(writer.memory, f"{sql}INSERT INTO {self._tombstones} {query}", keys)
+            pending_count = state.pending_count + delta.change_count
+            state = replace(state, pending_count=pending_count, delta_number=state.delta_number + 1)
         else:
             state = self._merge_pending(writer, state, keys)
         if delta.ends_fan_out:
@@ -175,7 +234,7 @@ class StoredTable:
             state = replace(state, hidden_tag=delta.hidden_tag)
         connection, target = (writer.memory, self._recent) if is_deferred else (writer.file, self.name)
         for rows in delta.inserted:
-            execute_with_input(connection, f"INSERT INTO {target} FROM input_rows", rows)
+            execute_with_input(connection, f"INSERT INTO {target} {query}", rows)
         entries = [overlay.compute_entries(delta.patches, delta.inserted) for overlay in state.overlays]
         state = replace(state, row_count=state.row_count + delta.change_count - 2 * keys.num_rows)
         return self.write_overlays(writer.memory, state, entries)
@@ -211,6 +270,15 @@ class StoredTable:
         query = self._apply_overlays(source._build_live_rows(join), self.state)
         execute_with_input(connection, f"INSERT INTO {self.name} {query}", keys)
 
+    def copy_pending(
+        self, connection: duckdb.DuckDBPyConnection, source: "StoredTable", last_copied_number: int
+    ) -> None:
+        """Add the pending changes of `source` after the delta `last_copied_number`, as delta 0."""
+        rows = self._apply_overlays(_select_changes(source._recent, last_copied_number), self.state)
+        keys = f"FROM {_select_changes(source._tombstones, last_copied_number)}"
+        for name, query in ((self._recent, rows), (self._tombstones, keys)):
+            connection.execute(f"INSERT INTO {name} SELECT *, 0 FROM ({query})")
+
     def copy_key_columns(self, rows: pa.Table) -> pa.Table:
         """Return the leading columns of `rows` with `key_schema`. A slice could keep a whole batch alive."""
         columns = [np.array(column.to_numpy()) for column in rows.columns[: self.layout.key_count]]
@@ -233,28 +301,16 @@ class StoredTable:
             yield pa.concat_tables(pending)
 
     def _merge_pending(self, writer: Writer, state: TableState, keys: pa.Table) -> TableState:
-        """Apply the pending changes to the base table, and delete `keys` in the same scan."""
         if not state.pending_count:
             self.delete_keys(writer.file, keys)
             return replace(state, dead_count=state.dead_count + keys.num_rows)
-        writer.file.register("input_rows", keys)
-        all_keys = f"(FROM {self._tombstones} UNION ALL FROM input_rows)"
-        [(deleted_count,)] = writer.file.execute(self._build_delete(self.name, all_keys)).fetchall()
-        join = f"ANTI JOIN input_rows d ON {self._build_key_condition('d')}"
-        writer.file.execute(f"INSERT INTO {self.name} FROM {self._recent} t {join}")
-        writer.file.unregister("input_rows")
-        self._create_tables(writer.memory, [self._recent, self._tombstones])
-        return replace(state, dead_count=state.dead_count + deleted_count, pending_count=0)
-
-    def _create_tables(self, connection: duckdb.DuckDBPyConnection, names: Iterable[str]) -> None:
-        for name in names:
-            definitions = ", ".join(f"{item.name} {item.type}" for item in self._columns_by_table[name])
-            connection.execute(f"CREATE OR REPLACE TABLE {name} ({definitions})")
+        return self.remove_merged(writer.memory, state, state, self.merge_pending(writer.file, keys))
 
     def _build_live_rows(self, join: str = "") -> str:
         """Return a subquery of the rows `t` after all pending changes, which also pass `join`."""
         tombstones = f"ANTI JOIN {self._tombstones} d ON {self._build_key_condition('d')}"
-        return f"(FROM {self.name} t {join} {tombstones} UNION ALL FROM {self._recent} t {join})"
+        recent = _select_changes(self._recent)
+        return f"(FROM {self.name} t {join} {tombstones} UNION ALL FROM {recent} t {join})"
 
     def _apply_overlays(self, rows_sql: str, state: TableState) -> str:
         values = {name: f"t.{name}" for name in self.row_schema.names}
@@ -272,6 +328,11 @@ class StoredTable:
     def _build_key_condition(self, alias: str) -> str:
         other_keys = [f"xor(t.{name}, {alias}.{name}) = 0" for name in self.key_schema.names[1:]]
         return " AND ".join([f"t.k0 = {alias}.k0", *other_keys])
+
+
+def _select_changes(table_name: str, after_number: int | None = None) -> str:
+    condition = "" if after_number is None else f" WHERE {_DELTA_COLUMN.name} > {after_number}"
+    return f"(SELECT * EXCLUDE ({_DELTA_COLUMN.name}) FROM {table_name}{condition})"
 
 
 def _filter_keys(keys_name: str) -> str:

@@ -12,9 +12,9 @@ from crossfeed.model.schema import Column
 from crossfeed.serving.access import QueryReferences
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.database import ViewStates
 from crossfeed.serving.sharding.splitter import Fragment, QuerySplitter, build_split_error
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
+from crossfeed.serving.view_writer import ViewStates
 
 
 @dataclass

@@ -42,8 +42,7 @@ def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> No
             for first_key in range(0, row_count, _CHUNK_ROW_COUNT)
         )
         futures = [
-            executor.submit(_load_chunk, dataset, TABLES[name], first_key)
-            for _, name, first_key in chunks
+            executor.submit(_load_chunk, dataset, TABLES[name], first_key) for _, name, first_key in chunks
         ]
         loaded_row_count = 0
         for future in as_completed(futures):
