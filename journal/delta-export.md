@@ -17,8 +17,11 @@ The first design put the exporter's epoch in each file name, as layers do. The t
 version C is committed, a file that was written for a version up to C and is not in C is dead, whoever wrote it.
 That one rule collects replaced files and orphans, needs no tombstones, and is safe in a fenced process.
 
-So checkpoints have no tombstones, which departs from the protocol's text. With uniform updates there would be
-one per file per commit: 1.4M for 2,000 files over 6 hours. Only `VACUUM` reads them. The table has a writer
+So checkpoints at first had no tombstones. The protocol requires them, though, and a `VACUUM` that skips the
+protocol check would have deleted the files of retained versions. Now a checkpoint takes them from the previous one
+and the commits since, which keeps them out of the state object of every commit. With uniform updates there is
+one per file per commit: 1.4M for 2,000 files over 6 hours. A synthetic checkpoint of that size had 19 MB,
+and took 1.5 CPU-seconds to read and write (one run). The table also has a writer
 feature that no other client knows, and deltalake then refuses to append, optimize or vacuum, while all three
 readers still read.
 

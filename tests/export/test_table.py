@@ -1,7 +1,9 @@
 """The contents, cost and retention of an exported table."""
 
+import json
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
 from crossfeed.export.data_files import FileLimits
@@ -42,6 +44,39 @@ def test_retained_versions_stay_exact_through_compaction_and_garbage_collection(
     assert table.transaction_version("crossfeed") == view.version
     row_counts = table.get_add_actions()["num_records"].to_pylist()
     assert len(row_counts) < 25 and sum(row_counts) < 2000 / 0.6
+
+
+def test_checkpoint_has_the_tombstones_that_have_not_expired(storage, export):
+    def describe_removal(action):
+        vector = action.get("deletionVector") or {}
+        return action["deletionTimestamp"], action["path"], vector.get("pathOrInlineDv"), vector.get("offset")
+
+    view, now, removals, checked_paths = RandomView(storage), 0.0, set(), set()
+    view.commit_changes(2000)
+    for step in range(25):
+        if step % 5 == 0:
+            exporter = TableExporter(storage, "view", export, step, FileLimits(500), lambda: now)  # noqa: B023
+        now += 35
+        view.commit_changes(5, 50, 5)
+        exporter.export_latest_version()
+        for path in Path(export.url).glob("_delta_log/*.json"):
+            actions = map(json.loads, path.read_text().splitlines())
+            removals |= {describe_removal(action["remove"]) for action in actions if "remove" in action}
+        for path in set(Path(export.url).glob("_delta_log/*.parquet")) - checked_paths:
+            checked_paths.add(path)
+            tombstones = sorted(map(describe_removal, pq.read_table(path)["remove"].drop_null().to_pylist()))
+            assert tombstones == sorted(item for item in removals if item[0] > 1000 * (now - 300))
+    assert len(checked_paths) > 2 and 0 < len(tombstones) < len(removals)
+
+
+def test_table_declares_its_current_retention(storage, export):
+    view = RandomView(storage)
+    for epoch, seconds in enumerate((300, 900)):
+        view.commit_changes(5)
+        config = export.model_copy(update={"retention_seconds": seconds})
+        TableExporter(storage, "view", config, epoch).export_latest_version()
+        properties = open_table(export).metadata().configuration
+        assert properties["delta.deletedFileRetentionDuration"] == f"interval {seconds} seconds"
 
 
 def test_small_change_writes_little(storage, export):

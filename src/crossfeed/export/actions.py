@@ -1,10 +1,12 @@
 """A table version, and its encoding as a commit and as a checkpoint of the Delta transaction protocol."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import msgspec
 import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.json
 import pyarrow.parquet as pq
 
 from crossfeed.export.data_files import DataFile
@@ -61,6 +63,7 @@ _CHECKPOINT_FIELDS = {
         "writerFeatures": _TEXT_LIST,
     },
 }
+_CHECKPOINT_SCHEMA = pa.schema({name: pa.struct(fields) for name, fields in _CHECKPOINT_FIELDS.items()})
 
 
 class TableVersion(msgspec.Struct, frozen=True):
@@ -74,6 +77,7 @@ class TableVersion(msgspec.Struct, frozen=True):
     view_name: str
     view_version: int
     cursors: tuple[Cursor, ...]
+    retention_seconds: int
 
 
 def encode_commit(old: TableVersion | None, new: TableVersion, is_data_change: bool) -> bytes:
@@ -100,7 +104,7 @@ def encode_commit(old: TableVersion | None, new: TableVersion, is_data_change: b
         ).decode(),
     }
     actions: list[_Action] = [{"commitInfo": commit_info}, _build_transaction(new)]
-    if old is None or old.schema_string != new.schema_string:
+    if old is None or list(_build_definition(old)) != list(_build_definition(new)):
         actions += _build_definition(new)
     removal = {"deletionTimestamp": new.timestamp, "extendedFileMetadata": True}
     actions += ({"remove": _describe_file(f, is_data_change) | removal} for f in old_files - new_files)
@@ -108,17 +112,41 @@ def encode_commit(old: TableVersion | None, new: TableVersion, is_data_change: b
     return msgspec.json.Encoder().encode_lines(actions)
 
 
-def encode_checkpoint(version: TableVersion) -> tuple[bytes, bytes]:
+def decode_commit_tombstones(commit: bytes) -> pa.Table:
+    """Return the `remove` actions of a log file, as a table with that one column."""
+    schema = pa.schema([_CHECKPOINT_SCHEMA.field("remove")])
+    return pyarrow.json.read_json(
+        pa.BufferReader(commit),
+        pyarrow.json.ReadOptions(use_threads=False, block_size=len(commit)),
+        pyarrow.json.ParseOptions(schema, unexpected_field_behavior="ignore"),
+    ).drop_null()
+
+
+def decode_checkpoint_tombstones(checkpoint: bytes) -> pa.Table:
+    """Like `decode_commit_tombstones`, for a checkpoint file."""
+    return pq.ParquetFile(pa.BufferReader(checkpoint)).read(["remove"], use_threads=False).drop_null()
+
+
+def encode_checkpoint(version: TableVersion, tombstones: Iterable[pa.Table]) -> tuple[bytes, bytes]:
     """Return the checkpoint file, and the contents of `_last_checkpoint` that point to it.
 
-    It has no tombstones. They serve only VACUUM, and the exporter deletes old files without them.
+    Expired `tombstones` are left out. No later action cancels one, because a file never returns to the table
+    with an earlier deletion vector. They get row groups of their own, which a query can skip.
     """
     actions = [_build_transaction(version), *_build_definition(version)]
     actions += (_build_addition(file, version.timestamp, False) for file in version.files)
-    schema = pa.schema({name: pa.struct(fields) for name, fields in _CHECKPOINT_FIELDS.items()})
+    expired_until = version.timestamp - 1000 * version.retention_seconds
+    retained = (
+        table.filter(pc.field("remove", "deletionTimestamp") >= expired_until) for table in tombstones
+    )
+    rows = pa.concat_tables(
+        [pa.Table.from_pylist(actions, _CHECKPOINT_SCHEMA), *retained], promote_options="default"
+    )
     sink = pa.BufferOutputStream()
-    pq.write_table(pa.Table.from_pylist(actions, schema), sink, store_schema=False)
-    pointer = msgspec.json.encode({"version": version.number, "size": len(actions)})
+    with pq.ParquetWriter(sink, _CHECKPOINT_SCHEMA, store_schema=False) as writer:
+        for part in filter(len, (rows[: len(actions)], rows[len(actions) :])):
+            writer.write_table(part)
+    pointer = msgspec.json.encode({"version": version.number, "size": rows.num_rows})
     return sink.getvalue().to_pybytes(), pointer
 
 
@@ -145,7 +173,10 @@ def _build_definition(version: TableVersion) -> Iterator[_Action]:
             "format": {"provider": "parquet", "options": {}},
             "schemaString": version.schema_string,
             "partitionColumns": [],
-            "configuration": {"delta.enableDeletionVectors": "true"},
+            "configuration": {
+                "delta.enableDeletionVectors": "true",
+                "delta.deletedFileRetentionDuration": f"interval {version.retention_seconds} seconds",
+            },
         }
     }
 

@@ -79,8 +79,8 @@ class TableExporter:
             edit = TableEdit(writer, log.head.files)
             edit.rewrite_files(chosen)
             self._commit_files(log, writer, view, edit.finish(), is_data_change=False)
-        log.collect_garbage(self.config.retention_seconds)
-        log.write_checkpoint_if_due(self.config.retention_seconds)
+        log.collect_garbage()
+        log.write_checkpoint_if_due()
         return True
 
     def record_failure(self, message: str) -> None:
@@ -99,7 +99,9 @@ class TableExporter:
     def _open_log(self) -> TableLog:
         if self._log is None or not self._log.is_intact():
             self._log = self._index = None
-            self._log = TableLog(TableLocation(self.config), self._record, self._clock)
+            self._log = TableLog(
+                TableLocation(self.config), self._record, self.config.retention_seconds, self._clock
+            )
         self._log.publish_head()
         return self._log
 

@@ -37,6 +37,10 @@ def get_commit_name(version: int) -> str:
     return f"{LOG_DIRECTORY}/{version:020}.json"
 
 
+def get_checkpoint_name(version: int) -> str:
+    return f"{LOG_DIRECTORY}/{version:020}.checkpoint.parquet"
+
+
 def create_file_id(table_id: str, version: int) -> UUID:
     return UUID(table_id[:8] + secrets.token_hex(7) + f"{version:010x}", version=4)
 

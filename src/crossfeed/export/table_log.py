@@ -13,15 +13,23 @@ A file that was written for version N, and is not in a committed version C >= N,
 either. So any exporter, even a fenced one, may delete it once the versions before C have expired.
 """
 
+import math
 import re
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from uuid import UUID, uuid4
 
 import msgspec
+import pyarrow as pa
 from msgspec.structs import replace
 
-from crossfeed.export.actions import TableVersion, encode_checkpoint, encode_commit
+from crossfeed.export.actions import (
+    TableVersion,
+    decode_checkpoint_tombstones,
+    decode_commit_tombstones,
+    encode_checkpoint,
+    encode_commit,
+)
 from crossfeed.export.data_files import DataFile
 from crossfeed.export.location import (
     LAST_CHECKPOINT_NAME,
@@ -30,6 +38,7 @@ from crossfeed.export.location import (
     RESET_HINT,
     TableLocation,
     create_file_id,
+    get_checkpoint_name,
     get_commit_name,
     parse_file_version,
 )
@@ -68,12 +77,14 @@ class TableLog:
         self,
         location: TableLocation,
         record: OwnedRecord[ExportRecord],
+        retention_seconds: float,
         clock: Callable[[], float] = time.time,
     ) -> None:
         self.store = location.store
         self.head: TableVersion | None = None
         self._location = location
         self._record = record
+        self._retention_seconds = retention_seconds
         self._clock = clock
         self._checkpoints: list[_Checkpoint] = []
         self._collected_number = 0
@@ -83,10 +94,13 @@ class TableLog:
             if record.value.head:  # The user has deleted the table.
                 record.write(ExportRecord(record.value.epoch, str(uuid4())))
             location.claim(record.value.table_id)
-        if record.value.head:
-            state = self._read_state(record.value.head.state_name)
+        if head := record.value.head:
+            state = self._read_state(head.state_name)
             self.head, self._checkpoints = state.version, list(state.checkpoints)
             self._unpublished_commit = state.commit
+            pointer = location.read_optional(LAST_CHECKPOINT_NAME)
+            if pointer and msgspec.json.decode(pointer)["version"] == head.table_version:
+                self._checkpoints.append(_Checkpoint(head.table_version, clock(), head.state_name))
 
     def is_intact(self) -> bool:
         """Return whether the location still holds this table."""
@@ -114,6 +128,7 @@ class TableLog:
             view.name,
             view.version,
             view.cursors,
+            math.ceil(self._retention_seconds),
         )
         state = _State(version, encode_commit(self.head, version, is_data_change), tuple(self._checkpoints))
         state_name = f"{PRIVATE_DIRECTORY}/state-{self.create_file_id()}"
@@ -135,28 +150,29 @@ class TableLog:
             )
         self._unpublished_commit = None
 
-    def write_checkpoint_if_due(self, retention_seconds: float) -> None:
+    def write_checkpoint_if_due(self) -> None:
         """Versions expire only up to a checkpoint, so a table that rarely changes also gets one by age."""
         head, last = self._record.value.head, self._checkpoints[-1] if self._checkpoints else None
         assert head and self.head and self._unpublished_commit is None
         commit_count = head.table_version - last.number if last else _CHECKPOINT_INTERVAL
-        is_last_expired = last and self._clock() - last.created_at >= retention_seconds
+        is_last_expired = last and self._clock() - last.created_at >= self._retention_seconds
         if commit_count >= (1 if is_last_expired else _CHECKPOINT_INTERVAL):
-            checkpoint, pointer = encode_checkpoint(self.head)
-            name = f"{LOG_DIRECTORY}/{head.table_version:020}.checkpoint.parquet"
-            self._location.publish(name, checkpoint, self.create_file_id())
+            checkpoint, pointer = encode_checkpoint(self.head, self._read_tombstones(last))
+            self._location.publish(get_checkpoint_name(head.table_version), checkpoint, self.create_file_id())
             self._location.publish(LAST_CHECKPOINT_NAME, pointer, self.create_file_id())
             kept = self._checkpoints
             if (
                 len(kept) > 1
-                and kept[-1].created_at - kept[-2].created_at < retention_seconds / _COLLECTION_COUNT
+                and kept[-1].created_at - kept[-2].created_at < self._retention_seconds / _COLLECTION_COUNT
             ):
                 kept.pop()
             kept.append(_Checkpoint(head.table_version, self._clock(), head.state_name))
 
-    def collect_garbage(self, retention_seconds: float) -> None:
+    def collect_garbage(self) -> None:
         """Delete the versions before the newest checkpoint that is older than `retention_seconds`."""
-        expired = [item for item in self._checkpoints if self._clock() - item.created_at >= retention_seconds]
+        expired = [
+            item for item in self._checkpoints if self._clock() - item.created_at >= self._retention_seconds
+        ]
         if not expired or (oldest := expired[-1]).number <= self._collected_number:
             return
         names = sorted(name.removeprefix("./") for name in self.store.list_names(""))
@@ -176,6 +192,14 @@ class TableLog:
     @property
     def _next_number(self) -> int:
         return self.head.number + 1 if self.head else 0
+
+    def _read_tombstones(self, last: _Checkpoint | None) -> Iterator[pa.Table]:
+        """Yield those of the checkpoint `last` and of all later commits. A missing file has expired."""
+        if last and (checkpoint := self._location.read_optional(get_checkpoint_name(last.number))):
+            yield decode_checkpoint_tombstones(checkpoint)
+        for number in range(last.number + 1 if last else 0, self._next_number):
+            if commit := self._location.read_optional(get_commit_name(number)):
+                yield decode_commit_tombstones(commit)
 
     def _read_state(self, name: str) -> _State:
         return read_header(self.store, name, _State)[0]
