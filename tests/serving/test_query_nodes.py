@@ -33,6 +33,8 @@ class ShardedPipeline(contextlib.ExitStack):
 
     def __init__(self, environment):
         super().__init__()
+        self.load_stack = contextlib.ExitStack()
+        self._environment = environment
         self.pipeline = self.enter_context(Pipeline(environment.config_path, 3, query_node_count=4))
         self.log = SampleLog(environment, self.pipeline)
         self.pipeline.wait_until_served("freight")
@@ -44,6 +46,9 @@ class ShardedPipeline(contextlib.ExitStack):
             f"postgresql://crossfeed@127.0.0.1:{self._reservation.port}/crossfeed",
         ]
         wait_until(self._is_second_gateway_ready)
+
+    def start_load(self):
+        self.load_stack.enter_context(self._environment.create_load())
 
     def start_node(self, role, *options):
         command = [sys.executable, "-m", "crossfeed", "node", role, self.pipeline.config_path, *options]
@@ -60,14 +65,16 @@ class ShardedPipeline(contextlib.ExitStack):
         }
 
     def wait_for_replicas(self):
-        """Return the supervised query nodes, in the order of their shards, once all four are ready."""
+        """Return the supervised query nodes, in the order of their shards, once each shard has two ready."""
 
         def find_replicas():
             shards, replicas = self.get_ready_shards(), []
             for process in self.pipeline.get_role_processes().get("query", ()):
                 ports = [item.laddr.port for item in process.net_connections() if item.status == "LISTEN"]
                 replicas += [(shards[port], process.pid, process) for port in ports if port in shards]
-            return len(replicas) == 4 and [process for *_, process in sorted(replicas)]
+            replicas.sort()
+            is_balanced = [shard for shard, *_ in replicas] == ["shard 0 of 2"] * 2 + ["shard 1 of 2"] * 2
+            return is_balanced and [process for *_, process in replicas]
 
         return wait_until(find_replicas)
 
@@ -90,7 +97,7 @@ def cluster():
     with FreightEnvironment() as environment:
         environment.write_config(SETTINGS)
         with ShardedPipeline(environment) as cluster:
-            with environment.create_load():
+            with cluster.load_stack:
                 yield cluster
             cluster.log.check_all()
 
@@ -102,9 +109,11 @@ def kill_process(process):
 
 def test_queries_stay_exact_and_monotonic_while_nodes_fail_and_change(cluster):
     replicas = cluster.wait_for_replicas()
-    cluster.read_new_versions()
     with psycopg.connect(cluster.urls[0]) as transaction:
+        # Every replica has this version. Under load, a slow one may skip versions.
         pinned_totals = transaction.execute(TOTALS_SQL).fetchone()
+        cluster.start_load()
+        cluster.read_new_versions()
         replicas[0].suspend()
         kill_process(replicas[2])
         cluster.read_new_versions()
@@ -120,8 +129,10 @@ def test_queries_stay_exact_and_monotonic_while_nodes_fail_and_change(cluster):
     cluster.pipeline.kill_role("coordinator")
     cluster.read_new_versions()
 
-    # When a shard has no node left, one is moved to it from the other shard.
+    # A shard with no node left stays stale until the other shard has a second node, which is then moved to it.
     replicas = cluster.wait_for_replicas()
+    replicas[2].suspend()
+    wait_until(lambda: list(cluster.get_ready_shards().values()).count("shard 1 of 2") == 1)
     for process in replicas[:2]:
         process.suspend()
     with cluster.pipeline.connect() as connection:
@@ -129,6 +140,8 @@ def test_queries_stay_exact_and_monotonic_while_nodes_fail_and_change(cluster):
         wait_until(
             lambda: connection.execute(sql).fetchone() == ("stale", "no query node holds shard 0 of 2")
         )
+        replicas[2].resume()
+        wait_until(lambda: sorted(cluster.get_ready_shards().values()) == ["shard 0 of 2", "shard 1 of 2"])
         wait_until(lambda: connection.execute(sql).fetchone()[0] != "stale")
     cluster.read_new_versions()
 

@@ -5,7 +5,7 @@ which moves to the newest committed version only when a node of every shard has 
 *served*: its record is written to the metadata store, where gateways read it. While some shard has no node
 that could apply the target, it moves freely, so that the other nodes keep up and release old objects.
 
-A new coordinator's first target is the committed version, so served records never go back.
+A served record is only replaced by a later one, also when a new coordinator takes it over.
 """
 
 import asyncio
@@ -14,14 +14,16 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
+from msgspec.structs import replace
+
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import QueryNodeReport, ShardAssignment, ViewReport
-from crossfeed.cluster.node import wait_for_event
+from crossfeed.cluster.node import retry_transient_errors, wait_for_event
 from crossfeed.model.errors import FencedError
 from crossfeed.model.status import SnapshotId
 from crossfeed.storage.metadata_store import MetadataStore
-from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.records import Catalog, ViewRecord
 from crossfeed.storage.serving_records import (
     DIRECTORY_KEY,
@@ -36,6 +38,7 @@ _ASSIGNMENT_INTERVAL = 1.0
 # Lets the reports of many nodes accumulate, since each pass reads them all.
 _PASS_DELAY_PER_NODE = 50e-6
 _REBALANCE_DELAY = 10.0
+_RECONNECTION_TIMEOUT = 3.0
 _PROBLEM_REPORT_DELAY = 5.0
 
 
@@ -71,11 +74,17 @@ class QueryNodeCoordinator:
         self._records: dict[str, OwnedRecord[Any]] = {}
         self._balanced_at: dict[int, float] = defaultdict(time.monotonic)
         self._healthy_at: dict[int, float] = defaultdict(time.monotonic)
+        self._started_at = time.monotonic()
+        self._expected_node_count = 0
 
     async def run(self) -> None:
         changed, assigned_at, assigned_catalog = self._membership.serving_changed, 0.0, None
         while not self._membership.query_nodes:
             await asyncio.sleep(0.1)
+        directory = await retry_transient_errors(
+            lambda: asyncio.to_thread(read_record, self._metadata, DIRECTORY_KEY, ServingDirectory)
+        )
+        self._expected_node_count = len(directory.nodes) if directory else 0
         while True:
             changed.clear()
             catalog, reports = self._get_catalog(), dict(self._membership.query_nodes)
@@ -120,18 +129,20 @@ class QueryNodeCoordinator:
         """A node keeps its shard, unless that has long had two more nodes than another."""
         shards = {key: self._shards.get(key, report.shard) for key, report in reports.items()}
         self._shards = {key: shard for key, shard in shards.items() if shard}
+        # Until its predecessor's nodes have reconnected, a coordinator cannot tell which shard has the fewest.
+        is_starting = time.monotonic() - self._started_at < _RECONNECTION_TIMEOUT
+        if is_starting and len(reports) < self._expected_node_count:
+            return
         for connection in reports.keys() - self._shards.keys():
-            self._shards[connection] = _sort_shards(self._shards.values(), reports[connection].shard_count)[
-                0
-            ][1]
+            ranked = _sort_shards(self._shards.values(), reports[connection].shard_count)
+            self._shards[connection] = ranked[0][1]
         for shard_count in {report.shard_count for report in reports.values()}:
             while (ranked := _sort_shards(self._shards.values(), shard_count))[-1][0] - ranked[0][0] > 1:
                 if time.monotonic() - self._balanced_at[shard_count] < _REBALANCE_DELAY:
                     break
                 candidates = [key for key, shard in self._shards.items() if shard == ranked[-1][1]]
-                self._shards[min(candidates, key=lambda key: len(reports[key].served_sequences))] = ranked[0][
-                    1
-                ]
+                moved = min(candidates, key=lambda key: len(reports[key].served_sequences))
+                self._shards[moved] = ranked[0][1]
             else:
                 self._balanced_at[shard_count] = time.monotonic()
 
@@ -176,17 +187,22 @@ class QueryNodeCoordinator:
                 await asyncio.to_thread(self._metadata.delete, key)
 
     async def _write_record(self, key: str, value: ViewRecord | ServingDirectory) -> None:
+        def is_behind(stored: Any) -> bool:
+            return bool(stored) and isinstance(value, ViewRecord) and _get_rank(value) < _get_rank(stored)
+
         def claim(stored: Any) -> Any:
             if stored and stored.epoch > value.epoch:
                 raise FencedError(f"a later coordinator owns {key}")
-            return value
+            return replace(stored, epoch=value.epoch) if is_behind(stored) else value
 
         if key not in self._records:
             self._records[key] = await asyncio.to_thread(
                 OwnedRecord.acquire, self._metadata, key, type(value), claim
             )
-        elif (record := self._records[key]).value is not value and record.value != value:
-            await asyncio.to_thread(record.write, value)
+        elif (
+            (current := self._records[key].value) is not value and current != value and not is_behind(current)
+        ):
+            await asyncio.to_thread(self._records[key].write, value)
 
 
 def _find_uncovered(reports: Iterable[QueryNodeReport]) -> QueryShard | None:
