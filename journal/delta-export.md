@@ -46,8 +46,12 @@ files, and those must be read anyway. Patching 3M of 30M rows took 3.8 s and 10.
 
 The coordinator collects a dead object after 5 s unless a connected reader pins it. A durable pin would survive
 any outage of the exporter, but one that is left behind would fill the view's storage. So the pins are in the
-table's record, and count only while some exporter, also a standby, reports them. After 10 minutes of errors the
-record drops them. Losing a pin costs a rewrite of the table.
+table's record, and at first counted only while some exporter, also a standby, reported them. Losing a pin costs a
+rewrite of the table, and 5 s without an exporter lost it, which a restart of the whole pipeline can take.
+
+Now the coordinator also reads the records. A pin counts for `max_outage_seconds` after the next commit was due, and
+only while the configuration names the export, so none is left behind. The default is one hour and not more, because
+the commit that catches up holds the replaced rows' keys in memory: by arithmetic, up to 144M at 40,000 changes/s.
 
 ## Effect on the view
 

@@ -7,7 +7,7 @@ from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_recor
 from crossfeed.cluster.messages import LayersMerged
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message
-from crossfeed.config.pipeline import ClusterConfig
+from crossfeed.config.pipeline import ClusterConfig, Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
@@ -20,6 +20,7 @@ from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewDefinition
 from tests.planner.catalog import plan_sql
 
+CONFIG = Config.model_construct(views={})
 DEFINITION = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
 
 
@@ -61,7 +62,9 @@ def test_later_layers_are_merged_during_a_long_merge_and_only_live_objects_remai
             address = await network.listen(Address("127.0.0.1", 0), None, handler)
             membership.compactors.append(await network.connect(address, ignore_message))
         write_layer("views/builds/1/0-1-orphan", 0, 0)
-        background = asyncio.gather(store.compact_continuously(), store.collect_garbage_continuously(list))
+        background = asyncio.gather(
+            store.compact_continuously(), store.collect_garbage_continuously(list, lambda: CONFIG)
+        )
         async with asyncio.timeout(120):
             while len(merges) < 3:
                 await commit_layer()

@@ -11,11 +11,12 @@ import pytest
 from deltalake import write_deltalake
 from deltalake.exceptions import DeltaError
 
+from crossfeed.config.pipeline import Config, ViewConfig
 from crossfeed.export.data_files import FileLimits
 from crossfeed.export.exporter import TableExporter
 from crossfeed.export.location import TableLocation, get_commit_name
 from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, TransientError
-from crossfeed.storage.export_record import ExportRecord, get_export_key
+from crossfeed.storage.export_record import ExportRecord, get_export_key, read_export_pins
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.owned_record import read_record
 from tests.export.readers import count_text_rows, open_table, read_history, read_with_deltalake
@@ -122,12 +123,20 @@ def test_view_that_is_behind_the_table_is_not_exported(storage, view, export, ex
 
 
 def test_failing_export_releases_its_pin(storage, export, exporter):
-    times = iter([1000, 1599, 1600])
+    times = iter([1000, 4599, 4600])
     exporter = TableExporter(storage, "view", export, 2, clock=lambda: next(times))
     for expected_pins in ({1: 1}, {1: 1}, {}):
         exporter.record_failure("the bucket is full")
         record = read_record(storage.metadata, get_export_key(export.url), ExportRecord)
         assert (record.pins, record.error) == (expected_pins, "the bucket is full")
+
+
+def test_pin_of_an_absent_exporter_counts_for_a_limited_time(storage, view, export):
+    TableExporter(storage, "view", export, 1, clock=lambda: 1000).export_latest_version()
+    config = Config.model_construct(views={"view": ViewConfig(sql="FROM erp.orders", export=export)})
+    assert read_export_pins(storage.metadata, config, build=1, now=4629) == [1]
+    assert read_export_pins(storage.metadata, config, build=1, now=4630) == []
+    assert read_export_pins(storage.metadata, Config.model_construct(views={}), build=1, now=1000) == []
 
 
 def test_deleted_table_is_exported_anew(view, export, exporter):

@@ -1,7 +1,8 @@
-"""A standby exporter beside a running pipeline."""
+"""An outage of the exporter, and a standby, beside a running pipeline."""
 
 import subprocess
 import sys
+import time
 from collections import Counter
 
 import pytest
@@ -14,6 +15,7 @@ from tests.rebuild.support import Shop, drop_slot
 
 # Without a pin, the view's dead objects would be collected within one interval.
 EXPORT_SECTION = '[views.totals.export]\nurl = "totals"\ninterval_seconds = 12\n'
+OUTAGE_SECONDS = 15
 
 
 @pytest.fixture
@@ -31,7 +33,7 @@ def shop(tmp_path, monkeypatch):
             yield shop
 
 
-def test_table_continues_after_a_pause_compaction_and_a_repair(shop, tmp_path, request):
+def test_table_continues_after_an_outage_a_takeover_compaction_and_a_repair(shop, tmp_path, request):
     pipeline, export = shop.pipeline, load_config(shop.pipeline.config_path).exports["totals"]
 
     def change_rows():
@@ -41,6 +43,12 @@ def test_table_continues_after_a_pause_compaction_and_a_repair(shop, tmp_path, r
 
     shop.wait_until_exact()
     pipeline.wait_for((tmp_path / "totals/_delta_log/_last_checkpoint").exists)
+    with pipeline.pause_role("exporter"):
+        for _ in range(2):
+            shop.execute("UPDATE orders SET amount = amount + 1")
+            shop.wait_until_exact()
+        time.sleep(OUTAGE_SECONDS)
+    change_rows()
     with pipeline.log_path.open("ab") as log_file:
         command = [sys.executable, "-m", "crossfeed", "node", "exporter", pipeline.config_path]
         request.addfinalizer(GuardedProcess(command, stdout=log_file, stderr=subprocess.STDOUT).kill)

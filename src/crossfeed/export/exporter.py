@@ -26,8 +26,6 @@ from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewRecord, read_unstaged_record, read_view_snapshot
 
-# A pin keeps the view's dead objects, so an export that keeps failing must not hold one indefinitely.
-_MAX_PINNED_FAILURE_SECONDS = 600.0
 # Each commit may compact this many files, plus this multiple of what it deleted. Keeping up takes 1.5.
 _COMPACTION_BUDGET = 3.0
 _logger = logging.getLogger(__name__)
@@ -84,9 +82,10 @@ class TableExporter:
         return True
 
     def record_failure(self, message: str) -> None:
+        """A pin keeps the view's dead objects, so an export that keeps failing releases it."""
         now, record = self._clock(), self._record.value
         self._failing_since = self._failing_since or now
-        pins = record.pins if now - self._failing_since < _MAX_PINNED_FAILURE_SECONDS else {}
+        pins = record.pins if now - self._failing_since < self.config.max_outage_seconds else {}
         self._record.write(replace(record, pins=pins, error=message))
 
     def _record_success(self, view: ViewRecord, complete_at: float) -> None:
@@ -94,7 +93,11 @@ class TableExporter:
         record, self._failing_since = self._record.value, None
         assert record.head is not None
         head, pins = replace(record.head, manifest=view.manifest), {view.build: view.manifest.sequence}
-        self._record.write(replace(record, head=head, pins=pins, complete_at=complete_at, error=None))
+        self._record.write(
+            replace(
+                record, head=head, pins=pins, pinned_at=self._clock(), complete_at=complete_at, error=None
+            )
+        )
 
     def _open_log(self) -> TableLog:
         if self._log is None or not self._log.is_intact():

@@ -1,7 +1,8 @@
 """The exporter process. The holder of the lease runs a thread for each exported table.
 
-Every exporter, also a standby, reports the pins in the tables' records to the coordinator. So the layers
-since a table's last version outlast a takeover, and the successor need not rewrite the table.
+Every exporter, also a standby, reports the pins in the tables' records to the coordinator. With no
+exporter, the coordinator reads them itself, for `max_outage_seconds`. So the layers since a table's last
+version outlast a takeover or a restart, and the successor need not rewrite the table.
 """
 
 import asyncio

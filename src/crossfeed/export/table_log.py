@@ -134,7 +134,8 @@ class TableLog:
         state_name = f"{PRIVATE_DIRECTORY}/state-{self.create_file_id()}"
         self.store.put(state_name, encode_header(state))
         head = ExportedVersion(number, state_name, view.build, view.version, view.manifest)
-        self._record.write(replace(record, head=head, pins={view.build: view.manifest.sequence}))
+        pins = {view.build: view.manifest.sequence}
+        self._record.write(replace(record, head=head, pins=pins, pinned_at=self._clock()))
         self.head, self._unpublished_commit = version, state.commit
 
     def publish_head(self) -> None:

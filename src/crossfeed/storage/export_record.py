@@ -32,6 +32,7 @@ class ExportRecord(msgspec.Struct, frozen=True):
         epoch: The exporter that owns the record.
         table_id: The UUID in the table's metadata.
         pins: By build, the oldest manifest sequence number whose objects the next export reads.
+        pinned_at: The Unix time at which `head` last moved `pins`.
         complete_at: A Unix time such that the table includes every view version committed before it.
         error: Why the last attempt failed.
     """
@@ -40,6 +41,7 @@ class ExportRecord(msgspec.Struct, frozen=True):
     table_id: str
     head: ExportedVersion | None = None
     pins: dict[int, int] = {}
+    pinned_at: float = 0.0
     complete_at: float | None = None
     error: str | None = None
 
@@ -57,3 +59,14 @@ def read_export_records(metadata: MetadataStore, config: Config) -> dict[str, Ex
         for name, export in config.exports.items()
         if (entry := entries.get(get_export_key(export.url)))
     }
+
+
+def read_export_pins(metadata: MetadataStore, config: Config, build: int, now: float) -> list[int]:
+    """Return the pins on `build` that count at the Unix time `now`, even if no exporter is running."""
+    return [
+        record.pins[build]
+        for name, record in read_export_records(metadata, config).items()
+        for export in [config.exports[name]]
+        if build in record.pins
+        and now < record.pinned_at + export.interval_seconds + export.max_outage_seconds
+    ]

@@ -101,7 +101,9 @@ class ViewMaintainer:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.store.compact_continuously())
-                tasks.create_task(self.store.collect_garbage_continuously(self._replicas.get_pins))
+                tasks.create_task(
+                    self.store.collect_garbage_continuously(self._replicas.get_pins, self._builds.get_config)
+                )
                 tasks.create_task(
                     self._access.follow_config(self._builds.get_config, self._builds.pipeline_id)
                 )

@@ -15,11 +15,13 @@ from crossfeed.cluster.coordinator.garbage import GarbageTracker
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.merging import run_merges, split_merge
 from crossfeed.cluster.messages import Attempt, MergeLayers
+from crossfeed.config.pipeline import Config
 from crossfeed.engine.layout import build_layouts
 from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.model.plan import Plan
 from crossfeed.storage.compaction import choose_layers_to_merge
+from crossfeed.storage.export_record import read_export_pins
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count, read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
@@ -84,6 +86,7 @@ class ViewStore:
         self, storage: PipelineStorage, record: OwnedRecord[ViewRecord], plan: Plan, membership: Membership
     ) -> None:
         self._objects = storage.objects
+        self._metadata = storage.metadata
         self._record = record
         self._membership = membership
         self._build = record.value.build
@@ -168,13 +171,17 @@ class ViewStore:
                 checked_state = (self._manifest.head, len(self._merges))
                 delay = (time.thread_time() - started_at) / _MAX_BACKGROUND_SHARE
 
-    async def collect_garbage_continuously(self, get_replica_pins: Callable[[], Iterable[int]]) -> None:
+    async def collect_garbage_continuously(
+        self, get_replica_pins: Callable[[], Iterable[int]], get_config: Callable[[], Config]
+    ) -> None:
         while True:
             await asyncio.sleep(_GARBAGE_COLLECTION_INTERVAL)
             try:
                 if self._listing_backoff.is_due():
                     await self._list_objects()
-                pins = [*self._pins, *get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
+                arguments = (self._metadata, get_config(), self._build, time.time())
+                pins = await asyncio.to_thread(read_export_pins, *arguments)
+                pins += [*self._pins, *get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
                 if garbage := self._garbage.pop_garbage(pins, time.monotonic()):
                     await asyncio.to_thread(self._objects.delete, garbage)
             except TransientError as error:
