@@ -88,3 +88,22 @@ def test_new_coordinator_runs_the_ranges_that_the_workers_hold():
         assert all(runner.replica_id in runner.worker.last_run_ids for runner in runners)
 
     asyncio.run(take_over())
+
+
+def test_new_coordinator_loses_the_last_holder_of_the_old_ranges_during_a_resize():
+    async def lose_worker():
+        cluster = Cluster(range_count=2)
+        cluster.may_load.clear()
+        holder = await cluster.add_worker([(ReplicaId(1, 2, 0), True)])
+        for _ in range(2):
+            await cluster.add_worker()
+        await cluster.wait_for_runners(0, {2: 4, 3: 3})
+        holder.close()
+        del cluster.held[holder]
+        while cluster.membership.workers[0].is_connected:
+            await asyncio.sleep(0.01)
+        assert cluster.replicas.find_runners(HEAD) is None
+        cluster.may_load.set()
+        await cluster.wait_for_runners(2, {2: 4})
+
+    asyncio.run(lose_worker())

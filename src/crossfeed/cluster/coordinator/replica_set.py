@@ -99,7 +99,9 @@ class ReplicaSet:
         if head != self._head:
             self._head, self._committed_at = head, time.monotonic()
         if not self._has_had_runners:
-            self._set_range_count(self._ranges, self._choose_first_range_count())
+            if (range_count := self._choose_first_range_count()) == len(self._next_ranges):
+                self._switch_ranges()  # `_find_states` tells the two lists apart by their lengths.
+            self._set_range_count(self._ranges, range_count)
         self._adopt_announced_replicas(head)
         is_switching = self._update_next_ranges(head)
         placement = self._membership.get_placement(len(self._ranges))
@@ -139,6 +141,10 @@ class ReplicaSet:
             ranges[:] = [{} for _ in range(range_count)]
             self._known_workers.clear()
 
+    def _switch_ranges(self) -> None:
+        self._set_range_count(self._ranges, 0)
+        self._ranges, self._next_ranges = self._next_ranges, []
+
     def _adopt_announced_replicas(self, head: ManifestRef) -> None:
         """Track what new workers hold. Other ranges are released only once it is certain which are in use."""
         for worker in set(self._membership.workers) - self._known_workers:
@@ -161,8 +167,8 @@ class ReplicaSet:
         ]
         if all(runners):
             _logger.info("view %r now has %d partition ranges", self._definition.name, range_count)
-            self._set_range_count(self._ranges, 0)
-            self._ranges, self._next_ranges, self._has_had_runners = self._next_ranges, [], True
+            self._switch_ranges()
+            self._has_had_runners = True
             return False
         return all(
             any(state.is_warm(head, self._committed_at, _MAX_WAIT_FOR_RESIZE) for state in states.values())
