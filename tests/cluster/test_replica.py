@@ -106,3 +106,25 @@ def test_version_succeeds_once_the_cache_has_disk_space_again(tmp_path):
             driver.run_version(replica, [{1: 1, 3: 1}])
         driver.run_version(replica, [{1: 1, 3: 1}])
     assert driver.read_view() == [(1, 1), (2, 0), (3, 1)]
+
+
+def test_replica_is_not_ready_again_while_it_cannot_write_objects(tmp_path):
+    class ReadOnlyStore(LocalObjectStore):
+        def put(self, name, data):
+            if is_read_only:
+                raise TransientError("access denied")
+            super().put(name, data)
+
+    driver, is_read_only = Driver(tmp_path), False
+    replica = Replica(ReplicaId(1, 1, 0), PLAN, ReadOnlyStore(tmp_path), 10**9)
+    driver.run_version(replica, [{1: 0}])
+    is_read_only = True
+    with pytest.raises(TransientError, match="access denied"):
+        driver.run_version(replica, [{1: 1}])
+    for _ in range(2):
+        with pytest.raises(TransientError, match="access denied"):
+            replica.synchronize(driver.manifest.head)
+    is_read_only = False
+    replica.synchronize(driver.manifest.head)
+    driver.run_version(replica, [{2: 1}])
+    assert driver.read_view() == [(1, 0), (2, 1)]

@@ -14,7 +14,7 @@ class ObjectNotFoundError(TransientError):
 
 
 class ObjectStoreUnreachableError(TransientError):
-    """No endpoint of the store has answered this process."""
+    """No endpoint of the store has answered this process, or it keeps failing while others succeed."""
 
 
 class ObjectStore(ABC):

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
+from uuid import uuid4
 
 from msgspec.structs import replace
 
@@ -46,17 +47,36 @@ class Replica:
         self._dataflow = self._create_dataflow()
         self._head = ManifestRef()
         self._uncommitted_head: ManifestRef | None = None
+        self._probe_prefix: str | None = None
         self.has_run_last_version = False
 
     def synchronize(self, head: ManifestRef) -> None:
         """Reach the committed `head`: by commit or rollback, by reading newer layers, or by a full load."""
         with self._clear_after_internal_error():
+            self._probe_store()
             self._reach_manifest(head)
 
     def run_step(self, request: RunStep) -> Generator[Request, Any, StepDone]:
         """Read the inputs, run the dataflow's rounds of exchange, and store the deltas."""
         with self._clear_after_internal_error():
-            return (yield from self._run_rounds(request))
+            try:
+                return (yield from self._run_rounds(request))
+            except TransientError:
+                self._probe_prefix = request.attempt.get_object_name(
+                    self._id.build, f"probe-{self._id.range_index}"
+                )
+                raise
+
+    def _probe_store(self) -> None:
+        """After a step has failed here, raise until the object store works, so that a standby runs the range.
+
+        A rollback needs no request. Without this check the replica would be chosen, and fail, indefinitely.
+        """
+        if self._probe_prefix:
+            name = f"{self._probe_prefix}-{uuid4().hex}"
+            self._store.put(name, b"1")
+            self._store.get(name)
+            self._probe_prefix = None
 
     @contextmanager
     def _clear_after_internal_error(self) -> Iterator[None]:
