@@ -75,6 +75,22 @@ def test_old_ranges_run_until_the_new_ones_are_loaded():
     asyncio.run(grow_and_shrink())
 
 
+def test_demoted_worker_gives_up_its_range_and_no_copy_moves():
+    async def demote_worker():
+        cluster = Cluster(range_count=3)
+        for _ in range(3):
+            await cluster.add_worker()
+        demoted = (await cluster.wait_for_runners(3, {3: 6}))[0].worker
+        copies = {worker: set(worker.replica_ids) for worker in cluster.membership.workers}
+        cluster.membership.demote_worker(demoted.address)
+        async with asyncio.timeout(60):
+            while demoted in [runner.worker for runner in await cluster.wait_for_runners(3, {3: 6})]:
+                await asyncio.sleep(0.01)
+        assert {worker: worker.replica_ids for worker in cluster.membership.workers} == copies
+
+    asyncio.run(demote_worker())
+
+
 def test_new_coordinator_runs_the_ranges_that_the_workers_hold():
     async def take_over():
         cluster = Cluster(range_count=8)

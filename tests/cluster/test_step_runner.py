@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from crossfeed.cluster.coordinator.membership import Worker
-from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, run_step
+from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, StoreWaitError, run_step
 from crossfeed.cluster.messages import Attempt, QueryReplica, ReplicaActivity, ReplicaId, RunStep, StepDone
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message
@@ -13,14 +13,14 @@ from crossfeed.model.addresses import Address
 from crossfeed.storage.manifest import ManifestRef
 
 
-async def run_on_workers(busy_times):
+async def run_on_workers(busy_times, store_wait_seconds=0.0):
     """Run a step on workers that finish only after they have twice been asked for their `busy_times`."""
     queries = []
 
     async def handle_message(connection, message, payload):
         if isinstance(message, QueryReplica):
             queries.append(message)
-            return ReplicaActivity(busy_times[message.replica_id.range_index])
+            return ReplicaActivity(busy_times[message.replica_id.range_index], store_wait_seconds)
         while len(queries) < 2 * len(busy_times):
             await asyncio.sleep(0.01)
         return StepDone((), message.replica_id.range_index)
@@ -39,6 +39,11 @@ async def run_on_workers(busy_times):
 def test_worker_that_is_much_slower_than_the_others_is_named(busy_times):
     with pytest.raises(SlowWorkerError, match="worker:1 has spent 9 s"):
         asyncio.run(run_on_workers(busy_times))
+
+
+def test_worker_that_waits_for_the_object_store_is_no_straggler():
+    with pytest.raises(StoreWaitError, match="worker:1 has waited 8 s for the object store"):
+        asyncio.run(run_on_workers([0.1, 9.0], store_wait_seconds=8.0))
 
 
 @pytest.mark.parametrize("busy_times", [[8.0, 9.0, 3.0], [9.0]])

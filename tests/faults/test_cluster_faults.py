@@ -27,6 +27,10 @@ def check_planted_bug(directory, bug_name, *faults):
     return check_faults(directory, faults, entry_point=entry_point)
 
 
+def read_logs(directory, group=""):
+    return "".join(path.read_text() for path in (directory / "logs").glob(f"{group}*.log"))
+
+
 def assert_correct(result, fault_count):
     """The lag depends on the machine, so its limits are left to `crossfeed fault-test`."""
     assert result.violated_promises <= {"freshness"}, result.format_text()
@@ -47,9 +51,22 @@ def test_partitions_change_no_answer(tmp_path):
     faults += ["partition-from-coordinator:capture-erp:12"]
     result = check_faults(tmp_path, faults)
     assert_correct(result, len(faults))
-    logs = "".join(path.read_text() for path in (tmp_path / "logs").glob("*.log"))
+    logs = read_logs(tmp_path)
     assert "no other node can reach this coordinator" in logs
     assert "handing over, because this process cannot reach the coordinator" in logs
+
+
+def test_role_moves_to_a_standby_that_reaches_what_it_cannot(tmp_path):
+    if reason := find_missing_prerequisite():
+        pytest.skip(reason)
+    faults = [
+        "partition-from-workers:coordinator",
+        "partition-from-minio:capture-erp",
+        "partition-from-minio:worker",
+    ]
+    assert_correct(check_faults(tmp_path, faults, holds_until_fresh=True), len(faults))
+    assert "most workers cannot reach this coordinator" in read_logs(tmp_path, "coordinator")
+    assert "waiting as a standby: another process has taken over" in read_logs(tmp_path, "capture-erp")
 
 
 def test_checker_finds_early_acknowledgement(tmp_path):

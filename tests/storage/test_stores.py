@@ -17,6 +17,7 @@ from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.s3 import S3ObjectStore
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import EtcdCluster, MinioServer
+from tests.pipeline.checks import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -90,6 +91,19 @@ def test_failed_endpoint_is_bypassed(minio, mode):
             store.put(name, b"data")
             assert store.get(name) == b"data"
             proxy.restore()
+
+
+def test_stalled_store_fails_probes_and_reports_the_wait(minio):
+    with Proxy(minio.port) as proxy, ThreadPoolExecutor(1) as executor:
+        options = {**minio.options, "endpoint": proxy.rewrite_url(minio.endpoint)}
+        store = S3ObjectStore(f"{minio.url}/stalled", options)
+        proxy.cut("blackhole")
+        listing = executor.submit(store.list_names, "absent")
+        assert not store.probe_writes()
+        wait_until(lambda: store.get_wait_seconds() > 1)
+        proxy.restore()
+        assert (listing.result(), store.get_wait_seconds()) == ([], 0)
+        wait_until(store.probe_writes)
 
 
 def test_slow_store_gets_few_hedged_requests(minio):

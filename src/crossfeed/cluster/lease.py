@@ -8,6 +8,8 @@ import logging
 import secrets
 import threading
 import time
+from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -23,18 +25,46 @@ LEASE_DURATION = 3.0
 HANDOVER_DELAY = 1.0
 """How long a process waits after `abandon` before it competes again, so that a standby wins."""
 _RENEWAL_INTERVAL = 0.5
+_OFFER_DELAY = 2.5
+"""Lets the holder withdraw its offer, if the fault has ended for it too."""
+_PARTITION_KEY = "leases/coordinator-partition"
 _logger = logging.getLogger(__name__)
+
+
+def report_partition(metadata: MetadataStore, epoch: int) -> None:
+    """Record that a worker cannot reach the coordinator of `epoch`, although that renews its lease."""
+    entry = metadata.get(_PARTITION_KEY)
+    if entry is None or int(entry.value) < epoch:
+        metadata.compare_and_swap(_PARTITION_KEY, entry.revision if entry else ABSENT, b"%d" % epoch)
+
+
+def is_partition_reported(metadata: MetadataStore, epoch: int) -> bool:
+    with suppress(TransientError):
+        entry = metadata.get(_PARTITION_KEY)
+        return entry is not None and int(entry.value) == epoch
+    return False
 
 
 class Lease:
     """Construction blocks until the lease `key` is free, or has not been renewed for `LEASE_DURATION`.
 
     `time_scale` multiplies that duration, and the intervals between requests.
+
+    Attributes:
+        is_offered: Set by a holder that cannot work. A standby then takes over if its `can_work` returns
+            true. So a fault that they share moves nothing.
     """
 
     def __init__(
-        self, metadata: MetadataStore, key: str, address: Address | None = None, time_scale: float = 1.0
+        self,
+        metadata: MetadataStore,
+        key: str,
+        address: Address | None = None,
+        time_scale: float = 1.0,
+        can_work: Callable[[], bool] = lambda: True,
     ) -> None:
+        self.is_offered = False
+        self._can_work = can_work
         self._key = key
         self._time_scale = time_scale
         self._record = self._wait_for_lease(metadata, address)
@@ -58,7 +88,7 @@ class Lease:
         self._has_ended.set()
 
     def _wait_for_lease(self, metadata: MetadataStore, address: Address | None) -> OwnedRecord[LeaseRecord]:
-        seen_revision, seen_at = ABSENT, 0.0
+        seen_revision, seen_at, accepts_offer = ABSENT, 0.0, False
         while True:
             try:
                 entry = metadata.get(self._key)
@@ -66,11 +96,13 @@ class Lease:
                     seen_revision, seen_at = entry.revision, time.monotonic()
                 held = msgspec.msgpack.decode(entry.value, type=LeaseRecord) if entry else None
                 has_expired = time.monotonic() - seen_at >= LEASE_DURATION * self._time_scale
-                if held is None or held.is_released or has_expired:
+                if held is None or held.is_released or has_expired or (held.is_offered and accepts_offer):
                     value = LeaseRecord(held.epoch + 1 if held else 1, secrets.token_hex(8), address)
                     record = OwnedRecord(metadata, self._key, value, entry.revision if entry else ABSENT)
                     record.write(value)
                     return record
+                if accepts_offer := held.is_offered and self._can_work():
+                    time.sleep(_OFFER_DELAY * self._time_scale)
             except FencedError:
                 pass
             except TransientError as error:
@@ -83,7 +115,9 @@ class Lease:
         try:
             while not self._has_ended.wait(_RENEWAL_INTERVAL * self._time_scale):
                 value, started_at = self._record.value, time.monotonic()
-                self._record.write(replace(value, renewal_count=value.renewal_count + 1))
+                self._record.write(
+                    replace(value, renewal_count=value.renewal_count + 1, is_offered=self.is_offered)
+                )
                 self._renewed_at = started_at
             self._record.write(replace(self._record.value, is_released=True))
         except FencedError:

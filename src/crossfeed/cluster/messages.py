@@ -307,9 +307,13 @@ class QueryReplica(_Message, frozen=True):
 
 
 class ReplicaActivity(_Message, frozen=True):
-    """The time that the replica has worked on its last step, without waiting for other workers."""
+    """The time that the replica has worked on its last step, without waiting for other workers.
+
+    `store_wait_seconds` is the age of the worker's oldest unanswered request to the object store.
+    """
 
     busy_seconds: float
+    store_wait_seconds: float = 0.0
 
 
 class ExchangeData(_Message, frozen=True):

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.connection import Connection, Handler
-from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY
+from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, report_partition
 from crossfeed.cluster.messages import LeaseOverdue, Message
 from crossfeed.cluster.network import MAX_HANDSHAKE_TIMEOUT, Network
 from crossfeed.config.pipeline import Config
@@ -22,9 +22,9 @@ from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import LeaseRecord
 
 ResultT = TypeVar("ResultT")
-_RENEWAL_POLL_COUNT = 8
 _CONNECTED_POLL_INTERVAL = 30.0
-_MAX_POLL_INTERVAL = 3.0
+_MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.2, 3.0
+_POLL_INTERVAL_PER_READ_DURATION = 20
 _logger = logging.getLogger(__name__)
 
 
@@ -82,19 +82,38 @@ class CoordinatorLink:
 
     While connected, it rarely reads the lease, unless the coordinator reports that it is overdue. Otherwise
     it polls, less often as the metadata store gets slower, so that many nodes cannot overload that. Likewise,
-    it backs off from a coordinator that does not take its connection.
+    it backs off from a coordinator that does not take its connection. Polling goes on during those attempts,
+    so a silent coordinator does not delay the connection to its successor.
 
-    Attributes:
-        is_partitioned: The coordinator renewed its lease while this node's last attempt to connect failed.
+    With `reports_partition`, a coordinator that this node cannot reach is told so through the metadata store.
     """
 
-    def __init__(self, node: Node, handler: Handler, create_hello: Callable[[], Message | None]) -> None:
+    def __init__(
+        self,
+        node: Node,
+        handler: Handler,
+        create_hello: Callable[[], Message | None],
+        reports_partition: bool = False,
+    ) -> None:
         self._node = node
         self._handler = handler
         self._create_hello = create_hello
         self._connection: Connection | None = None
-        self.is_partitioned = False
+        self._reports_partition = reports_partition
+        self._reported_epoch = 0
+        self._backoff = Backoff(random.uniform(0.1, 0.3), random.uniform(1.0, 2.0))
+        self._lease: LeaseRecord | None = None
+        self._failed_lease: LeaseRecord | None = None  # As it was before the first failed attempt.
+        self._read_durations = (0.0, 0.0)
         self._next_poll_at = 0.0
+
+    @property
+    def is_partitioned(self) -> bool:
+        """Whether the coordinator has renewed its lease while this node's attempts to connect failed."""
+        latest, failed = self._lease, self._failed_lease
+        if latest is None or failed is None or latest.is_released:
+            return False
+        return latest.renewal_count > failed.renewal_count + 1  # One may have been in flight at a crash.
 
     def notify(self, message: Message) -> None:
         """Send `message` if there is a connection."""
@@ -107,30 +126,44 @@ class CoordinatorLink:
         return await self._connection.request(message, reply_type)
 
     async def run(self) -> None:
-        connected_epoch, delay, backoff = 0, 0.2, Backoff(random.uniform(0.1, 0.3), random.uniform(1.0, 2.0))
-        while True:
-            self._next_poll_at = time.monotonic() + _CONNECTED_POLL_INTERVAL
-            try:
-                started_at = time.monotonic()
-                lease = await self._read_lease()
-                delay = min(max(0.2, 20 * (time.monotonic() - started_at)), _MAX_POLL_INTERVAL)
-                if is_new := lease is not None and lease.epoch != connected_epoch:
-                    backoff.reset()
-                if lease and lease.address and (self._connection is None or is_new) and backoff.is_due():
-                    connected_epoch = lease.epoch
-                    await self._connect(lease.address)
-                    self.is_partitioned = self._connection is None and await self._is_renewed(lease)
-                    backoff.record_attempt()
-            except TransientError as error:
-                _logger.debug("no connection to the coordinator: %s", error)
-            if self._connection is None:
-                await asyncio.sleep(delay)
-            while self._connection and time.monotonic() < self._next_poll_at:
-                if await wait_for_event(self._connection.closed, 0.5):
-                    self._connection = None
-                    await asyncio.sleep(0.1)
-                else:
-                    backoff.reset()
+        epoch = 0
+        attempts: asyncio.Task[None] | None = None
+        try:
+            while True:
+                self._next_poll_at = time.monotonic() + _CONNECTED_POLL_INTERVAL
+                await self._read_lease()
+                if attempts and attempts.done():
+                    attempts.result()
+                is_lost = self._connection is None and (attempts is None or attempts.done())
+                if (lease := self._lease) and lease.address and (is_lost or lease.epoch != epoch):
+                    if attempts:
+                        attempts.cancel()
+                    if self._connection:
+                        self._connection.close()
+                    if lease.epoch != epoch:
+                        self._backoff.reset()
+                    epoch, self._connection, self._failed_lease = lease.epoch, None, None
+                    attempts = asyncio.create_task(self._connect_repeatedly(lease.address))
+                if self._reports_partition and self.is_partitioned and self._reported_epoch < epoch:
+                    with suppress(TransientError):
+                        await asyncio.to_thread(report_partition, self._node.storage.metadata, epoch)
+                        self._reported_epoch = epoch
+                await self._wait_for_next_poll()
+        finally:
+            if attempts:
+                attempts.cancel()
+
+    async def _wait_for_next_poll(self) -> None:
+        if self._connection is None:
+            # One slow read is no sign of overload, and would delay a takeover by seconds.
+            delay = _POLL_INTERVAL_PER_READ_DURATION * min(self._read_durations)
+            await asyncio.sleep(min(max(_MIN_POLL_INTERVAL, delay), _MAX_POLL_INTERVAL))
+        while self._connection and time.monotonic() < self._next_poll_at:
+            if await wait_for_event(self._connection.closed, 0.5):
+                self._connection = None
+                await asyncio.sleep(_MIN_POLL_INTERVAL / 2)
+            else:
+                self._backoff.reset()
 
     async def _handle_message(
         self, connection: Connection, message: Message, payload: bytes
@@ -140,36 +173,34 @@ class CoordinatorLink:
             return None
         return await self._handler(connection, message, payload)
 
-    async def _read_lease(self) -> LeaseRecord | None:
-        metadata = self._node.storage.metadata
-        return await asyncio.to_thread(read_record, metadata, COORDINATOR_LEASE_KEY, LeaseRecord)
+    async def _read_lease(self) -> None:
+        metadata, started_at = self._node.storage.metadata, time.monotonic()
+        try:
+            self._lease = await asyncio.to_thread(read_record, metadata, COORDINATOR_LEASE_KEY, LeaseRecord)
+        except TransientError as error:
+            _logger.debug("cannot read the coordinator's lease: %s", error)
+            self._lease = self._failed_lease = None  # This node may be cut off from all others.
+        else:
+            self._read_durations = (self._read_durations[1], time.monotonic() - started_at)
 
-    async def _is_renewed(self, lease: LeaseRecord) -> bool:
-        """Return whether the holder of `lease` still has it, and renews it."""
-        for _ in range(_RENEWAL_POLL_COUNT):
-            latest = await self._read_lease()
-            if latest is None or latest.epoch != lease.epoch or latest.is_released:
-                return False
-            if latest.renewal_count > lease.renewal_count + 1:  # One may have been in flight at a crash.
-                return True
-            await asyncio.sleep(0.2)
-        return False
-
-    async def _connect(self, address: Address) -> None:
-        if self._connection:
-            self._connection.close()
-            self._connection = None
-        # A paused coordinator accepts connections and never answers. Look for its successor soon. One that
-        # renews its lease may be busy with other nodes, and giving up would only add to its work.
-        timeout = (
-            MAX_HANDSHAKE_TIMEOUT
-            if self.is_partitioned
-            else self._node.config.cluster.silence_timeout_seconds / 2
-        )
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout):
-                self._connection = await self._node.network.connect(
-                    address, self._handle_message, MAX_HANDSHAKE_TIMEOUT
-                )
+    async def _connect_repeatedly(self, address: Address) -> None:
+        """Return once there is a connection to `address`."""
+        while self._connection is None:
+            while not self._backoff.is_due():
+                await asyncio.sleep(_MIN_POLL_INTERVAL / 2)
+            lease = self._lease
+            # A coordinator that renews its lease may be busy with other nodes, and giving up would only add
+            # to its work.
+            first_timeout = self._node.config.cluster.silence_timeout_seconds / 2
+            try:
+                async with asyncio.timeout(MAX_HANDSHAKE_TIMEOUT if self.is_partitioned else first_timeout):
+                    self._connection = await self._node.network.connect(
+                        address, self._handle_message, MAX_HANDSHAKE_TIMEOUT
+                    )
+            except (TimeoutError, TransientError) as error:
+                _logger.debug("no connection to the coordinator: %r", error)
+                self._failed_lease = self._failed_lease or lease
+            self._backoff.record_attempt()
+        self._failed_lease = None
         if hello := self._create_hello():
             self.notify(hello)

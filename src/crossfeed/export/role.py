@@ -12,7 +12,7 @@ import time
 from contextlib import suppress
 
 from crossfeed.cluster.backoff import Backoff
-from crossfeed.cluster.lease import Lease
+from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import GatewayReport
 from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog, ignore_message
 from crossfeed.cluster.reload import ConfigWatcher
@@ -50,7 +50,15 @@ async def run_exporter(node: Node, watcher: ConfigWatcher) -> None:
 
 
 def _export_tables(storage: PipelineStorage, watcher: ConfigWatcher) -> None:
-    lease = Lease(storage.metadata, _LEASE_KEY)
+    while True:
+        try:
+            return _export_while_elected(storage, watcher, Lease(storage.metadata, _LEASE_KEY))
+        except FencedError as error:
+            _logger.warning("waiting as a standby: %s", error)
+            time.sleep(HANDOVER_DELAY)
+
+
+def _export_while_elected(storage: PipelineStorage, watcher: ConfigWatcher, lease: Lease) -> None:
     threads: dict[str, threading.Thread] = {}
     while exports := watcher.config.exports:
         lease.check()
@@ -73,6 +81,7 @@ def _export_periodically(storage: PipelineStorage, watcher: ConfigWatcher, lease
     while export := find_export():
         started_at = due_at = time.monotonic()
         try:
+            lease.check()
             if exporter is None or (exporter.view_name, exporter.config) != export:
                 exporter = None
                 exporter = TableExporter(storage, *export, lease.epoch)

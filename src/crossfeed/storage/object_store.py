@@ -13,7 +13,11 @@ class ObjectNotFoundError(TransientError):
     """The object was collected as garbage, or a replica of the store does not have it yet."""
 
 
-class ObjectStoreUnreachableError(TransientError):
+class ObjectStoreError(TransientError):
+    """Every attempt at a request to a remote store has failed."""
+
+
+class ObjectStoreUnreachableError(ObjectStoreError):
     """No endpoint of the store has answered this process, or it keeps failing while others succeed."""
 
 
@@ -38,6 +42,14 @@ class ObjectStore(ABC):
     @abstractmethod
     def delete(self, names: Sequence[str]) -> None:
         """Delete those of `names` that exist."""
+
+    def get_wait_seconds(self) -> float:
+        """Return the age of this process's oldest unanswered request to a remote store, or 0."""
+        return 0.0
+
+    def probe_writes(self) -> bool:
+        """Return whether a remote store promptly takes a write of a typical size. Waits about a second."""
+        return True
 
 
 def sync_directory(path: Path) -> None:

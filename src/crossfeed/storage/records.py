@@ -70,6 +70,7 @@ class LeaseRecord(msgspec.Struct, frozen=True):
     address: Address | None
     renewal_count: int = 0
     is_released: bool = False
+    is_offered: bool = False
 
 
 class PipelineRecord(msgspec.Struct, frozen=True):

@@ -12,7 +12,8 @@ import random
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, as_completed, wait
+from functools import cached_property
 from typing import Any, TypeVar
 
 import obstore
@@ -20,7 +21,12 @@ from obstore.exceptions import BaseError, NotFoundError
 from obstore.store import S3Store
 
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore, ObjectStoreUnreachableError
+from crossfeed.storage.object_store import (
+    ObjectNotFoundError,
+    ObjectStore,
+    ObjectStoreError,
+    ObjectStoreUnreachableError,
+)
 
 ResultT = TypeVar("ResultT")
 
@@ -31,6 +37,9 @@ _FIRST_RETRY_DELAY = 0.05
 _BARRIER_COUNT = 1024
 _HEDGES_PER_SECOND = 2.0
 _HEDGE_BURST = 8.0
+_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
+_PROBE_NAME_COUNT = 64
+_PROBE_TIMEOUT = "1500ms"
 
 
 class _HedgeBudget:
@@ -73,12 +82,14 @@ class S3ObjectStore(ObjectStore):
     def __init__(self, url: str, options: Mapping[str, Any]) -> None:
         configured = options.get("endpoint")
         endpoints: list[Any] = configured if isinstance(configured, list) and configured else [configured]
+        self._url, self._options, self._endpoints = url, options, endpoints
         self._clients = [_create_client(url, options, endpoint) for endpoint in endpoints]
         self._preferred_index = random.randrange(len(self._clients))
         self._needs_barrier = any(endpoint and "amazonaws.com" not in endpoint for endpoint in endpoints)
         self._executor = ThreadPoolExecutor(256)
         self._hedge_budget = _HedgeBudget()
         self._last_success_at = 0.0
+        self._request_start_times: list[float] = []
 
     def put(self, name: str, data: bytes) -> None:
         def write_barrier(client: S3Store) -> None:
@@ -110,7 +121,32 @@ class S3ObjectStore(ObjectStore):
         if names:
             self._request("delete", names[0], 100 << 20, lambda client: obstore.delete(client, list(names)))
 
+    def get_wait_seconds(self) -> float:
+        now = time.monotonic()
+        return now - min(self._request_start_times, default=now)
+
+    def probe_writes(self) -> bool:
+        def write_probe(client: S3Store) -> None:
+            obstore.put(client, f"barriers/probe-{random.randrange(_PROBE_NAME_COUNT)}", bytes(_PROBE_SIZE))
+
+        probes = [self._executor.submit(write_probe, client) for client in self._probe_clients]
+        return any(probe.exception() is None for probe in as_completed(probes))
+
+    @cached_property
+    def _probe_clients(self) -> list[S3Store]:
+        """Clients with a short timeout, so that unanswered probes do not occupy the threads."""
+        client_options = self._options.get("client_options", {}) | {"timeout": _PROBE_TIMEOUT}
+        options = {**self._options, "client_options": client_options}
+        return [_create_client(self._url, options, endpoint) for endpoint in self._endpoints]
+
     def _request(self, action: str, name: str, size: int, send: Callable[[S3Store], ResultT]) -> ResultT:
+        self._request_start_times.append(started_at := time.monotonic())
+        try:
+            return self._send_hedged(action, name, size, send)
+        finally:
+            self._request_start_times.remove(started_at)
+
+    def _send_hedged(self, action: str, name: str, size: int, send: Callable[[S3Store], ResultT]) -> ResultT:
         """Return the first successful result of `send`. `size` is the transfer that the delays allow for."""
         pending: dict[Future[ResultT], int] = {}
         errors: list[Exception] = []
@@ -166,4 +202,4 @@ def _build_error(prefix: str, errors: Sequence[Exception]) -> TransientError:
         return ObjectNotFoundError(f"{prefix}: it does not exist")
     if not errors:
         return ObjectStoreUnreachableError(f"{prefix}: the store does not answer")
-    return TransientError(f"{prefix}: {str(errors[-1]).splitlines()[0]}")
+    return ObjectStoreError(f"{prefix}: {str(errors[-1]).splitlines()[0]}")

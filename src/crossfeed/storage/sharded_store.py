@@ -35,6 +35,12 @@ class ShardedObjectStore(ObjectStore):
             groups[self._find_store(name)].append(name)
         map_concurrently(lambda store: store.delete(groups[store]), groups)
 
+    def get_wait_seconds(self) -> float:
+        return max(store.get_wait_seconds() for store in self._stores)
+
+    def probe_writes(self) -> bool:
+        return all(map_concurrently(lambda store: store.probe_writes(), self._stores))
+
     def _find_store(self, name: str) -> ObjectStore:
         return self._find_capture_store(name) or self._stores[zlib.crc32(name.encode()) % len(self._stores)]
 

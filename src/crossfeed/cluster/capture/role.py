@@ -41,6 +41,7 @@ from crossfeed.model.errors import (
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source
 from crossfeed.sources.registry import create_source
+from crossfeed.storage.object_store import ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Stream
@@ -114,6 +115,9 @@ class _ActiveCapture:
                     raise
                 except BackfillError as error:
                     self._suspensions.add(error, list_backfill_requests(self._views, self._shard_id))
+                except ObjectStoreError as error:
+                    self._handle_error(error, views)
+                    self._wait_for_store()
                 except CrossfeedError as error:
                     self._handle_error(error, views)
                     has_lasted = time.monotonic() - self._last_success_at > _HANDOVER_TIMEOUT
@@ -121,6 +125,17 @@ class _ActiveCapture:
                         raise  # A standby may be able to reach what this process cannot.
         finally:
             self._has_stopped.set()
+
+    def _wait_for_store(self) -> None:
+        """Keep the lease, unless a standby can write to the object store while this process cannot."""
+        deadline = time.monotonic() + _HANDOVER_TIMEOUT  # A slow link can fail probes and still take writes.
+        while time.monotonic() < deadline:
+            self._lease.check()
+            self._lease.is_offered = not self._node.storage.objects.probe_writes()
+            if not self._lease.is_offered:
+                break
+            time.sleep(_TRANSIENT_RETRY_DELAY * self._config.polling_scale)
+        self._last_success_at = time.monotonic()
 
     def _follow_config(self, views: ViewSnapshot) -> bool:
         """Adopt a reloaded configuration, and return whether the source's section has changed.
@@ -244,6 +259,7 @@ class _ActiveCapture:
 
     def _report_progress(self, complete_at: float) -> None:
         self._complete_at, self._last_success_at = complete_at, time.monotonic()
+        self._lease.is_offered = False
         self._send_report(None)
 
     def _send_report(self, error: str | None, is_blocked: bool = False) -> None:
@@ -332,7 +348,10 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
         nonlocal last_report
         while True:
             lease = Lease(
-                node.storage.metadata, f"leases/{shard_id.key}", time_scale=node.config.polling_scale
+                node.storage.metadata,
+                f"leases/{shard_id.key}",
+                time_scale=node.config.polling_scale,
+                can_work=node.storage.objects.probe_writes,
             )
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:

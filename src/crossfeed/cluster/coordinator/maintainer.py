@@ -24,7 +24,12 @@ from crossfeed.cluster.coordinator.scheduling import (
 )
 from crossfeed.cluster.coordinator.seeding import DonorState, copy_next_mirror
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
-from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, get_straggler_timeout, run_step
+from crossfeed.cluster.coordinator.step_runner import (
+    SlowWorkerError,
+    StoreWaitError,
+    get_straggler_timeout,
+    run_step,
+)
 from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.messages import MAX_REVERSIBLE_STEP_COUNT, Attempt, RunStep, StepDone, ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
@@ -150,6 +155,9 @@ class ViewMaintainer:
                 if isinstance(error, PeerUnreachableError):
                     self._membership.quarantine_worker(error.address)
                     self._has_moved_step |= isinstance(error, SlowWorkerError)
+                if isinstance(error, StoreWaitError):
+                    self._membership.demote_worker(error.address)
+                    self._has_moved_step = True
                 if isinstance(error, ObjectStoreUnreachableError):
                     self.storage_error = str(error)
                 self._is_taking_over = False

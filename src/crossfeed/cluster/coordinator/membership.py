@@ -88,6 +88,8 @@ class Membership:
         self._capture_seen_at: dict[ShardId, float] = {}
         self._started_at = time.monotonic()
         self._workers_changed_at: float | None = None
+        self._max_worker_count = 0
+        self._demoted_until: dict[Address, float] = {}
         self._is_signal_pending = False
         self.next_change = asyncio.Event()
 
@@ -108,6 +110,8 @@ class Membership:
             )
             self._balanced_counts.add(range_count)
         self._placements[range_count] = placement
+        if demoted := self._demoted_until:
+            return [sorted(holders, key=lambda worker: worker.address in demoted) for holders in placement]
         return placement
 
     def signal_change(self) -> None:
@@ -133,7 +137,6 @@ class Membership:
                 self.query_nodes[connection] = message
                 self.serving_changed.set()
                 return
-                return
             case CaptureReport():
                 self._add_capture_report(connection, message)
         self.signal_change()
@@ -144,6 +147,8 @@ class Membership:
         connected = [worker for worker in self.workers if worker.is_connected]
         if connected != self.workers:
             self.workers, self._workers_changed_at = connected, now
+        self._max_worker_count = max(self._max_worker_count, len(connected))
+        self._demoted_until = {key: end for key, end in self._demoted_until.items() if end > now}
         self.compactors = [item for item in self.compactors if not item.closed.is_set()]
         self.gateways = {item: pins for item, pins in self.gateways.items() if not item.closed.is_set()}
         self.query_nodes = {key: item for key, item in self.query_nodes.items() if not key.closed.is_set()}
@@ -171,6 +176,16 @@ class Membership:
             return False
         has_timed_out = time.monotonic() - self._started_at > _FIRST_CONNECTION_TIMEOUT
         return self._workers_changed_at is not None or has_timed_out
+
+    def has_lost_most_workers(self) -> bool:
+        """Return whether under half of the most that were connected are left, or none has come in time."""
+        if not self._max_worker_count:
+            return time.monotonic() - self._started_at > _FIRST_CONNECTION_TIMEOUT
+        return 2 * len(self.workers) < self._max_worker_count
+
+    def demote_worker(self, address: Address) -> None:
+        """Run a worker's ranges on their standbys for a while. It keeps its copies, so nothing is loaded."""
+        self._demoted_until[address] = time.monotonic() + _QUARANTINE_DURATION
 
     def quarantine_worker(self, address: Address) -> None:
         """Move ranges away from a worker that another one cannot reach, although the coordinator can."""

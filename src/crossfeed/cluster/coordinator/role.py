@@ -14,7 +14,7 @@ from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.query_nodes import QueryNodeCoordinator
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
-from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, HANDOVER_DELAY, Lease
+from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, HANDOVER_DELAY, Lease, is_partition_reported
 from crossfeed.cluster.messages import CaptureReport, LeaseOverdue, LookUpRows, Message, ReadViews
 from crossfeed.cluster.node import Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
@@ -81,6 +81,8 @@ class _ActiveCoordinator:
                 self._membership, self._storage.metadata, lambda: self._catalog.value
             )
             tasks.create_task(serving.run())
+            if self._may_have_standby:
+                tasks.create_task(self._fail_if_partitioned_from_workers())
             while True:
                 self._lease.check()
                 self._membership.refresh()
@@ -92,6 +94,15 @@ class _ActiveCoordinator:
                     if self._may_have_standby and maintainer.storage_error:
                         raise TransientError(maintainer.storage_error)
                 await asyncio.sleep(_REPORT_INTERVAL)
+
+    async def _fail_if_partitioned_from_workers(self) -> None:
+        """Only their own report tells workers that are cut off from ones that are not running."""
+        while not (
+            self._membership.has_lost_most_workers()
+            and await asyncio.to_thread(is_partition_reported, self._storage.metadata, self._lease.epoch)
+        ):
+            await asyncio.sleep(_REPORT_INTERVAL)
+        raise TransientError("most workers cannot reach this coordinator")
 
     def _get_views(self) -> ViewSnapshot:
         records = {build: item.store.record for build, item in self._builds.maintainers.items()}

@@ -7,6 +7,8 @@ from collections.abc import Sequence
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Worker
 from crossfeed.cluster.messages import QueryReplica, ReplicaActivity, RunStep, StepDone
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
 
 _MIN_STRAGGLER_TIMEOUT = 5.0
 _MIN_BYTES_PER_SECOND = 8 << 20
@@ -15,6 +17,14 @@ _STRAGGLER_FACTOR = 4
 
 class SlowWorkerError(PeerUnreachableError):
     """A worker answers, but has computed for much longer than the others."""
+
+
+class StoreWaitError(TransientError):
+    """A step waits for one worker's request to the object store. The cause may be the store or the link."""
+
+    def __init__(self, message: str, address: Address) -> None:
+        super().__init__(message)
+        self.address = address
 
 
 def get_straggler_timeout(input_size: int) -> float:
@@ -54,5 +64,9 @@ async def _check_progress(workers: Sequence[Worker], requests: Sequence[RunStep]
     )
     times = [activity.busy_seconds for activity in activities]
     if max(times) > max(timeout / 2, _STRAGGLER_FACTOR * statistics.median_low(times)):
-        address = workers[times.index(max(times))].address
+        index = times.index(max(times))
+        address, wait_seconds = workers[index].address, activities[index].store_wait_seconds
+        if 2 * wait_seconds > max(times):
+            message = f"the worker at {address} has waited {wait_seconds:.0f} s for the object store"
+            raise StoreWaitError(message, address)
         raise SlowWorkerError(f"the worker at {address} has spent {max(times):.0f} s on one step", address)

@@ -87,7 +87,7 @@ class _Worker:
             replicas = self._replicas.items()
             return WorkerHello(address, [(key, item.replica.has_run_last_version) for key, item in replicas])
 
-        await CoordinatorLink(node, self._handle_message, create_hello).run()
+        await CoordinatorLink(node, self._handle_message, create_hello, reports_partition=True).run()
 
     async def _handle_message(
         self, connection: Connection, message: Message, payload: bytes
@@ -104,7 +104,10 @@ class _Worker:
                     raise PeerUnreachableError(f"the worker at {address} {error}", address) from error
             case QueryReplica():
                 hosted = self._replicas.get(message.replica_id)
-                return ReplicaActivity(hosted.get_busy_seconds() if hosted else 0.0)
+                return ReplicaActivity(
+                    hosted.get_busy_seconds() if hosted else 0.0,
+                    self._node.storage.objects.get_wait_seconds(),
+                )
             case SynchronizeReplica():
                 await self._synchronize_replica(message)
             case ReleaseReplica() if hosted := self._replicas.pop(message.replica_id, None):

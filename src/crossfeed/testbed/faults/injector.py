@@ -130,11 +130,18 @@ class FaultInjector:
         assert packet_filter is not None
         repairs.callback(packet_filter.heal_partitions)
         etcd_ports = [member.port for member in self._cluster.etcd.members]
+        peers_by_kind: dict[str, Sequence[Server]] = {
+            "partition-from-coordinator": self._cluster.nodes["coordinator"],
+            "partition-from-workers": self._cluster.nodes["worker"],
+            "partition-from-minio": self._cluster.object_stores,
+        }
         for host in hosts:
             assert host.group_id is not None
-            if kind == "partition-from-coordinator":
-                ports = [node.port for node in self._cluster.nodes["coordinator"]]
-                packet_filter.drop_connections(host.group_id, ports)
+            if kind in peers_by_kind:
+                for peer in peers_by_kind[kind]:
+                    assert peer.group_id is not None
+                    packet_filter.drop_connections(host.group_id, [peer.port])
+                    packet_filter.drop_connections(peer.group_id, [host.port])
                 continue
             packet_filter.drop_packets(
                 host.group_id,

@@ -17,7 +17,8 @@ NODE_TARGETS = (
 HOST_TARGETS = (*NODE_TARGETS, "etcd", "minio", "third-of-workers", "one-of-each", "all-minio")
 PARTITION_KINDS = (
     *("partition", "drop-sent", "drop-received"),
-    *("partition-except-etcd", "partition-from-coordinator"),
+    *("partition-except-etcd", "partition-from-coordinator", "partition-from-workers"),
+    "partition-from-minio",
 )
 HOST_KINDS = (
     "kill",

@@ -47,7 +47,10 @@ _MAX_RETAINED_WAL_SECONDS = 120
 
 
 class FaultTestSettings(msgspec.Struct, frozen=True):
-    """See `crossfeed fault-test --help`. `entry_point` is the command that stands for `crossfeed`."""
+    """See `crossfeed fault-test --help`. `entry_point` is the command that stands for `crossfeed`.
+
+    With `holds_until_fresh`, a fault is repaired only once the gateways are fresh in spite of it.
+    """
 
     faults: Sequence[FaultSpec]
     size: FreightSize
@@ -60,6 +63,7 @@ class FaultTestSettings(msgspec.Struct, frozen=True):
     sample_interval_seconds: float = 2
     settle_seconds: float = 1
     recovery_timeout_seconds: float = 180
+    holds_until_fresh: bool = False
     log_directory: Path | None = None
     entry_point: Sequence[str] = ENTRY_POINT
 
@@ -211,6 +215,8 @@ class _FaultTestRun:
             started_at = time.time()
             with self._injector.inject_fault(spec, hosts):
                 self._monitor_cluster(spec.hold_seconds)
+                if settings.holds_until_fresh:
+                    self._wait_for_recovery(f"the injection of {spec.kind}:{spec.target}")
                 ended_at = time.time()
             for host in hosts:
                 host.wait_until_ready()
