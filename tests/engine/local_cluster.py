@@ -10,11 +10,12 @@ from crossfeed.engine.dataflow import Dataflow, Step
 from crossfeed.engine.partial_mirror import Lookups
 from crossfeed.model.deltas import get_data_name, get_reference_name
 from crossfeed.model.fan_outs import TAG_COLUMN
+from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.partitions import PARTITION_COLUMN, split_partitions
 
 
 class LocalCluster:
-    def __init__(self, plan, worker_count, min_patched_row_count=10**9):
+    def __init__(self, plan, worker_count, min_patched_row_count=10**9, hot_key_row_count=10**9):
         self.plan = plan
         ranges = split_partitions(worker_count)
         self.dataflows = [
@@ -25,6 +26,8 @@ class LocalCluster:
         self._next_row_id = 1
         self.patch_count = 0
         self.hidden_tag = 0
+        self.hot_key_row_count = hot_key_row_count
+        self.hot_keys = self._committed_hot_keys = {}
         self.exchanged_relations = set()
         self._view = self._committed_view = self._layout.schema.empty_table()
 
@@ -37,6 +40,7 @@ class LocalCluster:
     def run_step(self, changes, is_exact=True, accesses=None, look_up=None, **step_fields):
         """`look_up` answers the `Lookups` of the partial mirrors in `accesses`."""
         has_partial_moves = any(part.has_partial_moves for part in changes.values())
+        step_fields |= {"hot_keys": self.hot_keys, "hot_key_row_count": self.hot_key_row_count}
         step = Step(self._next_row_id, has_partial_moves, is_exact, accesses or {}, **step_fields)
         items = list(changes.items())
         count = len(self.dataflows)
@@ -57,19 +61,27 @@ class LocalCluster:
             ]
             assert list(map(len, inboxes)) == [outbox.sender_count for outbox in outboxes]
         self._next_row_id = max(result.next_row_id for result in results)
+        self.hot_keys = advance_hot_keys(self.hot_keys, step.fan_out, self.list_hot_key_reports(results))
+        for dataflow, result in zip(self.dataflows, results, strict=True):
+            for name, delta in result.deltas.items():
+                for rows in (delta.deleted, delta.inserted):
+                    assert dataflow.get_held_range(name).filter_rows(rows).num_rows == rows.num_rows
         name = self.plan.stages[-1].name
         self._apply_view_deltas([result.deltas[name] for result in results if name in result.deltas])
         return results
 
+    def list_hot_key_reports(self, results):
+        return [result.hot_key_reports for result in results]
+
     def commit(self):
         for dataflow in self.dataflows:
             dataflow.commit()
-        self._committed_view = self._view
+        self._committed_view, self._committed_hot_keys = self._view, self.hot_keys
 
     def roll_back(self):
         for dataflow in self.dataflows:
             dataflow.roll_back()
-        self._view = self._committed_view
+        self._view, self.hot_keys = self._committed_view, self._committed_hot_keys
 
     def read_view(self):
         """Return the view's columns, in their carried types."""

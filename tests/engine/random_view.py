@@ -1,11 +1,31 @@
 """A random view over random tables, with its from-scratch result."""
 
+from msgspec.structs import replace
+
 from crossfeed.planner.explain import format_plan
 from crossfeed.planner.planner import plan_view
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.random_sql import FALLIBLE_CAST, ViewGenerator
 from tests.engine.random_tables import RandomTable
 from tests.engine.reference import ReferenceDatabase
+
+
+class RandomHotKeyCluster(LocalCluster):
+    """Keys become hot with a few rows, and cold at random, so that rows move in both directions."""
+
+    def __init__(self, plan, worker_count, random):
+        super().__init__(plan, worker_count, min_patched_row_count=1, hot_key_row_count=random.randint(1, 3))
+        self._random = random
+
+    def list_hot_key_reports(self, results):
+        cold = {
+            name: tuple(key for key in keys.after if self._random.random() < 0.25)
+            for name, keys in self.hot_keys.items()
+        }
+        return [
+            {name: replace(report, cold=cold.get(name, ())) for name, report in reports.items()}
+            for reports in super().list_hot_key_reports(results)
+        ]
 
 
 class RandomView:
@@ -28,7 +48,7 @@ class RandomView:
 
     def create_cluster(self, plan):
         print(format_plan(plan))
-        return LocalCluster(plan, worker_count=self._random.randint(1, 4), min_patched_row_count=1)
+        return RandomHotKeyCluster(plan, self._random.randint(1, 4), self._random)
 
     def change_tables(self, is_first_step=False, skipped_names=(), held_names=()):
         """Return the changes by mirror name and shard. The reference keeps the old rows of `held_names`."""

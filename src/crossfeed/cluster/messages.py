@@ -8,6 +8,7 @@ from crossfeed.engine.dataflow import Step
 from crossfeed.engine.routing import Channel
 from crossfeed.model.access import AccessReport, LookupTotals
 from crossfeed.model.addresses import Address
+from crossfeed.model.hot_keys import HotKeyReport
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.positions import LogOffset, Position
@@ -300,6 +301,7 @@ class StepDone(_Message, frozen=True):
     mirrors: dict[str, MirrorActivity] = {}
     rejected_relation: str | None = None
     watermark_limit: int = 0
+    hot_key_reports: dict[str, HotKeyReport] = {}
 
 
 class QueryReplica(_Message, frozen=True):

@@ -110,6 +110,7 @@ def _select_shard(record: ViewRecord, shard_id: ShardId) -> ViewRecord:
         path_reasons={},
         cursors=select_cursors(record.cursors),
         held_cursors=(),
+        hot_keys={},
         seeds={
             name: replace(seed, segment_counts=(), cursors=select_cursors(seed.cursors))
             for name, seed in record.seeds.items()

@@ -74,6 +74,8 @@ class ClusterConfig(Section):
             instead of by rewriting the joined rows (journal/fan-out.md).
         fan_out_slice_rows: The rows that each worker rewrites per version while a fan-out is staged. With 0,
             every fan-out is rewritten in one version, which costs less in total but delays all sources.
+        hot_key_rows: The rows from which those of one join key are spread over all workers, where a table is
+            partitioned by that key (journal/hot-keys.md).
     """
 
     secret: SecretStr | None = Field(default=None, min_length=16)
@@ -86,6 +88,7 @@ class ClusterConfig(Section):
     version_interval_seconds: float = Field(default=0.2, ge=0.01, le=30)
     overlay_threshold_rows: int = Field(default=200_000, ge=1)
     fan_out_slice_rows: int = Field(default=30_000, ge=0)
+    hot_key_rows: int = Field(default=100_000, ge=1, le=10**12)
 
     @model_validator(mode="after")
     def check_tls_files(self) -> Self:

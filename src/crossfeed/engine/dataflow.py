@@ -7,7 +7,8 @@ All ranges run a step together, in rounds of exchange:
 2. Changes go to the owner of their primary key, which resolves them against its mirror.
 3. For each level of the plan but the last, stage outputs go to the owners of their partitions.
 
-A partial mirror is resolved after the level that it depends on, and has rounds of its own.
+A partial mirror is resolved after the level that it depends on, and has rounds of its own. A stage whose
+inputs have hot keys is preceded by a round for their copies, and by another if those keys change.
 """
 
 from collections import defaultdict
@@ -23,6 +24,7 @@ from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.indexed_table import NO_LIMIT
 from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.hot_keys import HotKeyOperator
 from crossfeed.engine.layout import build_layouts
 from crossfeed.engine.partial_mirror import Lookups, PartialAccess, PartialMirrorOperator
 from crossfeed.engine.relation import Relation
@@ -41,6 +43,7 @@ from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import DataError
 from crossfeed.model.fan_outs import FanOut
+from crossfeed.model.hot_keys import NO_HOT_KEYS, HotKeyReport, HotKeys, get_step_hot_keys
 from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
 from crossfeed.model.plan import Plan
 
@@ -61,6 +64,8 @@ class Step:
         stageable_relations: The view's inputs for which a large fan-out rejects the step.
         slice_row_count: The rows of the view's input 0 that each range should stage in the next step.
         max_slice_count: The slices in which the fan-out must end. It overrides `slice_row_count`.
+        hot_keys: By the name of each relation that has any.
+        hot_key_row_count: The rows from which a key is reported as hot.
     """
 
     first_row_id: int
@@ -71,6 +76,8 @@ class Step:
     stageable_relations: tuple[str, ...] = ()
     slice_row_count: int = 0
     max_slice_count: int = NO_LIMIT
+    hot_keys: dict[str, HotKeys] = field(default_factory=dict)
+    hot_key_row_count: int = NO_LIMIT
 
 
 @dataclass(frozen=True)
@@ -80,6 +87,7 @@ class StepResult:
     Attributes:
         rejected_relation: An input whose fan-out should be staged. If set, the step must be rolled back.
         watermark_limit: The end of this range's next slice, while a fan-out is staged.
+        hot_key_reports: By the name of each spreadable relation.
     """
 
     deltas: dict[str, Delta]
@@ -87,6 +95,11 @@ class StepResult:
     lookups: dict[str, LookupTotals]
     rejected_relation: str | None = None
     watermark_limit: int = 0
+    hot_key_reports: dict[str, HotKeyReport] = field(default_factory=dict)
+
+
+def _build_hot_key_reports(operator: StageOperator, step: Step) -> dict[str, HotKeyReport]:
+    return operator.hot_key_operator.build_reports(step.hot_keys, step.hot_key_row_count, step.first_row_id)
 
 
 class Dataflow:
@@ -115,11 +128,21 @@ class Dataflow:
             for mirror in plan.mirrors
         }
         evaluator = ExpressionEvaluator()
-        self._view_operator = StageOperator(view_stage, (), self.relations, self.layouts, evaluator)
         self._operators = {
-            stage.name: StageOperator(stage, stage.partition_by, self.relations, self.layouts, evaluator)
-            for stage in stages
+            stage.name: StageOperator(
+                stage,
+                () if stage is view_stage else stage.partition_by,
+                self.relations,
+                self.layouts,
+                evaluator,
+                HotKeyOperator(plan, stage, self.relations, self.layouts, self._router),
+            )
+            for stage in plan.stages
         }
+        self._consumers = {
+            name: self._operators[stage.name] for stage in plan.stages for name in stage.inputs
+        }
+        self._view_operator = self._operators.pop(view_stage.name)
         for stage in stages:
             self.relations[stage.name].create_index(self.relations[stage.name].key_names)
         self._partial_mirrors = {
@@ -147,26 +170,29 @@ class Dataflow:
         deferred = yield from self._resolve_inputs(step, inputs)
         del inputs  # Frees a large step's input before the join allocates its output.
 
-        lookups = {}
+        lookups, hot_keys = {}, get_step_hot_keys(step.hot_keys, step.fan_out)
+        reports: dict[str, HotKeyReport] = {}
         for names in self._list_levels(step):
             if operators := [self._operators[name] for name in names if name in self._operators]:
-                received = yield from self._router.exchange_rows(self._compute_deltas(operators))
-                self._apply_deltas(received, step.fan_out)
+                reports |= yield from self._run_stages(step, operators, hot_keys)
             for name in filter(step.partial_accesses.__contains__, names):
                 lookups[name] = yield from self._partial_mirrors[name].resolve_changes(
-                    step.partial_accesses[name], deferred[name], self._allocate_row_ids
+                    step.partial_accesses[name], deferred[name], self._allocate_row_ids, hot_keys
                 )
 
         view, held_names = self._view_operator, step.fan_out.relations if step.fan_out else ()
-        patches = view.extract_patches(step.first_row_id, self._min_patched_row_count, held_names)
-        min_staged_row_count = _MIN_STAGED_SLICE_COUNT * step.slice_row_count
-        if rejected := view.find_large_fan_out(step.stageable_relations, min_staged_row_count):
-            return StepResult({}, step.first_row_id, {}, rejected)
-        view_delta, watermark_limit = (
-            self._stage_fan_out(step, step.fan_out, patches)
-            if step.fan_out
-            else (view.compute_delta(patches), 0)
-        )
+        copies = yield from view.hot_key_operator.exchange_copies(hot_keys)
+        with view.hot_key_operator.include_copies(hot_keys, copies):
+            reports |= _build_hot_key_reports(view, step)
+            patches = view.extract_patches(step.first_row_id, self._min_patched_row_count, held_names)
+            min_staged_row_count = _MIN_STAGED_SLICE_COUNT * step.slice_row_count
+            if rejected := view.find_large_fan_out(step.stageable_relations, min_staged_row_count):
+                return StepResult({}, step.first_row_id, {}, rejected, hot_key_reports=reports)
+            view_delta, watermark_limit = (
+                self._stage_fan_out(step, step.fan_out, patches)
+                if step.fan_out
+                else (view.compute_delta(patches), 0)
+            )
         deltas = {name: self._read_owned_delta(name, step) for name in self.relations} | {
             view.name: view_delta
         }
@@ -177,6 +203,7 @@ class Dataflow:
             self._next_row_id + 1,
             lookups,
             watermark_limit=watermark_limit,
+            hot_key_reports=reports,
         )
 
     def commit(self) -> None:
@@ -297,15 +324,32 @@ class Dataflow:
             for name in sorted({name for name, _ in received})
         }
 
-    def _compute_deltas(self, operators: Iterable[StageOperator]) -> Iterator[Delivery]:
+    def _run_stages(
+        self, step: Step, operators: Sequence[StageOperator], hot_keys: Mapping[str, HotKeys]
+    ) -> Generator[Round, Any, dict[str, HotKeyReport]]:
+        """Compute the stages of one level, and apply their deltas in the ranges that own the rows."""
+        copies, reports = {}, {}
         for operator in operators:
-            delta = operator.compute_delta()
-            for kind, table in ((_DELETED, delta.deleted), (_INSERTED, delta.inserted)) if delta else ():
-                if self.layouts[operator.name].is_replicated:
-                    yield (operator.name, kind), table, ALL_RANGES
-                else:
-                    partitions = table.column(PARTITION_COLUMN).to_numpy()
-                    yield (operator.name, kind), table, self._router.find_owners(partitions)
+            copies[operator.name] = yield from operator.hot_key_operator.exchange_copies(hot_keys)
+
+        def compute_deltas() -> Iterator[Delivery]:
+            for operator in operators:
+                with operator.hot_key_operator.include_copies(hot_keys, copies[operator.name]):
+                    reports.update(_build_hot_key_reports(operator, step))
+                    delta = operator.compute_delta(hot_keys=hot_keys.get(operator.name, NO_HOT_KEYS))
+                yield from self._list_deliveries(operator.name, delta) if delta else ()
+
+        self._apply_deltas((yield from self._router.exchange_rows(compute_deltas())), step.fan_out)
+        for name in (operator.name for operator in operators if operator.name in hot_keys):
+            yield from self._consumers[name].hot_key_operator.move_rows(name, hot_keys[name])
+        return reports
+
+    def _list_deliveries(self, name: str, delta: Delta) -> Iterator[Delivery]:
+        for kind, table in ((_DELETED, delta.deleted), (_INSERTED, delta.inserted)):
+            if self.layouts[name].is_replicated:
+                yield (name, kind), table, ALL_RANGES
+            else:
+                yield (name, kind), table, self._router.find_owners(table.column(PARTITION_COLUMN).to_numpy())
 
     def _apply_deltas(self, tables: Received, fan_out: FanOut | None) -> None:
         for name in {name for name, _ in tables}:

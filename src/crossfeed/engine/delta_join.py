@@ -19,7 +19,7 @@ and forward to input k - 1, so the cost of a step follows the rows that it chang
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -67,7 +67,7 @@ def _find_decorating_inputs(stage: Stage) -> set[int]:
 
 
 class DeltaJoin:
-    """Computes how one step changes the joined and filtered tuples of a stage."""
+    """Computes how one step changes the joined and filtered tuples of a stage that `select_tuples` keeps."""
 
     def __init__(
         self,
@@ -75,11 +75,13 @@ class DeltaJoin:
         relations: Sequence[Relation],
         layouts: Sequence[RelationLayout],
         evaluator: ExpressionEvaluator,
+        select_tuples: Callable[[Tuples], Tuples],
     ) -> None:
         self._stage = stage
         self._relations = relations
         self._layouts = layouts
         self._evaluator = evaluator
+        self._select_tuples = select_tuples
         self._decorating_inputs = _find_decorating_inputs(stage)
         # All three are keyed by the index of the join's right input.
         self._joins = dict(enumerate(stage.joins, start=1))
@@ -114,11 +116,12 @@ class DeltaJoin:
                     if join.kind == "left" and len(matches[0]):
                         opposite_parts.append(self._pad_unmatched(matches[:-1], opposite_states))
             deleted, added = concatenate_tuples(deleted_parts), concatenate_tuples(added_parts)
+        deleted, added = self._select_tuples(deleted), self._select_tuples(added)
         return self._filter_tuples(deleted, added) if self._stage.filter else (deleted, added)
 
     def list_unchanged_tuples(self, slots: Indexes) -> Tuples:
         """Return the tuples that the step leaves as they are, for the unchanged `slots` of input 0."""
-        _, tuples = self._extend_unchanged(slots, [slots], len(self._relations))
+        tuples = self._select_tuples(self._extend_unchanged(slots, [slots], len(self._relations))[1])
         return take_tuples(tuples, self._test(self._stage.filter, tuples))
 
     def find_affected_slots(self, changed_slots: Mapping[int, Indexes]) -> Indexes:

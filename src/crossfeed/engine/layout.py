@@ -6,10 +6,11 @@ from dataclasses import dataclass
 import pyarrow as pa
 
 from crossfeed.engine.dimensions import find_dimension_groups
+from crossfeed.engine.partitioning import find_spreadable_relations
 from crossfeed.model.deltas import OverlayColumns, get_data_name, get_reference_name
 from crossfeed.model.fan_outs import TAG_COLUMN
 from crossfeed.model.partitions import PARTITION_COLUMN
-from crossfeed.model.plan import Plan, Stage
+from crossfeed.model.plan import Plan
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_arrow_type
 
@@ -18,7 +19,7 @@ SHARD_COLUMN = "shard"
 
 @dataclass(frozen=True)
 class OverlayLayout:
-    """The outputs of a view that depend on one replicated input alone.
+    """The outputs of a view that depend on one dimension alone.
 
     `fixed_columns` are that input's columns with any other use: in a join, a filter or another output.
     """
@@ -78,11 +79,15 @@ def _build_layout(
     return RelationLayout(pa.schema(fields), key_count, stored_names, is_replicated, overlays)
 
 
-def _find_overlays(stage: Stage, layouts: Mapping[str, RelationLayout]) -> tuple[OverlayLayout, ...]:
-    overlays = []
+def _find_overlays(plan: Plan, layouts: Mapping[str, RelationLayout]) -> tuple[OverlayLayout, ...]:
+    """A dimension is replicated, or the view's input 0 has been partitioned by its key."""
+    stage, spreadable, overlays = plan.stages[-1], find_spreadable_relations(plan), []
     for input_index, join in enumerate(stage.joins, start=1):
         name = stage.inputs[input_index]
-        if not layouts[name].is_replicated or layouts[name].key_count > 1 or stage.inputs.count(name) > 1:
+        is_dimension = layouts[name].is_replicated or (
+            stage.inputs[0] in spreadable and name not in spreadable
+        )
+        if not is_dimension or layouts[name].key_count > 1 or stage.inputs.count(name) > 1:
             continue
         output_indexes = tuple(
             index
@@ -129,6 +134,6 @@ def build_layouts(plan: Plan) -> dict[str, RelationLayout]:
             sum(layouts[stage.inputs[index]].key_count for index in stage.key_inputs),
             has_tags=bool(dimensions) if stage is plan.stages[-1] else stage.name in dimensions,
             is_replicated=not stage.partition_by and stage is not plan.stages[-1],
-            overlays=_find_overlays(stage, layouts) if stage is plan.stages[-1] else (),
+            overlays=_find_overlays(plan, layouts) if stage is plan.stages[-1] else (),
         )
     return layouts

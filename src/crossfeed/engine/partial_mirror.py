@@ -25,7 +25,7 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, find_distinct_rows, get_array, get_arrays
 from crossfeed.columnar.collapse import collapse_changes
-from crossfeed.columnar.hashing import compute_partitions
+from crossfeed.columnar.hashing import compute_partitions, hash_columns
 from crossfeed.engine.coverage import KeyCoverage
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.layout import RelationLayout
@@ -34,6 +34,7 @@ from crossfeed.engine.resolve import MirrorResolver
 from crossfeed.engine.routing import ALL_RANGES, Channel, Delivery, Received, Round, Router
 from crossfeed.model.access import LookupTotals
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
+from crossfeed.model.hot_keys import NO_HOT_KEYS, HotKeys
 from crossfeed.model.plan import Mirror
 from crossfeed.model.predicates import list_predicate_columns
 
@@ -112,7 +113,11 @@ class PartialMirrorOperator:
             self._coverage.clear_cache()
 
     def resolve_changes(
-        self, access: PartialAccess, logged: Mapping[int, Changes], allocate_row_ids: Callable[[int], Indexes]
+        self,
+        access: PartialAccess,
+        logged: Mapping[int, Changes],
+        allocate_row_ids: Callable[[int], Indexes],
+        hot_keys_by_relation: Mapping[str, HotKeys],
     ) -> Generator[Round | Lookups, Any, LookupTotals]:
         """Apply this range's collapsed changes by shard, with the rounds of eviction and of lookups."""
         parts: dict[int, list[Changes]] = defaultdict(list)
@@ -131,14 +136,17 @@ class PartialMirrorOperator:
             requests.append(((_PRIMARY_KEYS, shard), missing_keys))
 
         coverage, totals = self._coverage if access.is_keyed else None, LookupTotals()
-        if coverage and access.is_cached and not access.refetched:
+        semijoin = self._mirror.semijoin
+        hot_keys = hot_keys_by_relation.get(semijoin.relation, NO_HOT_KEYS) if semijoin else NO_HOT_KEYS
+        # Only its owner learns of a cold key's eviction, so no other range may keep it in its cache.
+        if coverage and access.is_cached and not access.refetched and hot_keys.before == hot_keys.after:
             coverage.cache_released_keys()
         else:
             self.clear_cache()
         if access.evicted:
             slots = self._relation.list_slots(access.evicted, UNCHANGED)
             yield from self._evict_rows(
-                np.setdiff1d(slots, np.concatenate([slots[:0], *changed_slots])), coverage
+                np.setdiff1d(slots, np.concatenate([slots[:0], *changed_slots])), coverage, hot_keys
             )
         if coverage:
             missing_keys, probe_count = coverage.find_missing_keys()
@@ -185,7 +193,9 @@ class PartialMirrorOperator:
     def _read_rows(self, names: Sequence[str], slots: Indexes) -> pa.Table:
         return pa.table({name: self._relation.read_column(self._stored_names[name], slots) for name in names})
 
-    def _evict_rows(self, slots: Indexes, coverage: KeyCoverage | None) -> Generator[Round, Any, None]:
+    def _evict_rows(
+        self, slots: Indexes, coverage: KeyCoverage | None, hot_keys: HotKeys
+    ) -> Generator[Round, Any, None]:
         """Delete the unneeded rows in `slots`. Their keys go to the ranges that may reference them."""
         is_needed = self._filter.test_rows(
             lambda name: get_array(self._read_rows([name], slots), name), len(slots)
@@ -196,7 +206,10 @@ class PartialMirrorOperator:
             asked = keys.append_column("row", pa.array(np.arange(len(slots)))).filter(is_needed & fits)
             asked = asked.append_column("sender", pa.repeat(self._router.range_index, asked.num_rows))
             owners: np.ndarray | int = ALL_RANGES
+            is_hot = np.zeros(len(slots), np.bool_)
             if indexes := self._mirror.semijoin.partition_indexes:
+                hashes = hash_columns(get_arrays(keys, [keys.column_names[i] for i in indexes]))
+                is_hot = np.isin(hashes, np.fromiter(hot_keys.after, np.uint64))
                 partitions = compute_partitions(get_arrays(asked, [asked.column_names[i] for i in indexes]))
                 owners = self._router.find_owners(partitions)
             channel = (_JOIN_KEYS, 0)
@@ -205,7 +218,7 @@ class PartialMirrorOperator:
             answers = yield from self._router.exchange_rows(
                 (channel, table.select(["row"]), table.column("sender").to_numpy()) for table in needed
             )
-            is_needed = np.zeros(len(slots), np.bool_)
+            is_needed = is_needed & is_hot  # Any range may reference a hot key.
             for table in answers[channel]:
                 is_needed[table.column("row").to_numpy()] = True
         self._relation.delete_slots(slots[~is_needed])

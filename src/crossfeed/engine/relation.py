@@ -1,7 +1,8 @@
 """A worker's rows of one mirror or stage output, in up to three states at once."""
 
 import copy
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,7 @@ _STATES_AFTER_COMMIT, _STATES_AFTER_ROLLBACK = (
     for required in (_NEW, _COMMITTED)
 )
 _SLICE_BLOCK_SIZE = 1024
+_STATE_COLUMN = "state"
 
 BEFORE_STEP = (_STATES & _OLD) != 0
 AFTER_STEP = (_STATES & _NEW) != 0
@@ -45,12 +47,13 @@ class Relation(IndexedTable):
     Attributes:
         added: The slots that the current step has added.
         deleted: The slots that the current step has deleted.
+        copied: The slots that hold another range's rows, within `include_copies`.
     """
 
     def __init__(self, schema: pa.Schema) -> None:
         super().__init__(schema)
         self.key_names = tuple(get_key_names(schema))
-        self.added = self.deleted = NO_SLOTS
+        self.added = self.deleted = self.copied = NO_SLOTS
         self._uncommitted: list[Indexes] = []
         # The slots and the rows of the step's last insert, which are read again without decoding.
         self._last_insert: tuple[Indexes, dict[str, pa.Array]] | None = None
@@ -131,6 +134,26 @@ class Relation(IndexedTable):
         masked.states = states[is_before_step + 2 * is_after_step]
         masked.deleted, masked.added = (np.flatnonzero(masked.states == state) for state in (_OLD, _NEW))
         return masked
+
+    def read_copies(self, slots: Indexes) -> pa.Table:
+        """Return the rows in `slots`, and whether each exists before and after the step."""
+        states = pa.array(self.states[slots] & np.uint8(_OLD | _NEW))
+        return self.read_rows(self.schema.names, slots).append_column(_STATE_COLUMN, states)
+
+    @contextmanager
+    def include_copies(self, copies: pa.Table) -> Iterator[None]:
+        """Within the block, joins also see `copies`, which come from another range's `read_copies`."""
+        own_slots, states = (self.deleted, self.added, self.copied), copies.column(_STATE_COLUMN).to_numpy()
+        slots = self.insert(copies, _HIDDEN)
+        try:
+            self.states[slots] = states
+            self.deleted = np.concatenate([self.deleted, slots[states == _OLD]])
+            self.added = np.concatenate([self.added, slots[states == _NEW]])
+            self.copied = np.concatenate([self.copied, slots])
+            yield
+        finally:
+            self.remove(slots)
+            self.deleted, self.added, self.copied = own_slots
 
     def get_visible_changes(self) -> tuple[Indexes, Indexes]:
         """Return the deleted and the added slots, without hidden updates."""

@@ -89,6 +89,7 @@ class StagedJoin:
         old_delta, new_delta = (join.compute_delta(needs_all_slots=True) for join in self._joins)
         common_deleted, *deleted = _split_tuples(old_delta[0], new_delta[0])
         common_added, *added = _split_tuples(old_delta[1], new_delta[1])
+        self._add_candidates(self._facts.copied)
         slots = self._list_slice(*sorted((fan_out.watermark, fan_out.next_watermark)))
         _, *sliced = _split_tuples(*(join.list_unchanged_tuples(slots) for join in self._joins))
         self._add_candidates(np.unique(concatenate_tuples(added)[0]))
@@ -139,6 +140,8 @@ class StagedJoin:
         return slots[(row_ids >= start) & (row_ids < end) & (np.diff(slots, prepend=-1) != 0)]
 
     def _add_candidates(self, slots: Indexes) -> None:
+        if len(slots) == 0:
+            return
         self._slots = np.concatenate([self._slots, slots])
         self._row_ids = np.concatenate([self._row_ids, self._read_row_ids(slots)])
 

@@ -93,7 +93,7 @@ class Stage(msgspec.Struct, frozen=True):
     """`SELECT outputs FROM inputs[0] JOIN inputs[1] JOIN ... WHERE filter`, joined left to right.
 
     `inputs[0]` is partitioned. Every other input is replicated, or is partitioned so that each of its
-    rows is in the same partition as all the rows that it matches.
+    rows is in the same partition as all the rows that it matches, unless the engine spreads their key.
 
     Attributes:
         name: The name of the output relation.
@@ -136,3 +136,8 @@ class Plan(msgspec.Struct, frozen=True):
         columns = {mirror.name: mirror.table.columns for mirror in self.mirrors}
         columns |= {stage.name: tuple(output.column for output in stage.outputs) for stage in self.stages}
         return columns[relation]
+
+    def get_partition_key(self, relation: str) -> tuple[str, ...]:
+        """Return the columns that partition the mirror or the stage named `relation`."""
+        keys = {mirror.name: mirror.table.primary_key for mirror in self.mirrors}
+        return (keys | {stage.name: stage.partition_by for stage in self.stages})[relation]

@@ -23,6 +23,7 @@ from crossfeed.model.addresses import Address
 from crossfeed.model.deltas import OverlayColumns
 from crossfeed.model.errors import TransientError
 from crossfeed.model.fan_outs import FanOut
+from crossfeed.model.hot_keys import HotKeys
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import Column, TableSchema
@@ -246,6 +247,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
         lookup_positions: By `ShardId.key`, the position of the last lookups, until the build is published.
         has_tags: Whether the view's rows end in `TAG_COLUMN`.
         held_cursors: During `fan_out`, the positions of its old snapshot. The mirrors are at `cursors`.
+        hot_keys: By the name of a stage, the keys whose rows are spread over all partitions.
     """
 
     name: str
@@ -271,6 +273,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
     has_tags: bool = False
     fan_out: FanOut | None = None
     held_cursors: tuple[Cursor, ...] = ()
+    hot_keys: dict[str, HotKeys] = {}
 
     @property
     def published_cursors(self) -> list[Cursor]:

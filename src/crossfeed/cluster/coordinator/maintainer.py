@@ -38,6 +38,7 @@ from crossfeed.engine.dataflow import Step
 from crossfeed.engine.partial_mirror import get_lookup_range
 from crossfeed.engine.routing import list_hops
 from crossfeed.model.errors import DataError, TransientError
+from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.storage.object_store import ObjectStoreUnreachableError
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
@@ -341,6 +342,8 @@ class ViewMaintainer:
             for index, access in enumerate(accesses):
                 step_input = schedule.steps[index] if index < len(schedule.steps) else StepInput()
                 results = await self._run_step(step_input, access, index, record, attempt, runners)
+                reports = [result.hot_key_reports for result in results]
+                record = replace(record, hot_keys=advance_hot_keys(record.hot_keys, record.fan_out, reports))
                 record = self._fan_outs.add_results(record, results, index == len(accesses) - 1)
                 layers.append(tuple(piece for result in results for piece in result.pieces))
                 record = replace(record, next_row_id=max(result.next_row_id for result in results))
@@ -378,6 +381,8 @@ class ViewMaintainer:
             self._fan_outs.list_stageable_relations(record) if step_index < MAX_REVERSIBLE_STEP_COUNT else (),
             self._builds.get_config().cluster.fan_out_slice_rows,
             self._fan_outs.count_remaining_slices(),
+            record.hot_keys,
+            self._builds.get_config().cluster.hot_key_rows,
         )
         addresses = [runner.worker.address for runner in runners]
         target = self.store.get_target(attempt, len(runners))

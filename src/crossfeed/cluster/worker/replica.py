@@ -143,7 +143,12 @@ class Replica:
         }
         pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in writer.finish()]
         done = StepDone(
-            tuple(pieces), result.next_row_id, mirrors, result.rejected_relation, result.watermark_limit
+            tuple(pieces),
+            result.next_row_id,
+            mirrors,
+            result.rejected_relation,
+            result.watermark_limit,
+            result.hot_key_reports,
         )
         self._uncommitted_head, self.has_run_last_version = request.target, True
         return done
