@@ -1,23 +1,29 @@
 """Faults in a real cluster under a small load. One file, so that only one cluster runs at a time."""
 
+import os
+import signal
 import sys
 from pathlib import Path
 
 import pytest
 
+from crossfeed.model.addresses import Address
+from crossfeed.testbed.faults.cluster import ENTRY_POINT
 from crossfeed.testbed.faults.matrix import FaultSpec
 from crossfeed.testbed.faults.network import find_missing_prerequisite
 from crossfeed.testbed.faults.runner import FaultTestSettings, run_fault_test
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
+from crossfeed.testbed.servers.process import GuardedProcess
+from tests.pipeline.checks import wait_until
 
 FAILOVER_SECONDS = 6  # Longer than both the lease and the silence after which a peer counts as lost.
 
 
-def check_faults(directory, faults, **options):
+def check_faults(directory, faults, size=None, **options):
     specs = [FaultSpec.parse(text, FAILOVER_SECONDS) for text in faults]
     settings = FaultTestSettings(
-        specs, FreightSize(), LoadRates(), worker_count=2, log_directory=directory / "logs", **options
+        specs, size or FreightSize(), LoadRates(), worker_count=2, log_directory=directory / "logs", **options
     )
     return run_fault_test(settings, directory).check
 
@@ -67,6 +73,28 @@ def test_role_moves_to_a_standby_that_reaches_what_it_cannot(tmp_path):
     assert_correct(check_faults(tmp_path, faults, holds_until_fresh=True), len(faults))
     assert "most workers cannot reach this coordinator" in read_logs(tmp_path, "coordinator")
     assert "waiting as a standby: another process has taken over" in read_logs(tmp_path, "capture-erp")
+
+
+def test_export_stays_exact_with_the_sources_on_another_host(tmp_path, request):
+    if reason := find_missing_prerequisite():
+        pytest.skip(reason)
+    # No other test listens on this loopback address.
+    address, log_path = Address("127.0.3.1", 11000 + 5 * (os.getpid() % 200)), tmp_path / "sources.log"
+    with log_path.open("wb") as log_file:
+        host = GuardedProcess(
+            [*ENTRY_POINT, "fault-test-sources", "--listen", str(address)], stdout=log_file, stderr=log_file
+        )
+    request.addfinalizer(lambda: host.stop(signal.SIGTERM, 60))
+    wait_until(lambda: "Waiting for a fault test" in log_path.read_text())
+    faults = ["pause:exporter", "partition:exporter", "kill:everything:1"]
+    result = check_faults(tmp_path, faults, has_export=True, source_host=address)
+    assert_correct(result, len(faults))
+    assert result.export.checked_sample_count > 1
+
+
+def test_gateway_discards_a_corrupt_cache(tmp_path):
+    assert_correct(check_faults(tmp_path, ["corrupt-cache:gateway:1"], FreightSize(orders=100_000)), 1)
+    assert "restarting to discard the cache" in read_logs(tmp_path, "gateway")
 
 
 def test_checker_finds_early_acknowledgement(tmp_path):

@@ -1,4 +1,4 @@
-"""The command `fault-test`. It imports the test bed lazily, so that the CLI starts quickly."""
+"""The commands of fault tests. They import the test bed lazily, so that the CLI starts quickly."""
 
 from enum import StrEnum
 from pathlib import Path
@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from crossfeed.cli.testbed import OrderCount, OrderRate, ShipmentCount, ShipmentRate
+from crossfeed.model.addresses import parse_address
 
 
 class Phase(StrEnum):
@@ -41,6 +42,11 @@ def run_fault_test(
     query_shards: Annotated[
         int, typer.Option(min=0, help="Shards of a view, with two query nodes each.")
     ] = 0,
+    export: Annotated[bool, typer.Option(help="Also export the view to Delta Lake, and check that.")] = False,
+    sources: Annotated[
+        str | None,
+        typer.Option(metavar="HOST:PORT", help="Use the sources and load of `fault-test-sources` there."),
+    ] = None,
     access: Annotated[
         Access, typer.Option(help="Unless auto, test two filtered views on this path of erp and tms.")
     ] = Access.AUTO,
@@ -65,7 +71,7 @@ def run_fault_test(
 
     is_backfill = phase is Phase.BACKFILL
     specs = [FaultSpec.parse(text, duration) for text in faults or ()]
-    specs = specs or build_matrix(duration, seed)
+    specs = specs or build_matrix(duration, seed, ["query"] * bool(query_shards) + ["exporter"] * export)
     has_violations = False
     with create_command_directory() as directory:
         for index, run_specs in enumerate([[spec] for spec in specs] if is_backfill else [specs]):
@@ -76,6 +82,8 @@ def run_fault_test(
                 phase=phase.value,
                 worker_count=workers,
                 query_shard_count=query_shards,
+                has_export=export,
+                source_host=parse_address(sources) if sources else None,
                 access=access.value,
                 seed=seed + index,
                 sample_interval_seconds=sample_interval,
@@ -87,3 +95,18 @@ def run_fault_test(
             has_violations |= bool(report.check.violations)
     if has_violations:
         raise typer.Exit(1)
+
+
+def serve_fault_test_sources(
+    listen: Annotated[str, typer.Option(metavar="HOST:PORT", help="The first of five ports.")],
+) -> None:
+    """Run the sources and the load for `fault-test --sources` on another machine, until interrupted.
+
+    The stores have no passwords, so use a private network.
+    """
+    from crossfeed.testbed.faults.source_host import serve_datasets
+    from crossfeed.testbed.interrupts import create_command_directory
+    from crossfeed.testbed.progress import ProgressPrinter
+
+    with create_command_directory() as directory:
+        serve_datasets(parse_address(listen), directory, ProgressPrinter(1).print_message)

@@ -27,6 +27,7 @@ app.command("drop")(operations.drop_pipeline)
 app.command("demo")(testbed.run_demo)
 app.command("benchmark")(testbed.run_benchmark)
 app.command("fault-test")(faults.run_fault_test)
+app.command("fault-test-sources")(faults.serve_fault_test_sources)
 
 
 def main() -> None:

@@ -1,9 +1,11 @@
-"""A TCP proxy that counts, limits, delays and cuts the traffic between clients and one loopback server."""
+"""A TCP proxy that counts, limits, delays and cuts the traffic between clients and one server."""
 
+import functools
 import json
 import socket
 import sys
 import threading
+from concurrent.futures import Executor
 from typing import Any, Literal, NamedTuple, Self
 from urllib.parse import urlsplit
 
@@ -28,12 +30,20 @@ class Proxy:
 
     It listens on a free loopback port unless `listen_address` is given. Methods are thread-safe, and
     return after they have taken effect. It can refuse requests only if it knows the server's `protocol`.
+    With a `launcher`, it connects to the server from the network namespace of that executor's thread.
     """
 
     def __init__(
-        self, server_port: int, listen_address: Address | None = None, protocol: Protocol = "other"
+        self,
+        server_port: int,
+        listen_address: Address | None = None,
+        protocol: Protocol = "other",
+        server_host: str = LOOPBACK_HOST,
+        launcher: Executor | None = None,
     ) -> None:
         self._protocol = protocol
+        self._server_host = server_host
+        self._launcher = launcher
         self.server_port = server_port
         self._reservation = PortReservation()
         self.host, self.port = listen_address or (LOOPBACK_HOST, self._reservation.port)
@@ -43,10 +53,10 @@ class Proxy:
         control_socket, child_socket = socket.socketpair()
         with control_socket, child_socket, socket.create_server((self.host, self.port)) as listener:
             descriptors = [child_socket.fileno(), listener.fileno()]
-            arguments = map(str, [*descriptors, self.server_port, self._protocol])
-            self._process = GuardedProcess(
-                [sys.executable, "-P", "-m", "crossfeed.testbed.relay", *arguments], pass_fds=descriptors
-            )
+            arguments = map(str, [*descriptors, self._server_host, self.server_port, self._protocol])
+            command = [sys.executable, "-P", "-m", "crossfeed.testbed.relay", *arguments]
+            start_relay = functools.partial(GuardedProcess, command, pass_fds=descriptors)
+            self._process = self._launcher.submit(start_relay).result() if self._launcher else start_relay()
             self._control = control_socket.makefile("rwb", buffering=0)
         self.get_byte_counts()  # The first reply shows that the child is ready.
         return self

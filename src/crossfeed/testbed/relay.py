@@ -1,4 +1,4 @@
-"""The child process of `Proxy`: its arguments are `CONTROL_FD LISTENER_FD SERVER_PORT PROTOCOL`.
+"""The child process of `Proxy`: its arguments are `CONTROL_FD LISTENER_FD SERVER_HOST SERVER_PORT PROTOCOL`.
 
 Everything that a socket receives, including its end of stream, passes through one FIFO queue, so no
 change of delay or cut mode reorders or drops bytes. Memory is bounded because a socket is not read
@@ -33,8 +33,8 @@ class _StreamEnd(enum.Enum):
 class _Relay:
     """The state that all connections share. `Proxy` calls the public methods by name."""
 
-    def __init__(self, server_port: int, protocol: Protocol) -> None:
-        self.server_port = server_port
+    def __init__(self, server_host: str, server_port: int, protocol: Protocol) -> None:
+        self.server_address = (server_host, server_port)
         self.limiter = Limiter(protocol)
         self.delay_seconds = 0.0
         self.log_only = False
@@ -241,7 +241,7 @@ class _ClientEndpoint(_Endpoint):
     async def _connect_to_server(self) -> None:
         loop = asyncio.get_running_loop()
         try:
-            await loop.create_connection(lambda: self.peer, "127.0.0.1", self.relay.server_port)
+            await loop.create_connection(lambda: self.peer, *self.relay.server_address)
         except OSError:
             self.reset_connection()
 
@@ -265,5 +265,9 @@ async def _run_relay(control_descriptor: int, listener_descriptor: int, relay: _
 
 if __name__ == "__main__":
     asyncio.run(
-        _run_relay(int(sys.argv[1]), int(sys.argv[2]), _Relay(int(sys.argv[3]), cast(Protocol, sys.argv[4])))
+        _run_relay(
+            int(sys.argv[1]),
+            int(sys.argv[2]),
+            _Relay(sys.argv[3], int(sys.argv[4]), cast(Protocol, sys.argv[5])),
+        )
     )

@@ -10,16 +10,19 @@
 | `true_lag` | No commit that a position lacks is older than `lag_seconds`, or than 10 s if it is `fresh`. |
 | `staleness` | While a source is unreachable, its views are stale, warn, answer and do not advance. |
 
+An exported table gets the first five checks too, with a limit of 60 s for its lag.
+
 A failed read violates nothing by itself: it may cost time, which `freshness` limits.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
-from crossfeed.testbed.benchmark.lag import read_commits
+from crossfeed.testbed.benchmark.lag import Commits, read_commits
 from crossfeed.testbed.faults.freshness import FaultLag, check_reported_lags, check_statuses, measure_lags
-from crossfeed.testbed.faults.history import History, PositionRow, Read, Violation
+from crossfeed.testbed.faults.history import MAX_LAG_SECONDS, Fault, History, PositionRow, Read, Violation
 from crossfeed.testbed.faults.recorder import FINAL_CLIENT
 from crossfeed.testbed.freight.tables import TABLES
 from crossfeed.testbed.oracle import Oracle, SourceShard, ViewSample
@@ -36,6 +39,7 @@ class CheckResult(msgspec.Struct, frozen=True):
     read_count: int
     failed_read_count: int
     checked_sample_count: int
+    export: "CheckResult | None" = None
 
     @property
     def violated_promises(self) -> set[str]:
@@ -47,10 +51,18 @@ class CheckResult(msgspec.Struct, frozen=True):
         for lag in self.lags:
             times = f"{lag.duration_seconds:.0f} | {lag.recovery_seconds:.0f} | {lag.max_seconds:.1f}"
             lines.append(f"| {lag.name} | {times} | {lag.limit_seconds:g} |")
+        if self.export:
+            cells = [
+                " Export's lag (s) |",
+                "---|",
+                *(f" {lag.max_seconds:.1f} |" for lag in self.export.lags),
+            ]
+            lines = [line + cell for line, cell in zip(lines, cells, strict=True)]
+        export_samples = f", and {self.export.checked_sample_count} of the export" if self.export else ""
         lines += [
             "",
             f"{self.read_count} reads, {self.failed_read_count} of them failed; "
-            f"{self.checked_sample_count} samples checked; {len(self.violations)} violations",
+            f"{self.checked_sample_count} samples checked{export_samples}; {len(self.violations)} violations",
         ]
         for promise in sorted(self.violated_promises):
             messages = [violation.message for violation in self.violations if violation.promise == promise]
@@ -61,24 +73,45 @@ class CheckResult(msgspec.Struct, frozen=True):
 
 def check_history(history: History, record: CommitRecord, views: Mapping[str, str]) -> CheckResult:
     """Check `history` against the complete `record`. `views` is SQL by view name."""
-    reads = sorted((read for read in history.reads if read.error is None), key=lambda read: read.completed_at)
     with record.connect() as connection:
         commits = {table.source: read_commits(connection, table, 0) for table in TABLES.values()}
-    lags, lag_violations = measure_lags(reads, history.faults, commits)
-    samples = _collect_samples(reads)
+    export_faults = [replace(fault, max_lag_seconds=MAX_LAG_SECONDS) for fault in history.faults]
     with Oracle(record, views) as oracle:
-        mismatches = [(read, oracle.find_mismatch(sample)) for read, sample in samples]
-        last_positions = oracle.get_last_positions()
+        result = _check_reads(history.reads, history.faults, commits, oracle)
+        export = (
+            _check_reads(history.export_reads, export_faults, commits, oracle)
+            if history.export_reads
+            else None
+        )
+    reads = _sort_successful_reads(history.reads)
+    violations = [
+        *result.violations,
+        *check_reported_lags(reads, commits, history.faults),
+        *check_statuses(reads, history.faults),
+        *(replace(item, message=f"export: {item.message}") for item in (export.violations if export else ())),
+    ]
+    return replace(result, violations=violations, export=export)
+
+
+def _sort_successful_reads(reads: Sequence[Read]) -> list[Read]:
+    return sorted((read for read in reads if read.error is None), key=lambda read: read.completed_at)
+
+
+def _check_reads(
+    all_reads: Sequence[Read], faults: Sequence[Fault], commits: Mapping[str, Commits], oracle: Oracle
+) -> CheckResult:
+    """Check the promises that gateways and exported tables have in common."""
+    reads = _sort_successful_reads(all_reads)
+    lags, lag_violations = measure_lags(reads, faults, commits)
+    mismatches = [(read, oracle.find_mismatch(sample)) for read, sample in _collect_samples(reads)]
     violations = [
         *(Violation.from_read("exact_contents", read, text) for read, text in mismatches if text),
         *check_versions(reads),
         *check_monotonic_reads(reads),
-        *check_final_reads(history.reads, last_positions),
+        *check_final_reads(all_reads, oracle.get_last_positions()),
         *lag_violations,
-        *check_reported_lags(reads, commits, history.faults),
-        *check_statuses(reads, history.faults),
     ]
-    return CheckResult(violations, lags, len(history.reads), len(history.reads) - len(reads), len(samples))
+    return CheckResult(violations, lags, len(all_reads), len(all_reads) - len(reads), len(mismatches))
 
 
 def check_versions(reads: Sequence[Read]) -> Iterator[Violation]:

@@ -12,7 +12,7 @@ from typing import Self
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.faults.hosts import CrossfeedNode, ErasureCodedMinioServer
 from crossfeed.testbed.faults.network import PacketFilter
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.servers import EtcdCluster, MinioServer, Server
 from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.etcd import EtcdMember
@@ -33,10 +33,18 @@ urls = {etcd_urls}
 [cluster]
 secret = "{secret}"
 
+[monitoring]
+log_level = "debug"
+
 [gateway]
 shard_count = {query_shard_count}
 threads = 4
-memory_limit = "6GB"
+memory_limit = "{gateway_memory_limit}"
+"""
+_EXPORT_TEMPLATE = """
+[views.{view_name}.export]
+url = "{url}"
+interval_seconds = 5
 """
 
 
@@ -46,7 +54,8 @@ class LocalCluster:
     With a `packet_filter`, MinIO has four nodes and every host can be partitioned. Without, it has one.
 
     Attributes:
-        nodes: By group: `coordinator`, `worker`, `compactor`, `gateway`, `query` and `capture-SOURCE`.
+        nodes: By group: `coordinator`, `worker`, `compactor`, `gateway`, `query`, `exporter` and
+            `capture-SOURCE`.
     """
 
     def __init__(
@@ -57,17 +66,23 @@ class LocalCluster:
         packet_filter: PacketFilter | None,
         entry_point: Sequence[str] = ENTRY_POINT,
         query_shard_count: int = 0,
+        has_export: bool = False,
+        gateway_memory_limit: str = "6GB",
     ) -> None:
         self.packet_filter = packet_filter
         self.etcd = EtcdCluster(directory / "etcd", member_count=3)
         self.object_stores = _build_object_stores(directory, is_distributed=packet_filter is not None)
-        config_text = self._build_config_text(environment, query_shard_count)
+        config_text = self._build_config_text(environment, query_shard_count, gateway_memory_limit)
+        self.export_url = f"{self.object_stores[0].url}/export"
+        if has_export:
+            config_text += _EXPORT_TEMPLATE.format(view_name=FREIGHT_VIEW_NAME, url=self.export_url)
         groups = {
             "coordinator": (2, ["--workers", str(worker_count)]),
             "worker": (worker_count, []),
             "compactor": (2, []),
             "gateway": (2, []),
             "query": (2 * query_shard_count, []),
+            "exporter": (2 * has_export, []),
             **{f"capture-{source}": (2, ["--source", source]) for source in environment.shard_counts},
         }
         self.nodes = {
@@ -123,15 +138,19 @@ class LocalCluster:
         _run_etcdctl(others, "member", "add", member.name, f"--peer-urls={member.peer_url}")
         member.settings["initial-cluster-state"] = "existing"
 
-    def _build_config_text(self, environment: FreightEnvironment, query_shard_count: int) -> str:
+    def _build_config_text(
+        self, environment: FreightEnvironment, query_shard_count: int, gateway_memory_limit: str
+    ) -> str:
         first_server = self.object_stores[0]
         text = environment.config_path.read_text(encoding="utf-8")
-        return text.replace(str(environment.storage_directory), first_server.url) + _CONFIG_TEMPLATE.format(
+        text = text.replace(str(environment.storage_directory), f"{first_server.url}/pipeline")
+        return text + _CONFIG_TEMPLATE.format(
             **first_server.options,
             endpoints=json.dumps([server.endpoint for server in self.object_stores]),
             etcd_urls=json.dumps(self.etcd.urls),
             secret=secrets.token_hex(16),
             query_shard_count=query_shard_count,
+            gateway_memory_limit=gateway_memory_limit,
         )
 
 

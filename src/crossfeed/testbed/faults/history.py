@@ -90,10 +90,11 @@ class Fault(msgspec.Struct, frozen=True):
 
 
 class History(msgspec.Struct):
-    """Can be saved with `msgspec.json`, and checked elsewhere."""
+    """Can be saved with `msgspec.json`, and checked elsewhere. `export_reads` are of the Delta Lake table."""
 
     reads: list[Read] = []
     faults: list[Fault] = []
+    export_reads: list[Read] = []
 
 
 class Violation(msgspec.Struct, frozen=True):

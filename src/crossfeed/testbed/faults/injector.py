@@ -14,6 +14,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import psutil
+import psycopg
 
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.faults.cluster import LocalCluster
@@ -22,7 +23,8 @@ from crossfeed.testbed.faults.hosts import CrossfeedNode
 from crossfeed.testbed.faults.matrix import PARTITION_KINDS, SOURCE_KINDS, FaultSpec
 from crossfeed.testbed.faults.network import Direction
 from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT
-from crossfeed.testbed.freight.environment import FreightEnvironment
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
+from crossfeed.testbed.oracle import CHECKSUM_SQL
 from crossfeed.testbed.servers import Server
 from crossfeed.testbed.servers.etcd import EtcdMember
 
@@ -43,6 +45,10 @@ _COMPACTION_TIMEOUT_SECONDS = 120
 _ETCD_START_SECONDS = 5
 _THROTTLED_RUN_SECONDS, _THROTTLED_PAUSE_SECONDS = 0.01, 0.19
 _CORRUPTION_STRIDE_BYTES = 65521
+_CORRUPTION_ATTEMPT_COUNT = 20
+EVICTABLE_MEMORY_LIMIT = "600MB"
+"""A gateway's `memory_limit` under which `_EVICTION_SQL` pushes all rows out of memory."""
+_EVICTION_SQL = "SELECT count(DISTINCT repeat(md5(id::text), 32)) FROM generate_series(1, 700000) ids(id)"
 
 
 class FaultInjector:
@@ -89,6 +95,8 @@ class FaultInjector:
             case "minio":
                 # Always the same one: MinIO heals lazily, so a second node's fault would overlap the first.
                 return self._cluster.object_stores[:1]
+            case "everything":
+                return self._cluster.list_hosts()
             case "all-minio":
                 return self._cluster.object_stores
         return [max(nodes[target], key=CrossfeedNode.read_lease_epoch)] if target in nodes else []
@@ -103,7 +111,8 @@ class FaultInjector:
                 self._partition_hosts(spec.kind, hosts, repairs)
             elif spec.kind == "corrupt-cache":
                 for host in hosts:
-                    _corrupt_cache_files(host)
+                    assert isinstance(host, CrossfeedNode)
+                    _corrupt_cache_until_read(host)
             elif disturb_host := _DISTURBANCES.get(spec.kind):
                 for host in hosts:
                     repairs.callback(host.launch)  # etcd exits when it cannot write.
@@ -202,6 +211,19 @@ def _throttle_host(host: Server) -> Iterator[None]:
     finally:
         stop_event.set()
         thread.join()
+
+
+def _corrupt_cache_until_read(gateway: CrossfeedNode) -> None:
+    """DuckDB reads its file only after an eviction, and a compaction may replace the rows before that."""
+    for _ in range(_CORRUPTION_ATTEMPT_COUNT):
+        _corrupt_cache_files(gateway)
+        for sql in (_EVICTION_SQL, CHECKSUM_SQL.format(view=FREIGHT_VIEW_NAME)):
+            with contextlib.suppress(psycopg.Error), psycopg.connect(gateway.url) as connection:
+                connection.execute(sql)
+        time.sleep(1)
+        if gateway.get_exit_code() is not None:
+            return
+    raise CrossfeedError(f"{gateway.directory.name} has not noticed that its cache is corrupt.")
 
 
 def _corrupt_cache_files(host: Server) -> None:

@@ -1,20 +1,23 @@
 """The faults that can be injected, and the lag that is promised during each."""
 
 import random
+from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 from msgspec.structs import replace
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.testbed.faults.freshness import STALE_DETECTION_SECONDS
 from crossfeed.testbed.faults.history import Fault
 
 SOURCES = ("erp", "tms", "crm")
 """The sources that are reached over the network."""
 NODE_TARGETS = (
-    *("coordinator", "worker", "compactor", "gateway", "query"),
+    *("coordinator", "worker", "compactor", "gateway", "query", "exporter"),
     *(f"capture-{source}" for source in (*SOURCES, "warehouse")),
 )
-HOST_TARGETS = (*NODE_TARGETS, "etcd", "minio", "third-of-workers", "one-of-each", "all-minio")
+HOST_TARGETS = (*NODE_TARGETS, "etcd", "minio", "third-of-workers", "one-of-each", "all-minio", "everything")
+OUTAGE_TARGETS = ("all-minio", "everything")
 PARTITION_KINDS = (
     *("partition", "drop-sent", "drop-received"),
     *("partition-except-etcd", "partition-from-coordinator", "partition-from-workers"),
@@ -58,7 +61,15 @@ class FaultSpec(NamedTuple):
                 f"targets {', '.join(HOST_TARGETS)}. The kinds {', '.join(SOURCE_KINDS)} take the targets "
                 f"{', '.join(SOURCES)}.",
             )
-        return cls(kind, target, float(seconds or default_duration_seconds))
+        duration_seconds = float(seconds or default_duration_seconds)
+        if target == "everything" and (
+            kind not in ("kill", "pause") or duration_seconds >= STALE_DETECTION_SECONDS
+        ):
+            raise ConfigError(
+                f"{text!r} leaves no gateway whose status could be checked.",
+                hint=f"The target everything takes kill or pause, for under {STALE_DETECTION_SECONDS:g} s.",
+            )
+        return cls(kind, target, duration_seconds)
 
     @property
     def needs_private_network(self) -> bool:
@@ -81,17 +92,19 @@ class FaultSpec(NamedTuple):
         fault = Fault(name, started_at, ended_at, recovery_seconds=recovered_at - ended_at)
         if self.kind in SOURCE_KINDS:
             return [replace(fault, unreachable_source=self.target)]
-        if self.target == "all-minio":
+        if self.target in OUTAGE_TARGETS:
             return [replace(fault, stops_all_views=True)]
         if self.target in NODE_TARGETS and self.kind != "slow":
             return [replace(fault, max_lag_seconds=_ONE_NODE_MAX_LAG_SECONDS)]
         return [fault]
 
 
-def build_matrix(duration_seconds: float, seed: int) -> list[FaultSpec]:
+def build_matrix(duration_seconds: float, seed: int, optional_targets: Sequence[str]) -> list[FaultSpec]:
     """Return every kind crossed with every target, shuffled."""
     specs = [
-        FaultSpec(kind, target, duration_seconds) for kind in _MATRIX_KINDS for target in _MATRIX_TARGETS
+        FaultSpec(kind, target, duration_seconds)
+        for kind in _MATRIX_KINDS
+        for target in (*_MATRIX_TARGETS, *optional_targets)
     ]
     specs += [FaultSpec(kind, "third-of-workers", duration_seconds) for kind in ("kill", "pause")]
     random.Random(seed).shuffle(specs)

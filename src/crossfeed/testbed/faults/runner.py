@@ -2,10 +2,12 @@
 
 import bisect
 import contextlib
+import functools
 import re
 import shutil
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
@@ -13,14 +15,17 @@ import msgspec
 import psutil
 import psycopg
 
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.testbed.faults.checker import CheckResult, check_history
 from crossfeed.testbed.faults.cluster import ENTRY_POINT, LocalCluster
+from crossfeed.testbed.faults.export_reader import ExportRecorder
 from crossfeed.testbed.faults.history import Violation
-from crossfeed.testbed.faults.injector import FaultInjector
-from crossfeed.testbed.faults.matrix import FaultSpec
+from crossfeed.testbed.faults.injector import EVICTABLE_MEMORY_LIMIT, FaultInjector
+from crossfeed.testbed.faults.matrix import OUTAGE_TARGETS, FaultSpec
 from crossfeed.testbed.faults.network import enter_private_network
 from crossfeed.testbed.faults.recorder import HistoryRecorder
+from crossfeed.testbed.faults.source_host import RemoteEnvironment
 from crossfeed.testbed.freight.environment import LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates, TableLoad
@@ -58,6 +63,8 @@ class FaultTestSettings(msgspec.Struct, frozen=True):
     phase: Phase = "steady"
     worker_count: int = 3
     query_shard_count: int = 0
+    has_export: bool = False
+    source_host: Address | None = None
     access: str = "auto"
     seed: int = 1
     sample_interval_seconds: float = 2
@@ -98,9 +105,13 @@ def run_fault_test(
     report_progress: Callable[[str], None] = lambda message: None,
 ) -> FaultTestReport:
     """Inject `settings.faults` one after another. Only the first can fall into the phase `backfill`."""
-    if not settings.query_shard_count and any(spec.target == "query" for spec in settings.faults):
-        raise ConfigError("The target query needs --query-shards.")
+    _check_targets(settings)
     with contextlib.ExitStack() as resources:
+        create_environment: Callable[..., FreightEnvironment] = FreightEnvironment
+        if settings.source_host:
+            launcher = resources.enter_context(ThreadPoolExecutor(1))
+            launcher.submit(int).result()  # Starts its thread outside the private network.
+            create_environment = functools.partial(RemoteEnvironment, settings.source_host, launcher)
         packet_filter = None
         if any(spec.needs_private_network for spec in settings.faults):
             if any(spec.kind == "full-disk" for spec in settings.faults):
@@ -113,7 +124,7 @@ def run_fault_test(
             spec.target in ("tms", "all-minio") and spec.kind != "delay-log" for spec in settings.faults
         )
         has_lookups = settings.access != "auto"
-        environment = FreightEnvironment(
+        environment = create_environment(
             settings.size,
             extra_views=(LOOKUP_VIEWS if has_lookups else {})
             | (_VIEW_WITHOUT_MONGODB if needs_second_view else {}),
@@ -132,8 +143,22 @@ def run_fault_test(
             packet_filter,
             settings.entry_point,
             settings.query_shard_count,
+            settings.has_export,
+            EVICTABLE_MEMORY_LIMIT
+            if any(spec.kind == "corrupt-cache" for spec in settings.faults)
+            else "6GB",
         )
         return _FaultTestRun(settings, environment, cluster, report_progress).run_and_check()
+
+
+def _check_targets(settings: FaultTestSettings) -> None:
+    for kind, target, _ in settings.faults:
+        if target == "query" and not settings.query_shard_count:
+            raise ConfigError("The target query needs --query-shards.")
+        if target == "exporter" and not settings.has_export:
+            raise ConfigError("The target exporter needs --export.")
+        if kind == "corrupt-cache" and (target != "gateway" or settings.query_shard_count):
+            raise ConfigError("The kind corrupt-cache needs the target gateway, and no --query-shards.")
 
 
 class _FaultTestRun:
@@ -164,18 +189,29 @@ class _FaultTestRun:
             resources.callback(self._save_logs)
             resources.enter_context(self._cluster)
             resources.enter_context(self._recorder)
+            export_recorder = None
+            if settings.has_export:
+                # Faults of one MinIO node hit the first.
+                arguments = (
+                    self._cluster.export_url,
+                    self._cluster.object_stores[-1],
+                    self._recorder.history,
+                )
+                export_recorder = ExportRecorder(*arguments, settings.sample_interval_seconds)
+                resources.callback(export_recorder.close)
             with environment.create_load(settings.rates) as load:
                 has_recovered = self._inject_faults()
                 self._report_progress("Stopping the load")
                 loads = load.stop()
             with environment.open_oracle() as oracle:
                 last_positions = oracle.get_last_positions()
-            self._recorder.record_final_samples(
-                last_positions, settings.recovery_timeout_seconds if has_recovered else 10
-            )
+            timeout_seconds = settings.recovery_timeout_seconds if has_recovered else 10
+            self._recorder.record_final_samples(last_positions, timeout_seconds)
+            if export_recorder:
+                export_recorder.record_final_sample(last_positions, timeout_seconds)
         self._report_progress("Checking the history")
         check = check_history(self._recorder.history, environment.record, environment.views)
-        stops_capture = any(spec.target in ("erp", "all-minio") for spec in settings.faults)
+        stops_capture = any(spec.target in ("erp", *OUTAGE_TARGETS) for spec in settings.faults)
         if self._max_retained_wal_seconds > _MAX_RETAINED_WAL_SECONDS and not stops_capture:
             message = f"PostgreSQL retained {self._max_retained_wal_seconds:.0f} s of WAL."
             self._violations.append(Violation("log_release", message))

@@ -137,10 +137,7 @@ class FreightEnvironment:
 
     def __enter__(self) -> Self:
         with ExitStack() as resources:
-            directory = tempfile.TemporaryDirectory(prefix="crossfeed-", dir=self._parent_directory)
-            self.directory = Path(resources.enter_context(directory)).resolve()
-            self.config_path = self.directory / "crossfeed.toml"
-            self.storage_directory = self.directory / "storage"
+            self._create_directory(resources)
             self._start_servers(resources)
             self.dataset = Dataset(str(self.directory), self._seed, self.size, self._create_databases())
             self.record = CommitRecord(self.dataset.record_directory)
@@ -182,6 +179,12 @@ class FreightEnvironment:
     def open_oracle(self) -> Oracle:
         """Return an oracle for the commits so far. No load generator may be running."""
         return Oracle(self.record, self.views)
+
+    def _create_directory(self, resources: ExitStack) -> None:
+        directory = tempfile.TemporaryDirectory(prefix="crossfeed-", dir=self._parent_directory)
+        self.directory = Path(resources.enter_context(directory)).resolve()
+        self.config_path = self.directory / "crossfeed.toml"
+        self.storage_directory = self.directory / "storage"
 
     def _start_servers(self, resources: ExitStack) -> None:
         for source in ("erp", "tms", "crm"):
