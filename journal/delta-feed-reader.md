@@ -82,6 +82,10 @@ version vectors, taken under a lock.
 
 ## Wrong guesses
 
+- I took every `add` and `remove` for a change of rows. But a table is a set of files, and writers have repeated
+  actions (delta-io/delta pull request 3784). A file that an overwrite removed twice made the weights of its
+  unchanged rows negative, which deleted them, and a repeated append hid a later delete. Actions are now compared
+  with the files that the table had. That costs one more replay of the log when a session resumes with a backlog.
 - I expected `delta.enableDeletionVectors` to make deltalake 1.8 write vectors. Its delete rewrote the file,
   so that property tests nothing. The tests write vectors themselves.
 - I expected a disabled feed to lose changes for good. A commit without change files is fully described by

@@ -1,3 +1,4 @@
+import json
 import math
 from concurrent.futures import ThreadPoolExecutor
 
@@ -71,6 +72,32 @@ def test_rewrite_of_equal_rows_emits_only_the_difference(lake):
         assert read_operations(replica) == [(Operation.DELETE, 0), (Operation.UPSERT, 10)]
         lake.open_table().update({"id": "99"}, predicate="id = 5")
         assert read_operations(replica) == [(Operation.DELETE, 5), (Operation.UPSERT, 99)]
+
+
+def test_file_that_one_commit_removes_twice_counts_once(lake):
+    lake.create(build_rates(range(5)))
+    with lake.follow() as replica:
+        lake.write(build_rates(range(1, 6)), mode="overwrite")
+        [removal], path = lake.read_actions(1, "remove"), lake.get_commit_path(1)
+        path.write_text(f"{path.read_text().rstrip()}\n{json.dumps({'remove': removal})}")
+        lake.assert_replicated(replica)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("operation", ["append", "update"])
+def test_commit_that_a_writer_repeats_has_no_effect(lake, operation, is_restarted):
+    lake.create(build_rates(range(5)))
+    with lake.follow() as replica:
+        if operation == "append":
+            lake.write(build_rates([7]))
+        else:
+            lake.open_table().update({"id": "7"}, predicate="id = 1")
+        lake.assert_replicated(replica)
+        lake.get_commit_path(2).write_bytes(lake.get_commit_path(1).read_bytes())
+        lake.open_table().delete("id = 7")
+        if is_restarted:
+            replica.reopen()
+        lake.assert_replicated(replica)
 
 
 def test_update_of_uncaptured_column_emits_nothing(lake):

@@ -77,15 +77,4 @@ class Commit:
         self.removed_files = [action.remove for action in actions if action.remove]
         self.metadata = next((action.meta_data for action in actions if action.meta_data), None)
         self.protocol = next((action.protocol for action in actions if action.protocol), None)
-        self._change_data_files = [action.cdc for action in actions if action.cdc]
-
-    def list_changed_files(self) -> list[tuple[DataFile, int | None]]:
-        """Return the files that hold the commit's row changes, each with the weight of its rows.
-
-        The weight is None for a change data file, whose `_change_type` column gives it per row. As the
-        protocol specifies, such files replace the commit's `add` and `remove` actions when there are any.
-        """
-        if self._change_data_files:
-            return [(file, None) for file in self._change_data_files]
-        weighted_files = ((self.removed_files, -1), (self.added_files, 1))
-        return [(file, weight) for files, weight in weighted_files for file in files if file.data_change]
+        self.change_data_files = [action.cdc for action in actions if action.cdc]

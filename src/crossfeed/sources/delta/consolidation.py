@@ -26,7 +26,7 @@ from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.delta.actions import Commit
 from crossfeed.sources.delta.data_files import DataFileReader, read_ahead
 from crossfeed.sources.delta.pruning import Condition
-from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.delta.snapshot import Snapshot, list_changed_files
 from crossfeed.sources.warehouse import (
     build_deletes,
     check_unique_keys,
@@ -49,9 +49,13 @@ def check_snapshot_keys(snapshot: Snapshot, table: TableSchema) -> None:
 
 
 def read_net_changes(
-    snapshot: Snapshot, table: TableSchema, commits: Sequence[Commit], checks_keys: bool = True
+    base: Snapshot | None,
+    snapshot: Snapshot,
+    table: TableSchema,
+    commits: Sequence[Commit],
+    checks_keys: bool = True,
 ) -> Iterator[Changes]:
-    """Yield the net deletes, then the net upserts, of the `commits` that lead to `snapshot`."""
+    """Yield the net deletes, then the net upserts, of the `commits` that lead from `base` to `snapshot`."""
     # Positional names cannot collide with `weight`.
     aliases = {column.name: f"c{index}" for index, column in enumerate(table.columns)}
     columns = join_identifiers(aliases.values())
@@ -63,7 +67,7 @@ def read_net_changes(
     values = ", ".join(f"first({a}) AS {a}" if a in float_aliases else a for a in aliases.values())
     feed = coalesce_tables(
         rows.rename_columns(list(aliases.values())).append_column("weight", [weights])
-        for rows, weights in _read_feed(snapshot, table, commits)
+        for rows, weights in _read_feed(base, snapshot, table, commits)
     )
     if (first_batch := next(feed, None)) is None:
         return
@@ -87,18 +91,15 @@ def read_net_changes(
 
 
 def _read_feed(
-    snapshot: Snapshot, table: TableSchema, commits: Sequence[Commit]
+    base: Snapshot | None, snapshot: Snapshot, table: TableSchema, commits: Sequence[Commit]
 ) -> Iterator[tuple[pa.Table, object]]:
     directory = snapshot.directory
     reader = DataFileReader(directory, table, snapshot.columns)
     reads = []
-    for commit in commits:
-        for file, weight in commit.list_changed_files():
-            if file.partition_values is None and snapshot.partition_columns:
-                raise DataError(
-                    f"{directory.label}: version {commit.version} omits the partition of {file.path}"
-                )
-            reads.append(reader.read_weighted_rows(file, weight))
+    for file, weight in list_changed_files(base, commits):
+        if file.partition_values is None and snapshot.partition_columns:
+            raise DataError(f"{directory.label}: the log omits the partition of {file.path}")
+        reads.append(reader.read_weighted_rows(file, weight))
     return read_ahead(reads)
 
 

@@ -61,7 +61,7 @@ def read_page(log: TableLog, table: TableSchema, token: bytes, version: int, pag
     keeps_all_upserts = next_token is None and bool(table.predicate)
     upserts = []
     for changes in read_net_changes(
-        snapshot, table, log.commit_files.read_commits(base.version, version), checks_keys=False
+        base, snapshot, table, log.commit_files.read_commits(base.version, version), checks_keys=False
     ):
         is_changed, is_in_page = _match_keys(table, rows, changes.rows)
         rows = rows.filter(~is_changed)

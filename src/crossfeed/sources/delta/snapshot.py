@@ -1,6 +1,6 @@
 """The metadata and the file list of a Delta table at one version."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import compress
 from urllib.parse import quote, unquote
 
@@ -102,6 +102,9 @@ class Snapshot:
         """Return the rows of one of `list_files`, deleted ones included, if the log has their number."""
         return self._files[file.path][1].num_records
 
+    def find_file(self, path: str) -> DataFile | None:
+        return self._files[path][0] if path in self._files else None
+
     def list_files(self, conditions: Conditions = ()) -> list[DataFile]:
         """Return the data files that may have a row which satisfies `conditions`, in order of path."""
         entries = list(self._files.values())
@@ -122,6 +125,38 @@ class Snapshot:
                 msgspec.structs.replace(file, path=path, stats=None),
                 FileStatistics.parse(file.stats),
             )
+
+
+def list_changed_files(
+    base: Snapshot | None, commits: Sequence[Commit]
+) -> Iterator[tuple[DataFile, int | None]]:
+    """Yield the files that hold the row changes of the `commits` after `base`, each with its rows' weight.
+
+    The weight is None for a change data file, whose `_change_type` column gives it per row. As the protocol
+    specifies, such files replace a commit's `add` and `remove` actions when there are any.
+
+    A table is a set of files, so an action or a commit that a writer has repeated changes no row.
+    Without `base`, the first commit that names a file is assumed not to be a repetition.
+    """
+    states: dict[str, DataFile | None] = {}
+    for commit in commits:
+        removed, added, change_data = (
+            {_normalize_path(file.path): file for file in files}
+            for files in (commit.removed_files, commit.added_files, commit.change_data_files)
+        )
+        changes: list[tuple[DataFile, int | None]] = []
+        has_effect = False
+        for path in removed | added:
+            if path not in states:
+                states[path] = base.find_file(path) if base else removed.get(path)
+            old, new = states[path], added.get(path)
+            states[path] = new
+            if old is new or (old and new and old.deletion_vector == new.deletion_vector):
+                continue
+            has_effect = True
+            if any(file.data_change for file in (removed.get(path), new) if file):
+                changes += [(file, weight) for file, weight in ((old, -1), (new, 1)) if file]
+        yield from [(file, None) for file in change_data.values()] if has_effect and change_data else changes
 
 
 def _normalize_path(uri: str) -> str:

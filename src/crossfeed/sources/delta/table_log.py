@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import lru_cache
 
 import msgspec
@@ -74,7 +75,11 @@ class TableLog:
                 commits = self.commit_files.read_commits(self.cursor.version, version)
                 if snapshot.version < version:
                     snapshot = self._check_snapshot(Snapshot(self.directory, commits, snapshot))
-                yield from read_net_changes(snapshot, self.table, commits)
+                base = self._snapshot
+                if commits and base is None:
+                    with suppress(FileNotFoundError):  # Log cleanup may have kept only the later commits.
+                        base = load_snapshot(self.directory, self.cursor.version)
+                yield from read_net_changes(base, snapshot, self.table, commits)
             # The table may have been replaced while its files were read.
             self._confirm_commit(version, fingerprint)
         self._snapshot, self.columns = snapshot, snapshot.columns
