@@ -1,10 +1,13 @@
 """What the coordinator asks of partial mirrors, given its records."""
 
+import time
+
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.access import AccessController
+from crossfeed.cluster.coordinator.eviction import EvictionSchedule
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.scheduling import Scheduler
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
@@ -38,15 +41,20 @@ ERP = ShardId("erp", 0)
 class Build:
     """An unpublished build that looks up the orders of a few customers. Each scan has stored one chunk."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, has_session_history=False, **erp_settings):
         source = {"type": "postgres", "urls": ["postgresql://127.0.0.1/unused"]}
-        sources = dict.fromkeys(["erp", "crm", "warehouse"], source)
+        sources = {"erp": source | erp_settings, "crm": source, "warehouse": source}
         config = Config(storage={"url": str(directory)}, sources=sources, views={"view": {"sql": SQL}})
         row_counts = {table.schema.label: table.estimated_row_count for table in TABLES}
 
         def estimate_table(mirror):
             profile = TableProfile(
-                50, 0.01 if mirror.predicate else 1, False, 900, frozenset(["customer_id"])
+                50,
+                0.01 if mirror.predicate else 1,
+                False,
+                900,
+                frozenset(["customer_id"]),
+                has_session_history,
             )
             return AccessEstimate(row_counts[mirror.table.label], profile)
 
@@ -134,3 +142,37 @@ def test_netted_repair_refetches_in_the_step_that_clears(build):
     [step] = build.controller.plan_steps(base, build.record, 1, is_netted=True)
     access = step.accesses["erp_orders"]
     assert (access.cleared_shards, access.refetched) == ((0,), Slice(0, 1))
+
+
+def test_eviction_above_the_budget_is_repeated_after_growth_or_a_delay():
+    now = 0.0
+    schedule = EvictionSchedule(lambda: now)
+
+    def list_slice_numbers(byte_count):
+        slices = iter(lambda: schedule.choose_slice(MirrorSize(25, byte_count), 1000, 10), None)
+        return sorted(item.number for item in slices)
+
+    assert list_slice_numbers(2000) == [0, 1, 2]
+    assert (list_slice_numbers(2050), schedule.needed_size) == ([], 2000)
+    assert list_slice_numbers(2200) == [0, 1, 2]
+    now = 31.0
+    assert list_slice_numbers(2200) == [0, 1, 2], "rows may have stopped joining"
+    assert (list_slice_numbers(900), schedule.needed_size) == ([], 0)
+
+
+def test_source_is_held_until_its_log_reaches_the_new_history(tmp_path, monkeypatch):
+    build = Build(tmp_path, has_session_history=True, max_log_delay=60)
+    build.publish()
+    controller = build.controller
+    build.report_history(ERP, (1, 101))
+    assert not controller.try_hold_sources(build.record), "no worker has needed a lookup"
+    build.membership.looked_up_tables.update(mirror.table for mirror in build.definition.plan.mirrors)
+    assert controller.try_hold_sources(build.record)
+    assert not controller.try_hold_sources(build.record)
+    assert controller.list_held_sources() == {"erp"}
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda now=time.monotonic: now() + 61)
+        assert not controller.list_held_sources(), "the view must stop with the cause"
+        assert not controller.try_hold_sources(build.record)
+    build.report_history(ERP, (1, 100))
+    assert not controller.list_held_sources()

@@ -1,6 +1,7 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.access import AccessEstimate, LookupTotals
@@ -48,6 +49,26 @@ def test_few_keys_with_very_many_rows_are_not_looked_up(key_count, path):
     assert model.choose_first_path(is_scan_free=False).path == path
 
 
+@pytest.mark.parametrize(
+    ("has_external_keys", "settings", "path"),
+    [
+        (True, {}, "mirror"),
+        (False, {}, "lookup"),
+        (True, {"max_log_delay": 60}, "lookup"),
+        (True, {"access": "lookup"}, "lookup"),
+    ],
+)
+def test_other_sources_do_not_depend_on_a_history_that_ends_with_its_session(
+    has_external_keys, settings, path
+):
+    model = create_model(**settings)
+    profile = structs.replace(model.estimate.profile, has_session_history=True)
+    estimate = structs.replace(model.estimate, profile=profile, has_external_keys=has_external_keys)
+    choice = replace(model, estimate=estimate).choose_first_path(is_scan_free=False)
+    assert choice.path == path
+    assert ("max_log_delay is above 60 s" in choice.reason) == (path == "mirror")
+
+
 def test_shared_scan_is_cheaper_than_lookups():
     assert create_model().choose_first_path(is_scan_free=True).path == "mirror"
 
@@ -81,3 +102,15 @@ def test_no_budget_moves_a_mirror_in_both_directions(budget):
     grows = model.choose_next_path(replace(QUIET, spent_cost=1.0)) is not None
     assert shrinks == (budget < FULL.byte_count)
     assert not (shrinks and grows)
+
+
+@pytest.mark.parametrize(
+    ("options", "path", "cause"),
+    [
+        ({}, "lookup", "may need all of its rows"),
+        ({"history_seconds": 300}, "mirror", "history of 300 s"),
+        ({"access": "mirror"}, "mirror", 'access = "mirror"'),
+    ],
+)
+def test_excess_size_has_a_cause(options, path, cause):
+    assert cause in create_model(max_mirror_bytes=1, **options).explain_excess_size(path)

@@ -133,6 +133,16 @@ def test_mirror_becomes_full_and_then_partial_while_running(environment, pipelin
     assert pipeline.list_builds("freight") == builds
 
 
+def test_budget_below_the_needed_rows_is_reported(environment, pipeline):
+    change_settings(environment, pipeline, max_mirror_bytes=1000, max_log_delay=60)
+    warning = "it exceeds max_mirror_bytes, because the view may need all of its rows"
+    pipeline.wait_for(
+        lambda: f"view 'freight', mirror of tms.shipments: {warning}" in pipeline.log_path.read_text()
+    )
+    for command in ("explain", "status"):
+        pipeline.wait_for(lambda command=command: warning in run_command(environment, command))
+
+
 def test_view_waits_and_says_why_when_the_history_runs_out(environment, pipeline):
     log, [proxy] = SampleLog(environment, pipeline), environment.proxies["tms"]
     with environment.create_load(), pymongo.MongoClient(environment.dataset.urls["tms"][0]) as client:

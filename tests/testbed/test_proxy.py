@@ -1,5 +1,6 @@
 import contextlib
 import random
+import select
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -182,12 +183,16 @@ def test_log_only_delay_holds_postgres_replication_but_not_queries(tmp_path):
         url = proxy.rewrite_url(server.url)
         with psycopg.connect(url, replication="true", autocommit=True) as replication:
             lsn = replication.pgconn.exec_(b"IDENTIFY_SYSTEM").get_value(0, 2)
+            proxy.set_delay(INDEFINITE_DELAY_SECONDS, log_only=True)
+            reply = replication.pgconn.exec_(b"START_REPLICATION " + lsn)
+            assert reply.status == psycopg.pq.ExecStatus.COPY_BOTH
             with (
-                expect_delayed(proxy, lambda: replication.pgconn.exec_(b"START_REPLICATION " + lsn)) as log,
-                psycopg.connect(url) as connection,
+                expect_delayed(proxy, lambda: select.select([replication], [], [], 60)[0]) as log,
+                psycopg.connect(url, autocommit=True) as connection,
             ):
+                connection.execute("CREATE TABLE logged ()")
                 assert connection.execute("SELECT 'START_REPLICATION '").fetchone() == ("START_REPLICATION ",)
-            assert log.result().status == psycopg.pq.ExecStatus.COPY_BOTH
+            assert log.result() == [replication]
             replication.close()
 
 

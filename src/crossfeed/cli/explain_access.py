@@ -31,7 +31,7 @@ def format_access_paths(
         )
         yield f"  estimated load {_format_size(load_size, price)}{alternative}"
         if report:
-            yield from _format_report(report, price, source.max_mirror_bytes)
+            yield from _format_report(report, price)
 
 
 def format_egress(config: Config, captures: Sequence[CaptureStatus]) -> Iterator[str]:
@@ -47,9 +47,9 @@ def format_egress(config: Config, captures: Sequence[CaptureStatus]) -> Iterator
             )
 
 
-def _format_report(report: AccessReport, price: float, budget: int | None) -> Iterator[str]:
-    excess = ", which exceeds max_mirror_bytes" if budget is not None and report.byte_count > budget else ""
-    yield f"  holds {report.row_count:,} rows in {decimal(report.byte_count)}{excess}"
+def _format_report(report: AccessReport, price: float) -> Iterator[str]:
+    yield f"  holds {report.row_count:,} rows in {decimal(report.byte_count)}"
+    yield from (f"  warning: {warning}" for warning in report.warnings)
     counts = ", ".join(f"{count} {kind}" for kind, count in sorted(report.batch_counts.items()))
     yield f"  batches in the last {report.window_seconds:.0f} s: {counts or 'none'}"
     lookups, scale = report.lookups, _SECONDS_PER_DAY / report.window_seconds

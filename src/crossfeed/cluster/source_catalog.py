@@ -100,6 +100,7 @@ class SourceCatalog:
             any(item.has_partial_updates for item in shards),
             min(item.history_seconds for item in shards),
             frozenset.intersection(*(item.indexed_columns for item in shards)),
+            any(item.has_session_history for item in shards),
         )
         return AccessEstimate(row_count, profile)
 

@@ -25,6 +25,7 @@ class AccessEstimate(msgspec.Struct, frozen=True):
         key_count: How many keys the `lookup` path would look up to load the view.
         matched_share: The share of the rows that match the semijoin.
         path: The path with which the view is loaded.
+        has_external_keys: Whether the semijoin's keys depend on a table of another source.
     """
 
     row_count: int = 0
@@ -33,6 +34,7 @@ class AccessEstimate(msgspec.Struct, frozen=True):
     matched_share: float = 1.0
     path: AccessPath = "mirror"
     reason: str = ""
+    has_external_keys: bool = False
 
     def count_rows(self, path: AccessPath) -> float:
         """Return how many rows `path` reads."""
@@ -72,6 +74,7 @@ class AccessReport(msgspec.Struct, frozen=True):
     Attributes:
         batch_counts: By what a batch needed: `local` rows only, a `lookup`, or a page of a `scan`.
         estimated_byte_count: What the cost model expects for `lookups.source_byte_count`.
+        warnings: Why the mirror stays above `max_mirror_bytes`, or why its source is held back.
     """
 
     table: str
@@ -83,3 +86,4 @@ class AccessReport(msgspec.Struct, frozen=True):
     batch_counts: dict[str, int]
     lookups: LookupTotals
     estimated_byte_count: int
+    warnings: tuple[str, ...] = ()

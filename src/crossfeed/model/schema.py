@@ -82,6 +82,7 @@ class TableProfile(msgspec.Struct, frozen=True):
         has_partial_updates: Whether the log can report a change with `Changes.unchanged` columns.
         history_seconds: How late the log may be while lookups stay exact. 0 if there are no lookups.
         indexed_columns: The columns that lead an index, or by which a lookup is cheap for another reason.
+        has_session_history: Whether capture holds the history, which then starts anew with each session.
     """
 
     row_size: float = 50.0
@@ -89,3 +90,4 @@ class TableProfile(msgspec.Struct, frozen=True):
     has_partial_updates: bool = False
     history_seconds: float = 0.0
     indexed_columns: frozenset[str] = frozenset()
+    has_session_history: bool = False

@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 Freshness = Literal["fresh", "lagging", "stale"]
+MAX_LAG_SECONDS = 60.0
 LAGGING_THRESHOLD = 10.0
 """The lag, in seconds, above which a source is `lagging`."""
 

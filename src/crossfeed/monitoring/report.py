@@ -6,11 +6,10 @@ from typing import Literal
 import msgspec
 
 from crossfeed.model.access import AccessReport
-from crossfeed.model.status import EgressTotal, Freshness
+from crossfeed.model.status import MAX_LAG_SECONDS, EgressTotal, Freshness
 
 STATUS_KEY = "status"
 """The metadata key under which the active coordinator publishes a `PipelineStatus` every second."""
-MAX_LAG_SECONDS = 60.0
 
 ViewState = Literal["backfilling", "fresh", "lagging", "stale"]
 

@@ -147,5 +147,5 @@ def _list_access_rows(view: BuildStatus) -> Iterator[tuple[str, ...]]:
             format_bytes(report.byte_count),
             ", ".join(f"{count:,} {kind}" for kind, count in sorted(report.batch_counts.items())),
             f"{1 - lookups.miss_count / lookups.probe_count:.1%}" if lookups.probe_count else "",
-            report.reason,
+            ". Warning: ".join([report.reason, *report.warnings]),
         )

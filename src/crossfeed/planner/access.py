@@ -26,7 +26,8 @@ def add_reductions(plan: Plan, estimate_table: Callable[[Mirror], AccessEstimate
         mirrors = {m.name: replace(m, predicate=finder.find_predicate(m)) for m in plan.mirrors}
         candidates = [(m.name, semijoin) for m in plan.mirrors for semijoin in finder.find_semijoins(m)]
     estimates = {name: estimate_table(mirror) for name, mirror in mirrors.items()}
-    inputs = {stage.name: stage.inputs for stage in plan.stages}
+    stage_inputs = {stage.name: stage.inputs for stage in plan.stages}
+    inputs = dict(stage_inputs)
 
     def estimate_semijoin(name: str, semijoin: Semijoin) -> AccessEstimate:
         """Assume that a stage has the rows of its driving table, and that keys are references."""
@@ -37,8 +38,14 @@ def add_reductions(plan: Plan, estimate_table: Callable[[Mirror], AccessEstimate
         key = {item for item in mirrors[name].table.primary_key if not item.startswith(HIDDEN_COLUMN_PREFIX)}
         is_unique = bool(key) and key <= set(semijoin.columns)
         total = estimates[name if is_unique else driver].row_count
+        sources = {
+            m.table.source for m in plan.mirrors if _depends_on(semijoin.relation, m.name, stage_inputs)
+        }
         return replace(
-            estimates[name], key_count=key_count, matched_share=min(key_count / total, 1) if total else 1
+            estimates[name],
+            key_count=key_count,
+            matched_share=min(key_count / total, 1) if total else 1,
+            has_external_keys=sources != {mirrors[name].table.source},
         )
 
     def rank_candidate(candidate: tuple[str, Semijoin]) -> tuple[bool, float]:

@@ -11,7 +11,7 @@ from crossfeed.columnar.arrays import is_variable_width
 from crossfeed.config.sources import BaseSourceConfig
 from crossfeed.model.access import AccessEstimate, AccessPath, LookupTotals
 from crossfeed.model.plan import Mirror
-from crossfeed.model.status import LAGGING_THRESHOLD
+from crossfeed.model.status import LAGGING_THRESHOLD, MAX_LAG_SECONDS
 
 _CPU_COST_PER_SECOND = 0.04 / 3600
 _SECONDS_PER_QUERY = 500e-6
@@ -123,6 +123,13 @@ class CostModel:
         reason = self._find_reason_to_scan(observed, wider)
         return Choice(wider, reason) if reason else None
 
+    def explain_excess_size(self, path: AccessPath) -> str:
+        """Return why a mirror on `path` cannot shrink to `max_mirror_bytes`."""
+        narrowest = self._list_paths()[-1]
+        if path == narrowest:
+            return "the view may need all of its rows"
+        return self._find_obstacle(narrowest) or f'access = "{self.config.access}"'
+
     def estimate_load(self, path: AccessPath) -> LookupTotals:
         """Return what it takes to fill the mirror."""
         key_count = round(self.estimate.key_count) * self.mirror.shard_count if path == "lookup" else 0
@@ -174,10 +181,21 @@ class CostModel:
             return "the store cannot look up rows as of a position"
         if path == "lookup" and semijoin and profile.indexed_columns.isdisjoint(semijoin.columns):
             return f"the source has no index on {', '.join(semijoin.columns)}"
-        if self.config.access == "auto" and profile.history_seconds < self.config.max_log_delay:
+        return self._find_history_obstacle(path) if self.config.access == "auto" else None
+
+    def _find_history_obstacle(self, path: AccessPath) -> str | None:
+        """Return how the lookups of `path` could hold back other sources while the log is late."""
+        profile, max_delay = self.estimate.profile, self.config.max_log_delay
+        if profile.history_seconds < max_delay:
             return (
                 f"the source's history of {profile.history_seconds:.0f} s is shorter than the "
-                f"max_log_delay of {self.config.max_log_delay:.0f} s"
+                f"max_log_delay of {max_delay:.0f} s"
+            )
+        has_external_keys = path == "lookup" and self.estimate.has_external_keys
+        if has_external_keys and profile.has_session_history and max_delay > MAX_LAG_SECONDS:
+            return (
+                "after capture reconnects, lookups would hold back other sources by the log's delay, and "
+                f"max_log_delay is above {MAX_LAG_SECONDS:.0f} s"
             )
         return None
 

@@ -171,7 +171,7 @@ class SourceSession(ABC):
     def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
         """Keep what lookups at or after `oldest_offset` need. None means that there will be no lookups.
 
-        Called by the log's thread after each checkpoint. Returns the offset from which lookups are exact
+        Called by the log's thread after each `read_log`. Returns the offset from which lookups are exact
         now, which may be later than the checkpoint, or None if there is none yet.
         """
         return None

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import enum
 import json
+import math
 import socket
 import struct
 import sys
@@ -23,6 +24,8 @@ from crossfeed.testbed.log_traffic import LogTrafficDetector
 
 _MAX_QUEUED_BYTES = 64 << 20
 _QUEUE_ENTRY_OVERHEAD_BYTES = 128
+# PostgreSQL's reply to START_REPLICATION. A server whose log is late still sends it at once.
+_COPY_BOTH_RESPONSE = b"W\0\0\0\x07\0\0\0"
 
 
 class _StreamEnd(enum.Enum):
@@ -94,8 +97,11 @@ class _Endpoint(asyncio.Protocol):
         self.resume_writing()
 
     def data_received(self, data: bytes) -> None:
+        self._enqueue_data(data, time.monotonic())
+
+    def _enqueue_data(self, data: bytes, arrival_time: float) -> None:
         self._queued_bytes += len(data) + _QUEUE_ENTRY_OVERHEAD_BYTES
-        self._queue.append((time.monotonic(), data))
+        self._queue.append((arrival_time, data))
         if self._timer is None or self._queued_bytes >= _MAX_QUEUED_BYTES:
             self.forward_queue()
 
@@ -188,6 +194,9 @@ class _ServerEndpoint(_Endpoint):
     def data_received(self, data: bytes) -> None:
         self.gate.record_reply()
         self.detector.observe_response(data)
+        if self.relay.log_only and data.startswith(_COPY_BOTH_RESPONSE):
+            self._enqueue_data(_COPY_BOTH_RESPONSE, -math.inf)
+            data = data.removeprefix(_COPY_BOTH_RESPONSE)
         super().data_received(data)
         if self.detector.log_age_seconds:
             self.forward_queue()

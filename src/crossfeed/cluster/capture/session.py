@@ -128,6 +128,9 @@ class CaptureSession:
         self.changed_at |= dict.fromkeys(batch.changes, time.monotonic())
         self._totals.change_count += sum(map(len, batch.changes.values()))
         record, reported = self._record.value, (self._complete_at, self.history_start)
+        self.history_start = self.source_session.retain_history(
+            views.find_oldest_lookup_offset(self._shard_id)
+        )
         segment_name = None
         ends_transaction = batch.checkpoint is not None and self._next_sequence > record.log.next_sequence
         if batch.changes or ends_transaction:
@@ -170,9 +173,6 @@ class CaptureSession:
         offset = record.checkpoint.position.log_offset
         while self._head_probes and self._head_probes[0][1] <= offset:
             self._complete_at = self._head_probes.popleft()[0]
-        self.history_start = self.source_session.retain_history(
-            views.find_oldest_lookup_offset(self._shard_id)
-        )
         if not self._has_checkpoint:
             record = add_backfills(record, self._shard_id, self.requests)
         return self._advance_backfills(release_consumed(record, views, self._shard_id), offset, views)

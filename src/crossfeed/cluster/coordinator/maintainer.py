@@ -231,6 +231,7 @@ class ViewMaintainer:
             self._latest = record
         may_stage = self._builds.get_config().cluster.fan_out_slice_rows > 0 and not self._is_netting
         record, held_sources = self._fan_outs.plan_version(record, may_stage)
+        held_sources |= self._access.list_held_sources()
         create_schedule = functools.partial(
             scheduler.create_schedule, record, step_size, self._is_netting, held_sources
         )
@@ -244,7 +245,9 @@ class ViewMaintainer:
                 runner.has_failed_step = False  # All have replied, and roll back at their next request.
             raise
         except TransientError:
-            if not self._access.has_history(schedule.record):
+            if not (
+                self._access.has_history(schedule.record) or self._access.try_hold_sources(schedule.record)
+            ):
                 await asyncio.sleep(max(_MISSING_HISTORY_RETRY_DELAY, time.monotonic() - started_at))
             raise
         except DataError as error:

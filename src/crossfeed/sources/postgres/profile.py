@@ -58,6 +58,7 @@ def profile_table(connection: Connection, table: TableSchema) -> TableProfile:
             for name in indexed_names & types.keys()
             if is_key_type(types[name]) and (connection.stores_utf8 or types[name].sql_type != "VARCHAR")
         ),
+        has_session_history=True,
     )
 
 
