@@ -1,21 +1,29 @@
 """A random view over partial mirrors. This plays the coordinator and the sources."""
 
+import functools
 import zlib
+from contextlib import suppress
+from itertools import zip_longest
 from random import Random
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from crossfeed.engine.dimensions import find_dimension_groups
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.partial_mirror import PartialAccess
 from crossfeed.engine.relation import UNCHANGED, Slice
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
+from crossfeed.model.errors import TransientError
+from crossfeed.model.fan_outs import FanOut
 from crossfeed.model.schema import TableProfile
 from crossfeed.planner.access import add_reductions
+from crossfeed.planner.explain import format_plan
 from crossfeed.sources.log_filter import filter_changes
 from tests.engine.random_view import RandomView
+from tests.engine.restartable_cluster import RestartableCluster
 
 PAGE_COUNT = 2
 
@@ -31,21 +39,32 @@ def list_keys(rows, table):
 
 
 class PartialView:
+    """Each table has a source of its own, with the table's name."""
+
     def __init__(self, seed, sql=None):
         self.random = random = Random(seed)
-        self.view = RandomView(random, condition_probability=0.35, sql=sql)
+        self.view = RandomView(random, 0.35, sql, extra_value_count=random.choice([0, 6, 6, 20]))
         plan, _ = add_reductions(
             self.view.plan, lambda _: AccessEstimate(100, TableProfile(selectivity=random.random()))
         )
-        if seed % 2:  # The sources filter their logs.
-            mirrors = (replace(m, table=replace(m.table, predicate=m.predicate)) for m in plan.mirrors)
-            plan = replace(plan, mirrors=tuple(mirrors))
-        self.mirrors = {mirror.name: mirror for mirror in plan.mirrors}
+        filters_logs = seed % 2
+        self.mirrors = {
+            m.name: replace(
+                m, table=replace(m.table, source=m.table.name, predicate=m.predicate * filters_logs)
+            )
+            for m in plan.mirrors
+        }
+        plan = replace(plan, mirrors=tuple(self.mirrors.values()))
+        self.groups = find_dimension_groups(plan)
+        stageable = {name for group in self.groups if random.random() < 0.6 for name in group.mirrors}
         self.paths = {
-            m.name: list_paths(m)[-1] if random.random() < 0.85 else "prefilter" for m in plan.mirrors
+            name: list_paths(m)[-1] if random.random() < 0.9 and name not in stageable else "prefilter"
+            for name, m in self.mirrors.items()
         }
         self.next_paths = {}
-        self.cluster = self.view.create_cluster(plan)
+        self.fan_out, self.held_sources, self.skipped_sources = None, (), ()
+        print(format_plan(plan))
+        self.cluster = RestartableCluster(plan, random.choice([1, 2, 3, 4]))
         self._evaluator = ExpressionEvaluator()
 
     def read_rows(self, name, shard, keys=None):
@@ -73,7 +92,7 @@ class PartialView:
     def change_tables(self):
         """Return the logs. One that is filtered omits inserts, and may turn other writes into deletes."""
         earlier_rows = {channel: self.read_rows(*channel) for channel in self.list_channels()}
-        logs = self.view.change_tables()
+        logs = self.view.change_tables(skipped_names=self.skipped_sources, held_names=self.view.tables.keys())
         for channel, changes in logs.items():
             table, is_insert = self.mirrors[channel[0]].table, []
             known_keys = set(list_keys(earlier_rows[channel], table))
@@ -88,8 +107,46 @@ class PartialView:
                 logs[channel] = filter_changes(table, changes, is_insert)
         return logs
 
-    def run_step(self, changes, get_options=lambda name: {}, page_index=None):
+    def begin_version(self, is_repair=False):
+        """Start, continue or cancel a staged fan-out, as `FanOutController` does."""
+        eligible = [
+            group
+            for group in self.groups
+            if not is_repair
+            and not any(self.paths[n] == "lookup" or n in self.next_paths for n in group.mirrors)
+        ]
+        self.skipped_sources = ()
+        if self.fan_out and any(group.relations == self.fan_out.relations for group in eligible):
+            self.skipped_sources = self.held_sources
+        elif self.fan_out:
+            self.fan_out = self.fan_out.cancel()
+        elif eligible and self.random.random() < 0.6:
+            group = self.random.choice(eligible)
+            self.fan_out, self.held_sources = FanOut(self.cluster.next_row_id, group.relations), group.sources
+
+    def run_steps(self, inputs, option_getters=(), page_index=None):
+        """Run one version. A first attempt may fail in a lookup, or after any of its steps."""
+        fan_out = self.fan_out
+        resets = [{}] if fan_out and fan_out.is_cancelled and fan_out.watermark else []
+        steps = list(zip_longest([*resets, *inputs], option_getters))
+
+        def run_attempt(step_count, failure_probability):
+            for index, (changes, get_options) in enumerate(steps[:step_count]):
+                results = self.run_step(changes or {}, get_options, page_index, failure_probability)
+                if self.fan_out and (not self.fan_out.is_starting or index == len(steps) - 1):
+                    self.fan_out = self.fan_out.advance_watermark(item.watermark_limit for item in results)
+
+        if self.random.random() < 0.25:
+            with suppress(TransientError):
+                run_attempt(self.random.randint(1, len(steps)), failure_probability=0.2)
+            self.cluster.roll_back()
+            self.fan_out = fan_out
+        run_attempt(len(steps), failure_probability=0)
+
+    def run_step(self, changes, get_options=None, page_index=None, failure_probability=0):
         def look_up(lookups):
+            if self.random.random() < failure_probability:
+                raise TransientError("the lookup has failed")
             name, mirror = lookups.mirror_name, self.mirrors[lookups.mirror_name]
             results = [(shard, self.read_passing_rows(name, shard, keys)) for shard, keys in lookups.keys]
             for shard in range(mirror.shard_count if name in self.next_paths else 0):
@@ -99,15 +156,48 @@ class PartialView:
             return results
 
         accesses = {
-            name: PartialAccess(path == "lookup", self.next_paths.get(name) != "mirror", **get_options(name))
+            name: PartialAccess(
+                path == "lookup",
+                self.next_paths.get(name) != "mirror",
+                is_cached=self.random.random() < 0.9,
+                **(get_options(name) if get_options else {}),
+            )
             for name, path in self.paths.items()
             if path != "mirror"
         }
-        self.cluster.run_step(changes, True, accesses, look_up)
+        return self.cluster.run_step(
+            changes, True, accesses, look_up, fan_out=self.fan_out, slice_row_count=3
+        )
+
+    def read_covered_rows(self, name, shard):
+        """Return the source's rows for the keys that any range would not look up."""
+        keys = set()
+        for dataflow in self.cluster.dataflows:
+            coverage = dataflow._partial_mirrors[name]._coverage
+            cached = coverage._cache.read_rows(
+                coverage.key_schema.names, np.flatnonzero(coverage._cache.states)
+            )
+            keys |= {
+                tuple(key.values())
+                for t in (cached, coverage.list_keys(Slice(0, 1)))
+                for key in t.to_pylist()
+            }
+        rows = self.read_passing_rows(name, shard)
+        row_keys = rows.select(self.mirrors[name].semijoin.columns).to_pylist()
+        return rows.filter(np.array([tuple(key.values()) in keys for key in row_keys], np.bool_))
 
     def commit_exact_version(self):
         self.cluster.commit()
+        self.cluster.hidden_tag = self.fan_out.tag if self.fan_out else 0
+        self.view.change_tables(
+            skipped_names=self.view.tables, held_names=self.held_sources if self.fan_out else ()
+        )
+        if self.random.random() < 0.1:
+            self.cluster.restart_workers(self.random.randint(1, 4))
+        elif self.random.random() < 0.1:
+            self.cluster.restart_worker(self.random.randrange(len(self.cluster.dataflows)))
         self.view.assert_exact(self.cluster)
+        self.cluster.assert_one_value_per_reference()
         for name, shard in self.list_channels():
             stored = set()
             for dataflow in self.cluster.dataflows:
@@ -118,9 +208,13 @@ class PartialView:
                     for row in rows.to_pylist()
                     if row.get("shard", 0) == shard
                 }
-            rows = self.read_rows(name, shard)
-            needed = {"mirror": rows, "prefilter": self.read_passing_rows(name, shard), "lookup": rows[:0]}
-            assert name in self.next_paths or set(map(repr, needed[self.paths[name]].to_pylist())) <= stored
+            read_needed_rows = {
+                "mirror": self.read_rows,
+                "prefilter": self.read_passing_rows,
+                "lookup": self.read_covered_rows,
+            }[self.paths[name]]
+            needed, rows = read_needed_rows(name, shard), self.read_rows(name, shard)
+            assert self.next_paths.get(name) == "mirror" or set(map(repr, needed.to_pylist())) <= stored
             assert stored <= set(map(repr, rows.to_pylist()))
 
     def choose_eviction(self, name):
@@ -139,22 +233,16 @@ class PartialView:
             steps += [self.change_tables()] if self.random.random() < 0.25 else []
 
     def run_one_step_version(self):
-        changes = self.change_tables()
-        if self.random.random() < 0.2:
-            self.run_step(changes, self.choose_eviction)
-            self.cluster.roll_back()
-        self.run_step(changes, self.choose_eviction)
+        self.begin_version()
+        self.run_steps([self.change_tables()], [self.choose_eviction])
 
     def run_large_transaction(self):
-        steps = [self.change_tables() for _ in range(3)]
-        for is_rolled_back in [True] * self.random.randrange(2) + [False]:
-            for changes in steps:
-                self.run_step(changes)
-            if is_rolled_back:
-                self.cluster.roll_back()
+        self.begin_version()
+        self.run_steps([self.change_tables() for _ in range(3)])
 
     def repair_gap(self):
         """Shard 0 of each partial mirror loses its log. One step has the differences and the new log."""
+        self.begin_version(is_repair=True)
         earlier_rows = {channel: self.read_rows(*channel) for channel in self.list_channels("prefilter")}
         parts = {
             (n, s): [part] for (n, s), part in self.change_tables().items() if s or self.paths[n] == "mirror"
@@ -165,12 +253,20 @@ class PartialView:
                 parts[name, shard] = [Changes.from_rows(rows, Operation.DELETE), upserts]
         for channel, part in self.change_tables().items():
             parts.setdefault(channel, []).append(part)
-        first_slice, *later_slices = self.random.choice([[Slice(0, 1)], [None, Slice(0, 2), Slice(1, 2)]])
-        options = {"cleared_shards": (0,), "refetched": first_slice, "refetched_shards": (0,)}
+        slices = self.random.choice([[Slice(0, 1)], [None, Slice(0, 2), Slice(1, 2)]])
+
+        def get_options(step_index, name):
+            options = {
+                "cleared_shards": () if step_index else (0,),
+                "refetched": slices[step_index],
+                "refetched_shards": (0,),
+            }
+            return options if self.paths[name] == "lookup" else {}
+
+        if len(slices) > 1 and self.fan_out and self.fan_out.watermark:
+            slices.insert(0, None)
         changes = {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}
-        self.run_step(changes, lambda name: options if self.paths[name] == "lookup" else {})
-        for part in later_slices:
-            self.run_step({}, lambda name, part=part: {"refetched": part, "refetched_shards": (0,)})
+        self.run_steps([changes], [functools.partial(get_options, index) for index in range(len(slices))])
 
     def widen_mirrors(self):
         for name, path in self.paths.items():
@@ -178,10 +274,15 @@ class PartialView:
             if wider_paths := paths[: paths.index(path)]:
                 self.next_paths[name] = self.random.choice(wider_paths)
         for page_index in range(PAGE_COUNT):
-            self.run_step(self.change_tables(), page_index=page_index)
+            self.begin_version()
+            self.run_steps([self.change_tables()], page_index=page_index)
             self.commit_exact_version()
+            if self.random.random() < 0.15:  # The move is abandoned.
+                self.next_paths = {}
         self.paths, self.next_paths = self.paths | self.next_paths, {}
 
     def narrow_mirrors(self):
-        self.paths = {name: list_paths(mirror)[-1] for name, mirror in self.mirrors.items()}
+        for name, path in self.paths.items():
+            paths = list_paths(self.mirrors[name])
+            self.paths[name] = self.random.choice([*paths[paths.index(path) :], paths[-1]])
         self.run_one_step_version()

@@ -39,10 +39,23 @@ ROW_COUNT_ESTIMATES = [0, 1_000, 1_000_000, 10_000_000, 100_000_000, 100_000_000
 
 
 class RandomTable:
-    """A source table. `shards[i]` maps each primary key tuple to its row."""
+    """A source table. `shards[i]` maps each primary key tuple to its row.
 
-    def __init__(self, name, random):
+    The columns that views join on have `extra_value_count` more values, some of which overflow another one.
+    """
+
+    def __init__(self, name, random, extra_value_count=0):
         self._random = random
+        numbers = list(range(3, 3 + extra_value_count))
+        extras = {
+            "id": [2**32 + 1, *numbers],
+            "k": [2**16 + 1, *numbers],
+            "n": numbers,
+            "name": [*map(str, numbers)],
+        }
+        self._values = {
+            n: values + extras.get(n, [])[:extra_value_count] for n, (_, values) in COLUMNS.items()
+        }
         primary_key = random.choice(PRIMARY_KEYS)
         columns = tuple(Column(n, t) for n, (t, _) in COLUMNS.items() if n != HIDDEN_KEY or n in primary_key)
         self.schema = TableSchema("db", name, columns, primary_key)
@@ -96,7 +109,7 @@ class RandomTable:
 
     def _create_row(self):
         return {
-            column.name: self._random.choice(COLUMNS[column.name][1])
+            column.name: self._random.choice(self._values[column.name])
             if column.name in self.schema.primary_key or self._random.random() > 0.12
             else None
             for column in self.schema.columns

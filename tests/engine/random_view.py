@@ -29,9 +29,9 @@ class RandomHotKeyCluster(LocalCluster):
 
 
 class RandomView:
-    def __init__(self, random, condition_probability=0.2, sql=None):
+    def __init__(self, random, condition_probability=0.2, sql=None, extra_value_count=0):
         self._random = random
-        self.tables = {name: RandomTable(name, random) for name in ("t0", "t1", "t2")}
+        self.tables = {name: RandomTable(name, random, extra_value_count) for name in ("t0", "t1", "t2")}
         generator = ViewGenerator(list(self.tables), random, condition_probability)
         self._name, _ = generator.generate_view(random.choice([1, 2, 2, 3, 3, 3, 4, 4, 5]))
         generator.view_sql = {self._name: sql} if sql else generator.view_sql

@@ -22,10 +22,13 @@ from tests.planner.catalog import build_table, plan_sql
 SPARSE_SQL = """SELECT a.id, b.id AS b_id, b.name, c.k FROM db.t0 a
     LEFT JOIN db.t1 b ON b.n = a.n AND b.raw = a.raw AND b.d > 0
     LEFT JOIN db.t2 c ON c.raw = b.raw AND c.n = b.k WHERE a.d = 1"""
+# `c` can have an overlay or a staged fan-out while `b` is looked up.
+STAR_SQL = """SELECT a.id, b.name, c.name AS label, c.n + b.n AS total FROM db.t0 a
+    LEFT JOIN db.t1 b ON b.k = a.id LEFT JOIN db.t2 c ON c.id = b.n AND c.d > 0 WHERE a.d > 0"""
 
 
-@pytest.mark.parametrize("sql", [None, SPARSE_SQL], ids=["random", "sparse"])
-@pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "30"))))
+@pytest.mark.parametrize("sql", [None, SPARSE_SQL, STAR_SQL], ids=["random", "sparse", "star"])
+@pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "20"))))
 def test_view_equals_query_from_scratch(seed, sql, monkeypatch):
     monkeypatch.setattr("crossfeed.engine.relation._SLICE_BLOCK_SIZE", 2)
     partial = PartialView(seed, sql)
@@ -36,7 +39,7 @@ def test_view_equals_query_from_scratch(seed, sql, monkeypatch):
         partial.widen_mirrors,
         partial.narrow_mirrors,
     ]
-    for run_version in [partial.load, *partial.random.choices(kinds, [5, 1, 2, 1, 1], k=8)]:
+    for run_version in [partial.load, *partial.random.choices(kinds, [8, 2, 1, 1, 2], k=12)]:
         run_version()
         partial.commit_exact_version()
 
