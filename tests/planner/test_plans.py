@@ -60,6 +60,16 @@ def test_dimension_too_large_to_replicate_is_joined_in_its_own_partitions():
     assert plan.stages[-1].inputs == ("erp_orders_by_customer_id", "crm_tiers")
 
 
+@pytest.mark.parametrize("join", ["LEFT JOIN", "JOIN"])
+@pytest.mark.parametrize("condition", ["", "WHERE t.tier = 'gold'"])
+def test_dimension_is_joined_in_the_last_stage_unless_it_filters(join, condition):
+    plan = plan_sql(
+        f"""SELECT t.tier, p.status FROM erp.orders o {join} crm.tiers t USING (customer_id)
+        LEFT JOIN erp.orders p ON p.order_id = o.parent_id {condition}"""
+    )
+    assert ("crm_tiers_replicated" in plan.stages[-1].inputs) == (not condition)
+
+
 def test_view_plans_like_its_inlined_sql():
     sql = "SELECT f.*, r.rate FROM Shipped f LEFT JOIN warehouse.rates r USING (carrier_id)"
     shipped = "SELECT order_id, carrier_id FROM erp.orders JOIN tms.shipments USING (order_id)"

@@ -69,8 +69,18 @@ class _JoinOrderer:
         return self._pipelines[0]
 
     def _rank_candidate(self, candidate: _Candidate) -> tuple[int, int, int]:
-        cost = rank_join(candidate.left, candidate.right, candidate.pairs)
+        cost = rank_join(candidate.left, candidate.right, candidate.pairs, self._is_selective(candidate))
         return -candidate.left.estimated_row_count, self._pipelines.index(candidate.left), cost
+
+    def _is_selective(self, join: _Candidate) -> bool:
+        """Return whether a condition on the right side's columns removes left rows during or after `join`."""
+        variables = join.left.input_indexes.keys() | join.right.input_indexes.keys()
+        return (join.kind == "inner" and bool(join.right.filters)) or any(
+            isinstance(step, Predicate)
+            and step not in join.steps
+            and variables.issuperset(step.condition.variables)
+            for step in self._steps
+        )
 
     def _apply_early_filter(self) -> bool:
         """Apply one filter that is infallible, or that is the next step of a single table's subquery."""

@@ -95,13 +95,19 @@ class KeyPair:
     condition: Scalar
 
 
-def rank_join(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair]) -> int:
-    """Return 0 for a co-partitioned join, 1 for a replicated one, and 2 if `left` needs a new stage."""
+def rank_join(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair], is_selective: bool) -> int:
+    """Return 0 for a co-partitioned join, 2 if `left` needs a new stage, and 1 or 3 for a replicated one.
+
+    Only the last stage has overlays and staged fan-outs. So a replicated join comes before a new stage only
+    if it `is_selective`, and so makes that stage smaller.
+    """
     if _choose_probe_pairs(left, right, pairs) is None:
         return 2
     if _match_partitioning(left, [pair.left for pair in pairs]) is not None:
         return 0
-    return 1 if _should_replicate(left, right, pairs) else 2
+    if _should_replicate(left, right, pairs):
+        return 1 if is_selective else 3
+    return 2
 
 
 def join_pipelines(
