@@ -35,6 +35,7 @@ _TIER = "pick(v, 1, ['basic', 'silver', 'gold', 'platinum']) AS tier"
 _ORDERS = """n AS order_id, if(uniform(n, 1, 10) < 3, 0, zipf(n, 2, {rows} / 10)) AS customer_id,
     (uniform(v, 3, 1e6) / 100)::DECIMAL(12,2) AS amount"""
 _TIERS = Table(0.1, 0, f"n AS customer_id, {_TIER}")
+_LARGE_TIERS = Table(0.5, 0, _TIERS.columns)  # Too large to replicate if there are over 4 million orders.
 _WIDE_COLUMNS = ", ".join(
     f"""uniform(n, {i}, 1e6) AS count{i}, uniform(n, 10 + {i}, 1e6) / 7 AS ratio{i},
     DATE '2025-01-01' + uniform(n, 20 + {i}, 900)::INT AS day{i}, 'label ' || zipf(n, {i}, 500) AS label{i}"""
@@ -101,6 +102,18 @@ DEFINITIONS: dict[str, tuple[str, dict[str, Table]]] = {
             ),
             "accounts": Table(0.5, 0.1, "n AS account_id, uniform(v, 5, 1e8) AS balance"),
         },
+    ),
+    "hot-key": (
+        "SELECT o.*, t.tier FROM db.orders o LEFT JOIN db.tiers t USING (customer_id)",
+        {"orders": Table(1, 1, _ORDERS), "tiers": _LARGE_TIERS},
+    ),
+    "hot-key-right": (
+        "SELECT o.*, t.tier FROM db.tiers t LEFT JOIN db.orders o USING (customer_id)",
+        {"orders": Table(1, 1, _ORDERS), "tiers": _TIERS},
+    ),
+    "null-key": (
+        "SELECT o.*, t.tier FROM db.orders o LEFT JOIN db.tiers t USING (customer_id)",
+        {"orders": Table(1, 1, _ORDERS.replace("< 3, 0,", "< 3, NULL,")), "tiers": _LARGE_TIERS},
     ),
     "wide": (
         "SELECT o.*, t.tier FROM db.orders o LEFT JOIN db.tiers t USING (customer_id)",

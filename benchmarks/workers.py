@@ -34,6 +34,7 @@ from crossfeed.model.addresses import Address
 from crossfeed.model.changes import Changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.deltas import get_data_name
+from crossfeed.model.hot_keys import HotKeys, advance_hot_keys
 from crossfeed.model.partitions import PartitionRange, split_partitions
 from crossfeed.model.plan import Plan
 from crossfeed.planner.planner import plan_view
@@ -78,6 +79,7 @@ class Cluster:
         self._processes: dict[str, list[psutil.Process]] = {"worker": [], "compactor": []}
         self._attempts = (messages.Attempt(1, number) for number in itertools.count(1))
         self._next_row_id = 1
+        self._hot_keys: dict[str, HotKeys] = {}
 
     async def start(self, stack: ExitStack, cgroup: Path | None) -> None:
         async def handle_hello(connection: Connection, message: messages.Message, payload: bytes) -> None:
@@ -119,7 +121,8 @@ class Cluster:
         """Run one step, in which one worker reads each of `groups`."""
         attempt, base, peers = next(self._attempts), self.manifest.head, dict(enumerate(self._workers))
         target = ManifestRef(base.sequence + 1, attempt.get_object_name(1, "manifest"))
-        step, replies = Step(self._next_row_id, False, True), []
+        hot_key_rows, replies = self._config.cluster.hot_key_rows, []
+        step = Step(self._next_row_id, False, True, hot_keys=self._hot_keys, hot_key_row_count=hot_key_rows)
         for worker, replica_id in zip(self._workers.values(), self._replica_ids, strict=True):
             own_groups = groups[(replica_id.range_index + attempt.number) % len(peers) :: len(peers)]
             reads = [((name, 0), extent) for group in own_groups for name, extent in group]
@@ -127,6 +130,7 @@ class Cluster:
             replies.append(worker.request(request, messages.StepDone))
         results = await asyncio.gather(*replies)
         self._next_row_id = max(result.next_row_id for result in results)
+        self._hot_keys = advance_hot_keys(self._hot_keys, None, [item.hot_key_reports for item in results])
         layer = tuple(piece for result in results for piece in result.pieces)
         self.manifest = self.manifest.append_layers(self.store, target.name, [layer])
 
@@ -144,7 +148,7 @@ class Cluster:
     @contextmanager
     def measure(self, phase: str, role: str, row_count: int) -> Iterator[dict[str, Any]]:
         def read_cpu_seconds() -> np.ndarray:
-            return np.sum([process.cpu_times()[:2] for process in self._processes[role]], axis=0)
+            return np.array([process.cpu_times()[:2] for process in self._processes[role]])
 
         result = self.results[phase] = {}
         print(phase, *(process.pid for process in self._processes[role]), file=sys.stderr, flush=True)
@@ -155,11 +159,14 @@ class Cluster:
         result |= {
             "seconds": round(seconds, 2),
             "cpu_seconds": round(cpu_seconds.sum(), 2),
-            "system_seconds": round(cpu_seconds[1], 2),
+            "system_seconds": round(cpu_seconds[:, 1].sum(), 2),
+            "max_process_cpu_seconds": round(cpu_seconds.sum(axis=1).max(), 2),
             "per_second": round(row_count / seconds),
             "per_cpu_second": round(row_count / cpu_seconds.sum()) if cpu_seconds.any() else None,
             "anonymous_mb": sum(item.rss - item.shared for item in memory) // 10**6,
             "cache_file_mb": sum(map(measure_cache_files, self._processes[role])) // 10**6,
+            "max_process_cache_file_mb": max(map(measure_cache_files, self._processes[role])) // 10**6,
+            "hot_key_count": sum(len(keys.before) for keys in self._hot_keys.values()),
             "stored_mb": sum(piece.extent.size for layer in self.manifest.layers for piece in layer) // 10**6,
         }
 
