@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.fan_outs import FanOutController, StepRejectedError
+from crossfeed.cluster.coordinator.garbage import GarbageTracker
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import GatewayReport, StepDone
 from crossfeed.model.fan_outs import MAX_WATERMARK, FanOut
@@ -36,6 +37,22 @@ def test_second_dimension_waits_for_the_first():
         record, _ = run_version(controller, record, watermark_limit=MAX_WATERMARK)
     record, held_sources = run_version(controller, record, watermark_limit=5)
     assert (record.fan_out.relations, held_sources) == ((SECOND,), set())
+
+
+def test_version_before_the_fan_out_is_kept_until_its_end():
+    controller = FanOutController(PLAN, Membership(1, 0, 0))
+    with pytest.raises(StepRejectedError):
+        run_version(controller, RECORD, rejected_relation=FIRST)
+    record, _ = run_version(controller, RECORD, watermark_limit=MAX_WATERMARK)
+    assert record.unstaged == RECORD
+    assert run_version(controller, record)[0].unstaged is None
+
+
+def test_objects_of_the_kept_version_outlast_the_expiry_of_pins():
+    garbage = GarbageTracker(1)
+    garbage.add_dead_objects(["older"], 5, 0)
+    garbage.add_dead_objects(["kept"], 6, 0)
+    assert garbage.pop_garbage([], 10**9, kept_sequence=5) == ["older"]
 
 
 def test_slice_waits_for_gateways_until_the_deadline():

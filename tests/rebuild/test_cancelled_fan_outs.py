@@ -3,7 +3,13 @@
 import psycopg
 import pytest
 
+from crossfeed.cluster.verification.verifier import verify_view
+from crossfeed.config.export import ExportConfig
+from crossfeed.config.loader import load_config
+from crossfeed.export.exporter import TableExporter
+from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.servers import PostgresServer
+from tests.export.readers import read_with_deltalake
 from tests.rebuild.support import ObservedPipeline, drop_slot
 
 SALE_COUNT = 2000
@@ -78,6 +84,23 @@ def test_expression_that_fails_in_a_slice_stops_the_view_until_the_rate_is_corre
     assert has_rate(pipeline, old_rate)
     execute_sql(prices_url, "UPDATE rates SET rate = '2'")
     pipeline.wait_for(lambda: has_rate(pipeline, 2))
+
+
+def test_view_that_has_stopped_in_a_fan_out_can_be_exported_and_verified(pipeline, prices_url, tmp_path):
+    [(old_sum,)] = pipeline.query("SELECT sum(cost) FROM costs")
+    start_fan_out(pipeline, prices_url, 100)
+    pipeline.wait_for_status("costs", "stale", "1100")
+    assert all(record.fan_out for record in pipeline.read_views().records.values())
+    config = load_config(pipeline.config_path)
+    storage, export_config = open_storage(config), ExportConfig(url=str(tmp_path / "lake"))
+
+    results = list(verify_view(config, storage, "costs", 60))
+    assert results and not any(result.differences for result in results)
+    assert TableExporter(storage, "costs", export_config, 1).export_latest_version()
+    assert sum(read_with_deltalake(export_config)["cost"].to_pylist()) == old_sum
+
+    execute_sql(prices_url, "UPDATE rates SET rate = '5'")
+    pipeline.wait_for(lambda: has_rate(pipeline, 5))
 
 
 def test_gap_in_the_held_log_is_repaired(pipeline, prices_url):

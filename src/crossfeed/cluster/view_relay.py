@@ -110,6 +110,7 @@ def _select_shard(record: ViewRecord, shard_id: ShardId) -> ViewRecord:
         path_reasons={},
         cursors=select_cursors(record.cursors),
         held_cursors=(),
+        unstaged=record.unstaged and _select_shard(record.unstaged, shard_id),
         hot_keys={},
         seeds={
             name: replace(seed, segment_counts=(), cursors=select_cursors(seed.cursors))

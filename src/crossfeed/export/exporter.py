@@ -24,7 +24,7 @@ from crossfeed.storage.manifest import read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewRecord, read_unstaged_record, read_view_snapshot
+from crossfeed.storage.records import ViewRecord, read_view_snapshot
 
 # Each commit may compact this many files, plus this multiple of what it deleted. Keeping up takes 1.5.
 _COMPACTION_BUDGET = 3.0
@@ -61,8 +61,12 @@ class TableExporter:
     def export_latest_version(self) -> bool:
         """Commit the view's newest version and maintain the table. Return false if the view has none yet."""
         log, started_at = self._open_log(), self._clock()
-        if (view := read_unstaged_record(self._read_view)) is None:
+        if (view := self._read_view()) is None:
             return False
+        if view.unstaged:
+            # Every later version was committed after the times in this one's cursors.
+            view = view.unstaged
+            started_at = min(started_at, max(cursor.complete_at for cursor in view.cursors))
         _check_not_behind(log, view)
         writer = FileWriter(log.store, ExportSchema(view.columns), self._limits, log.create_file_id)
         old_dead_fill = _sum_dead_fill(log)

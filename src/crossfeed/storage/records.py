@@ -11,8 +11,7 @@
 | `leases/ROLE` | `LeaseRecord` | The role's active process |
 """
 
-import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -21,7 +20,6 @@ import msgspec
 from crossfeed.model.access import AccessEstimate, AccessPath
 from crossfeed.model.addresses import Address
 from crossfeed.model.deltas import OverlayColumns
-from crossfeed.model.errors import TransientError
 from crossfeed.model.fan_outs import FanOut
 from crossfeed.model.hot_keys import HotKeys
 from crossfeed.model.plan import Mirror, Plan
@@ -39,9 +37,6 @@ VIEWS_PREFIX = "views/"
 CATALOG_KEY = "views/catalog"
 VIEW_RECORD_PREFIX = "views/builds/"
 CAPTURE_RECORD_PREFIX = "captures/"
-
-_FAN_OUT_POLL_INTERVAL = 0.05
-_FAN_OUT_TIMEOUT = 60.0
 
 
 class ShardId(NamedTuple):
@@ -247,6 +242,8 @@ class ViewRecord(msgspec.Struct, frozen=True):
         lookup_positions: By `ShardId.key`, the position of the last lookups, until the build is published.
         has_tags: Whether the view's rows end in `TAG_COLUMN`.
         held_cursors: During `fan_out`, the positions of its old snapshot. The mirrors are at `cursors`.
+        unstaged: During `fan_out`, the last version before it, whose stored rows are exactly the join of
+            its mirrors. Its objects and the logs after it are kept, for the export and for verification.
         hot_keys: By the name of a stage, the keys whose rows are spread over all partitions.
     """
 
@@ -273,6 +270,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
     has_tags: bool = False
     fan_out: FanOut | None = None
     held_cursors: tuple[Cursor, ...] = ()
+    unstaged: "ViewRecord | None" = None
     hot_keys: dict[str, HotKeys] = {}
 
     @property
@@ -391,19 +389,6 @@ class ViewSnapshot:
         if definition.is_frozen or (record and record.cursors):
             return []
         return [name for name in definition.donors if not (record and name in record.seeds)]
-
-
-def read_unstaged_record(read_record: Callable[[], ViewRecord | None]) -> ViewRecord | None:
-    """Wait for a version with no staged fan-out, whose stored rows are exactly the join of its mirrors."""
-    deadline = time.monotonic() + _FAN_OUT_TIMEOUT
-    while (record := read_record()) and record.fan_out:
-        if time.monotonic() > deadline:
-            raise TransientError(
-                f"view {record.name!r} has not finished its fan-out within {_FAN_OUT_TIMEOUT:.0f} s",
-                "`crossfeed status` shows whether the view has stopped.",
-            )
-        time.sleep(_FAN_OUT_POLL_INTERVAL)
-    return record
 
 
 def read_view_snapshot(metadata: MetadataStore) -> ViewSnapshot:

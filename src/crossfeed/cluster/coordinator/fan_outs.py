@@ -63,9 +63,8 @@ class FanOutController:
         elif self._queue:
             group, *held_groups = self._queue
             cursors = tuple(cursor for cursor in record.cursors if cursor.shard_id.source in group.sources)
-            record = replace(
-                record, fan_out=FanOut(record.next_row_id, group.relations), held_cursors=cursors
-            )
+            fan_out = FanOut(record.next_row_id, group.relations)
+            record = replace(record, fan_out=fan_out, held_cursors=cursors, unstaged=record)
         self._is_waiting_for_readers = self._has_unapplied_slice(record)
         return record, {source for group in held_groups for source in group.sources}
 
@@ -99,8 +98,9 @@ class FanOutController:
         if record.fan_out.is_starting and not is_last_step:
             return record  # Any step of the first version may have changes of the held sources.
         self._slice_base_sequence = record.manifest.sequence
-        fan_out = record.fan_out.advance_watermark(result.watermark_limit for result in results)
-        return replace(record, fan_out=fan_out, held_cursors=record.held_cursors if fan_out else ())
+        if fan_out := record.fan_out.advance_watermark(result.watermark_limit for result in results):
+            return replace(record, fan_out=fan_out)
+        return replace(record, fan_out=None, held_cursors=(), unstaged=None)
 
     def _measure_backlog(self, record: ViewRecord) -> float:
         """Return the most seconds of a dimension's log that are captured but not published."""

@@ -185,7 +185,8 @@ class ViewStore:
                 arguments = (self._metadata, get_config(), self._build, time.time())
                 pins = await asyncio.to_thread(read_export_pins, *arguments)
                 pins += [*self._pins, *get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
-                if garbage := self._garbage.pop_garbage(pins, time.monotonic()):
+                kept_sequence = (self.record.unstaged or self.record).manifest.sequence
+                if garbage := self._garbage.pop_garbage(pins, time.monotonic(), kept_sequence):
                     await asyncio.to_thread(self._objects.delete, garbage)
             except TransientError as error:
                 self._listing_backoff.reset()

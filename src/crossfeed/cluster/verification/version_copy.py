@@ -24,7 +24,7 @@ from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError, ObjectStore
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewDefinition, ViewRecord, get_view_key, read_unstaged_record
+from crossfeed.storage.records import ViewDefinition, ViewRecord, get_view_key
 
 _DOWNLOAD_THREAD_COUNT = 8
 _MISSING_OBJECT_TIMEOUT = 10.0
@@ -104,11 +104,10 @@ def _download_version(
         return None
 
     while True:
-        record = read_unstaged_record(
-            lambda: read_record(storage.metadata, get_view_key(definition.build), ViewRecord)
-        )
+        record = read_record(storage.metadata, get_view_key(definition.build), ViewRecord)
         if record is None:
             raise TransientError(f"view {definition.name!r} was replaced or dropped during verification")
+        record = record.unstaged or record
         try:
             layers = read_manifest(storage.objects, record.manifest).layers
             names = dict.fromkeys(
