@@ -7,28 +7,31 @@ import pytest
 from msgspec.structs import replace
 
 from crossfeed.engine.dimensions import find_dimension_groups
+from crossfeed.engine.partitioning import find_spreadable_relations
 from crossfeed.model.fan_outs import FanOut
 from crossfeed.planner.planner import plan_view
 from tests.engine.random_view import RandomView
 from tests.engine.rated_orders import SLICE_ROW_COUNT, VIEW_SQL, RatedOrders, describe_table
 
 STEP_COUNT = 16
+HOT_KEY_SQL = """SELECT a.id, b.u, c.name, c.d + a.d AS total FROM db.t0 a
+    LEFT JOIN db.t1 b ON b.n = a.n LEFT JOIN db.t2 c ON c.k = b.k"""
 
 
-def create_view_with_dimensions(random):
+def create_view_with_dimensions(random, sql):
     """Return a view in which each table has a source of its own, with the table's name."""
     while True:
-        view = RandomView(random)
+        view = RandomView(random, sql=sql)
         mirrors = [replace(m, table=replace(m.table, source=m.table.name)) for m in view.plan.mirrors]
         view.plan = replace(view.plan, mirrors=tuple(mirrors))
-        if groups := find_dimension_groups(view.plan):
+        if (groups := find_dimension_groups(view.plan)) and (not sql or find_spreadable_relations(view.plan)):
             return view, groups
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", range(48))
 def test_every_step_shows_one_snapshot_of_the_held_tables(seed):
     random = Random(seed)
-    view, groups = create_view_with_dimensions(random)
+    view, groups = create_view_with_dimensions(random, HOT_KEY_SQL if seed >= 40 else None)
     cluster, fan_out = view.create_cluster(view.plan), None
     results = cluster.apply(view.change_tables(is_first_step=True))
     for _ in range(STEP_COUNT):
