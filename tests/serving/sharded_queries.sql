@@ -165,9 +165,34 @@ FROM (SELECT name, customer_id, credit FROM customers) UNPIVOT (v FOR k IN (cust
 0 DESCRIBE freight
 SELECT column_name, min, max, count FROM (SUMMARIZE customers)
 
+-- Names that mean something else outside the query, or after it is rewritten
+SELECT count(*) FROM customers city JOIN freight ON credit = order_id WHERE city IS NULL
+SELECT count(city) FROM customers city JOIN freight ON credit = order_id
+SELECT unnamed_subquery2 FROM (SELECT 1), (SELECT tier FROM customers)
+SELECT count(*) FROM (SELECT * RENAME (day AS current_date) FROM freight) t WHERE current_date < '2024-02-01'
+SELECT to_json(struct_pack(sum(amount))) FROM freight
+SELECT alias(sum(amount)) FROM freight
+SELECT v FROM (SELECT {j: to_json(details), "JSON,": 1} v FROM freight WHERE order_id < 3)
+SELECT customer_id IN (SELECT credit FROM customers), count(*) FROM freight GROUP BY customer_id IN (SELECT credit FROM customers)
+SELECT (SELECT max(credit) FROM customers), count(*) FROM freight GROUP BY ROLLUP ((SELECT max(credit) FROM customers))
+
+-- GROUP BY ALL takes keys from HAVING too, and does not group if it finds neither a key nor an aggregate
+SELECT customer_id % 3, count(*) FROM freight GROUP BY ALL HAVING customer_id > 4
+SELECT tier, count(*) FROM freight GROUP BY ALL HAVING city <> 'Oslo'
+SELECT 1 FROM customers GROUP BY ALL
+SELECT lower(tier) FROM customers GROUP BY ALL
+SELECT row_number() OVER () FROM customers GROUP BY ALL
+12 SELECT tier FROM freight GROUP BY ALL
+
+-- Aggregates that would fail on the rows that the gateway removes
+SELECT sum((order_id - 1)::UINTEGER) FROM freight JOIN customers ON credit + 1 = order_id
+SELECT sum(order_id::TINYINT) FROM freight WHERE EXISTS (FROM customers WHERE credit = order_id)
+
 -- Errors
 SELECT sum(city::INTEGER) FROM freight
 SELECT order_id FROM freight WHERE order_id + 9223372036854775807 > order_id * 2
 SELECT order_id FROM freight WHERE order_id = (SELECT customer_id FROM customers)
 SELECT missing FROM freight
 SELECT city, count(*) FROM freight GROUP BY tier
+SELECT sum(city::INTEGER) FROM freight JOIN customers ON credit = order_id
+SELECT c10::UUID FROM typed WHERE id = 1

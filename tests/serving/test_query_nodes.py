@@ -129,7 +129,7 @@ def test_queries_stay_exact_and_monotonic_while_nodes_fail_and_change(cluster):
     cluster.pipeline.kill_role("coordinator")
     cluster.read_new_versions()
 
-    # A shard with no node left stays stale until the other shard has a second node, which is then moved to it.
+    # A shard with no node stays stale until the other shard has a second node, which is then moved to it.
     replicas = cluster.wait_for_replicas()
     replicas[2].suspend()
     wait_until(lambda: list(cluster.get_ready_shards().values()).count("shard 1 of 2") == 1)

@@ -202,3 +202,19 @@ def generate_query(generator):
 @pytest.mark.parametrize("seed", range(150))
 def test_random_query(check_query, seed):
     assert check_query(generate_query(random.Random(seed)))
+
+
+@pytest.mark.parametrize(
+    ("sql", "hint"),
+    [
+        (
+            "FROM freight WHERE EXISTS (FROM (SELECT 1 AS rate) freight WHERE public.freight.rate = 2)",
+            "alias",
+        ),
+        ("(FROM freight ORDER BY order_id LIMIT 2) OFFSET 1", "subquery"),
+        ("(FROM freight LIMIT 2) ORDER BY order_id", "subquery"),
+    ],
+)
+def test_query_that_would_change_its_meaning_is_refused(sharded, sql, hint):
+    with sharded.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported, match=hint):
+        connection.execute(sql)

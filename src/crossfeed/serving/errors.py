@@ -133,3 +133,5 @@ def translate_query_errors() -> Iterator[None]:
         yield
     except (duckdb.Error, OSError, pa.ArrowException) as error:
         raise translate_duckdb_error(error) from error
+    except UnicodeDecodeError as error:  # DuckDB's message quotes the bytes of a BLOB.
+        raise translate_duckdb_error(ValueError(error.object.decode(errors="replace"))) from error

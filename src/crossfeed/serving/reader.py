@@ -39,8 +39,8 @@ from crossfeed.serving.pg_types import PgType, ResultColumn, describe_column
 from crossfeed.serving.results import MessageChunks, QueryResult, RowStream
 from crossfeed.serving.settings import SessionSettings
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
+from crossfeed.serving.sharding.normalization import build_split_error
 from crossfeed.serving.sharding.query import ShardedQuery
-from crossfeed.serving.sharding.splitter import build_split_error
 from crossfeed.serving.startup import Login
 from crossfeed.serving.view_writer import ViewStates
 

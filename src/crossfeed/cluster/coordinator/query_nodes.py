@@ -129,7 +129,7 @@ class QueryNodeCoordinator:
         """A node keeps its shard, unless that has long had two more nodes than another."""
         shards = {key: self._shards.get(key, report.shard) for key, report in reports.items()}
         self._shards = {key: shard for key, shard in shards.items() if shard}
-        # Until its predecessor's nodes have reconnected, a coordinator cannot tell which shard has the fewest.
+        # Until its predecessor's nodes have reconnected, a coordinator cannot count a shard's replicas.
         is_starting = time.monotonic() - self._started_at < _RECONNECTION_TIMEOUT
         if is_starting and len(reports) < self._expected_node_count:
             return

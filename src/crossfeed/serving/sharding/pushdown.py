@@ -26,6 +26,8 @@ from crossfeed.serving.sharding.scans import Scan, ScanFinder, is_grouped, is_gr
 
 _MAX_PUSHED_LIMIT = 10**9
 _ROW_AGGREGATES = ("arbitrary", "first", "last")
+# These take a name from the text of an unnamed argument.
+_NAMING_FUNCTIONS = ("alias", "struct_insert", "struct_pack", "struct_update", "union_value")
 _MERGE_TEMPLATES = {
     "count": "coalesce(sum({}), 0)::BIGINT",
     "count_star": "coalesce(sum({}), 0)::BIGINT",
@@ -134,7 +136,9 @@ class PushdownPlanner:
             for item in select["select_list"]
         ]
         unsplit_calls = [call for call in calls if call["distinct"]]
-        keys = self._find_columns([unsplit_calls, combined if is_by_all else []], aggregates)
+        keys = self._find_columns(
+            [unsplit_calls, [combined, select.get("having")] if is_by_all else []], aggregates
+        )
         columns = self._find_used_columns([], aggregates)
         grouping = [*items, *select["group_expressions"]]
         if keys is None or columns is None or not finder.is_shippable(grouping, self._scan):
@@ -184,10 +188,14 @@ class PushdownPlanner:
             distinct = syntax.find_modifier(select, "DISTINCT_MODIFIER")
             if not distinct or distinct["distinct_on_targets"] or finder.combines_rows(self._outputs):
                 return None
+        # With neither an aggregate nor a column, GROUP BY ALL leaves the rows as they are.
+        if not calls and is_grouped_by_all(select) and not any(map(self._is_column, select["select_list"])):
+            return None
         # An aggregate of outer columns in a correlated subquery belongs to this SELECT.
         subqueries = filter(syntax.is_query, syntax.walk_tree(self._outputs, syntax.is_query))
         if (
             self._has_unnest()
+            or any(map(self._reads_aggregate_text, syntax.walk_tree(self._outputs, syntax.is_query)))
             or not finder.is_stable(select | {"cte_map": None}, self._scan)
             or any(
                 finder.combines_rows(q) and not finder.bind_query(syntax.format_query(q)) for q in subqueries
@@ -204,6 +212,14 @@ class PushdownPlanner:
 
     def _list_aggregate_calls(self) -> list[Node]:
         return list(filter(self._finder.is_aggregate, syntax.walk_tree(self._outputs, syntax.is_query)))
+
+    def _is_column(self, node: Node) -> bool:
+        return node["class"] == "COLUMN_REF" and syntax.get_column_path(node)[-1] in self._scan.columns
+
+    def _reads_aggregate_text(self, node: Node) -> bool:
+        return syntax.get_function_name(node) in _NAMING_FUNCTIONS and any(
+            not argument["name"] and self._finder.combines_rows(argument) for argument in node["arguments"]
+        )
 
     def _has_unnest(self) -> bool:
         names = map(syntax.get_function_name, syntax.walk_tree(self._outputs, syntax.is_query))
@@ -233,8 +249,7 @@ class PushdownPlanner:
         names: set[str] = set()
         for node in syntax.walk_tree(tree, lambda node: id(node) in skipped):
             path = syntax.get_column_path(node)
-            is_row = path[-1:] == [alias] and alias not in self._scan.columns
-            if is_row or fold_case(node.get("relation_name", "")) == alias:
+            if self._scan.may_be_row_reference(node) or fold_case(node.get("relation_name", "")) == alias:
                 return None
             names.update(
                 path, map(fold_case, [node.get("relation_name", ""), *node.get("using_columns", ())])

@@ -12,7 +12,9 @@ from crossfeed.model.schema import Column
 from crossfeed.serving.access import QueryReferences
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.sharding.splitter import Fragment, QuerySplitter, build_split_error
+from crossfeed.serving.sharding import syntax
+from crossfeed.serving.sharding.normalization import build_split_error
+from crossfeed.serving.sharding.splitter import Fragment, QuerySplitter
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
 from crossfeed.serving.view_writer import ViewStates
 
@@ -51,7 +53,9 @@ class ShardedQuery:
         functions = self.context.database.system_catalog.functions
         try:
             self._acquire_slot(is_continuation=False)
-            return QuerySplitter(references.tree_text, view_columns, functions, self).split_query()
+            return QuerySplitter(
+                syntax.decode_query(references.tree_text), view_columns, functions, self
+            ).split_query()
         except RecursionError:
             raise build_split_error() from None
         finally:

@@ -1,14 +1,15 @@
 """Finds the tables of a query that query nodes can compute shard by shard."""
 
 import re
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.access import Node
-from crossfeed.serving.functions import CLOCK_FUNCTIONS, VALUE_KEYWORDS, FunctionClasses
+from crossfeed.serving.functions import CLOCK_FUNCTIONS, CLOCK_KEYWORDS, VALUE_KEYWORDS, FunctionClasses
 from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.sharding import syntax
 from crossfeed.serving.tables import VIEW_SCHEMA
@@ -37,11 +38,16 @@ class Scan:
     is_preserved: bool = True
     foreign_names: frozenset[str] = frozenset()
 
+    def may_be_row_reference(self, node: Node) -> bool:
+        """Return whether `node` names the scan itself, which gives its row as a struct."""
+        name, alias = "".join(syntax.get_column_path(node)[-1:]), fold_case(self.table["alias"])
+        return (name == alias if alias else name.startswith("unnamed_subquery")) and name not in self.columns
+
 
 class ScanFinder:
     """Analyzes one query, whose references to views all have the schema's name.
 
-    `bind_query` is that of `FragmentRunner`. `clock_keywords` are those that no column can shadow.
+    `bind_query` is that of `FragmentRunner`. `root` is the whole query.
     """
 
     def __init__(
@@ -49,12 +55,12 @@ class ScanFinder:
         bind_query: Callable[[str], list[Column] | None],
         view_columns: Mapping[str, Sequence[Column]],
         functions: FunctionClasses,
-        clock_keywords: Collection[str],
+        root: Node,
     ) -> None:
         self.functions = functions
         self.bind_query = bind_query
         self._view_columns = view_columns
-        self._clock_keywords = clock_keywords
+        self._clock_keywords = _find_clock_keywords(root, view_columns)
 
     def list_scans(self, table: Node) -> Iterator[Scan]:
         """Yield the scans that the FROM clause `table` joins."""
@@ -107,7 +113,11 @@ class ScanFinder:
             or node.get("sample")
             or (is_query and not self._is_row_wise(node))
             or not scan.foreign_names.isdisjoint(syntax.get_column_path(node)[:1])
-            or (bool(scan.foreign_names) and _depends_on_column_order(node))
+            # In a join, another table's column takes precedence over the scan's row.
+            or (
+                bool(scan.foreign_names)
+                and (_depends_on_column_order(node) or scan.may_be_row_reference(node))
+            )
             for node in syntax.walk_tree(expressions)
             for is_query in [syntax.is_query(node)]
         )
@@ -171,7 +181,17 @@ def build_restored_value(value_sql: str, sql_type: str) -> str:
 
 def _replace_nested_json(sql_type: str) -> str:
     """DuckDB cannot read back the text of a list of JSON values that has a NULL."""
-    return re.sub(r"\bJSON(?=[\[,)])", "VARCHAR", sql_type)
+    return re.sub(r"""("[^"]*"|'[^']*')|\bJSON(?=[\[,)])""", lambda match: match[1] or "VARCHAR", sql_type)
+
+
+def _find_clock_keywords(root: Node, view_columns: Mapping[str, Sequence[Column]]) -> set[str]:
+    """Return the keywords that occur only as references, so that no column, field or alias shadows them."""
+    reference_counts = Counter(".".join(syntax.get_column_path(node)) for node in syntax.walk_tree(root))
+    return {
+        keyword
+        for keyword in reference_counts.keys() & CLOCK_KEYWORDS
+        if len(re.findall(rf"(?i)\b{keyword}\b", repr([root, view_columns]))) == reference_counts[keyword]
+    }
 
 
 def _depends_on_column_order(node: Node) -> bool:

@@ -14,10 +14,11 @@ from typing import Any, NamedTuple, Protocol
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.access import Node
-from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.functions import CLOCK_KEYWORDS, FunctionClasses
+from crossfeed.serving.errors import SqlError
+from crossfeed.serving.functions import FunctionClasses
 from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.sharding import syntax
+from crossfeed.serving.sharding.normalization import QueryNormalizer, build_split_error
 from crossfeed.serving.sharding.pushdown import Pushdown, PushdownPlanner
 from crossfeed.serving.sharding.scans import (
     STATE_TYPE,
@@ -27,11 +28,11 @@ from crossfeed.serving.sharding.scans import (
     build_restored_value,
     is_carried,
 )
-from crossfeed.serving.tables import VIEW_SCHEMA
 
 MAX_INLINED_ROW_COUNT = 10_000
 _MAX_INLINED_BYTES = 2**20
 _NAME_PREFIX = "crossfeed:"
+_DATA_EXCEPTION_CLASS = "22"
 # The joins in which a row of this side has no effect unless it has a match.
 _REDUCIBLE_JOIN_TYPES = {"left": ("INNER", "RIGHT", "SEMI"), "right": ("INNER", "LEFT", "SEMI", "ANTI")}
 
@@ -53,108 +54,33 @@ class FragmentRunner(Protocol):
 
 
 class QuerySplitter:
-    """Splits the query `tree_text`, which is valid and reads the views in `view_columns`."""
+    """Splits the query `root` in place. It is valid and reads the views in `view_columns`."""
 
     def __init__(
         self,
-        tree_text: str,
+        root: Node,
         view_columns: Mapping[str, Sequence[Column]],
         functions: FunctionClasses,
         runner: FragmentRunner,
     ) -> None:
-        self._root = syntax.decode_query(tree_text)
-        names = {column.name for columns in view_columns.values() for column in columns}
-        for node in syntax.walk_tree(self._root):
-            names.update(
-                [node.get("alias", ""), *node.get("column_name_alias", ()), *node.get("aliases", ())]
-            )
-        self._finder = ScanFinder(
-            runner.bind_query, view_columns, functions, CLOCK_KEYWORDS - set(map(fold_case, names))
-        )
-        self._view_names = {fold_case(name): name for name in view_columns}
+        self._root = root
+        self._finder = ScanFinder(runner.bind_query, view_columns, functions, root)
+        self._view_names = view_columns.keys()
         self._runner = runner
         self._unique_names = (f"{_NAME_PREFIX}{index}" for index in itertools.count())
         self._cte_reference_counts: Counter[str] = Counter()
+        self._visited_nodes = syntax.NodeSet()
 
     def split_query(self) -> str:
         """Run the fragments, and return the query that computes the result from theirs."""
-        self._fix_column_names()
-        for node in syntax.walk_tree(self._root):
-            # `public.freight.tier` would not refer to the subquery that replaces the view.
-            path = syntax.get_column_path(node) if node.get("class") == "COLUMN_REF" else []
-            if len(path) > 2 and path[0] == VIEW_SCHEMA and path[1] in self._view_names:
-                del node["column_names"][0]
-        self._resolve_tables(self._root, {})
+        normalizer = QueryNormalizer(self._root, self._finder, self._view_names, self._unique_names)
+        self._cte_reference_counts = normalizer.normalize_query()
         self._replace_scans(self._root, ())
         return syntax.format_query(self._root)
 
-    def _fix_column_names(self) -> None:
-        """Make explicit what depends on the text of an expression, which may be rewritten."""
-        for query in filter(syntax.is_query, list(syntax.walk_tree(self._root))):
-            order = syntax.find_modifier(query, "ORDER_MODIFIER")
-            if order and query["type"] == "SET_OPERATION_NODE":
-                for item, select in itertools.product(order["orders"], _list_operands(query)):
-                    outputs = [output | {"alias": ""} for output in select["select_list"]]
-                    if item["expression"] in outputs and self._is_rewritable(item["expression"]):
-                        item["expression"] = syntax.parse_expression(
-                            str(outputs.index(item["expression"]) + 1)
-                        )
-            for output in query.get("select_list", ()) if query is not self._root else ():
-                has_star = any(n.get("class") == "STAR" for n in syntax.walk_tree(output, syntax.is_query))
-                if not output["alias"] and not has_star and self._is_rewritable(output):
-                    output["alias"] = syntax.format_expression(output)
-
-    def _is_rewritable(self, expression: Node) -> bool:
-        return expression["class"] != "COLUMN_REF" and any(
-            syntax.is_query(node) or self._finder.is_aggregate(node) or self._finder.is_clock(node)
-            for node in syntax.walk_tree(expression)
-        )
-
-    def _resolve_tables(self, node: Node, ctes: Mapping[str, Node]) -> None:
-        """Qualify views, name each CTE uniquely, and inline the CTEs that are scans.
-
-        After that, a part of the query means the same wherever it is moved. `ctes` are the entries in scope.
-        """
-        if node.get("type") == "BASE_TABLE":
-            self._resolve_table(node, ctes)
-            return
-        entries = node["cte_map"]["map"] if syntax.is_query(node) else []
-        for entry in entries:
-            name, query = fold_case(entry["key"]), entry["value"]["query_node"]
-            entry["key"] = next(self._unique_names)
-            if query["type"] == "RECURSIVE_CTE_NODE":
-                query["own_entry"] = (name, entry)
-            self._resolve_tables(query, ctes)
-            ctes = {**ctes, name: entry}
-        name, own_entry = node.pop("own_entry", ("", None))
-        if own_entry:
-            node["cte_name"] = own_entry["key"]
-        for child in syntax.list_children(node | {"cte_map": None}):
-            is_recursive_branch = own_entry and child is node["right"]
-            self._resolve_tables(child, {**ctes, name: own_entry} if is_recursive_branch else ctes)
-        entries[:] = [entry for entry in entries if self._cte_reference_counts[entry["key"]]]
-
-    def _resolve_table(self, table: Node, ctes: Mapping[str, Node]) -> None:
-        *qualifiers, name = map(fold_case, table["qualified_name"]["path"])
-        alias = table["alias"] or table["table_name"]
-        if not qualifiers and (entry := ctes.get(name)):
-            query, names = entry["value"]["query_node"], table["column_name_alias"]
-            aliases = {"alias": alias, "column_name_alias": names + entry["value"]["aliases"][len(names) :]}
-            if self._finder.find_scan(inlined := syntax.build_subquery_table(query, table | aliases)):
-                syntax.replace_node(table, copy.deepcopy(inlined))
-                return
-            self._cte_reference_counts[entry["key"]] += 1
-            path = [entry["key"]]
-        elif qualifiers in ([], [VIEW_SCHEMA]) and name in self._view_names:
-            path = [VIEW_SCHEMA, self._view_names[name]]
-        else:
-            return
-        table.update(alias=alias, schema_name="".join(path[:-1]), table_name=path[-1])
-        table["qualified_name"]["path"] = path
-
     def _replace_scans(self, node: Node, ctes: Sequence[Node]) -> None:
         """Replace every scan below `node`, inner queries first. `ctes` are the entries in scope."""
-        if node.get("show_type") == "DESCRIBE":
+        if node.get("show_type") == "DESCRIBE" or not self._visited_nodes.add_node(node):
             return
         if node.get("type") == "BASE_TABLE":  # The source of a PIVOT, which uses columns without naming them.
             node = syntax.build_select(node) if self._finder.find_scan(node) else {}
@@ -217,9 +143,16 @@ class QuerySplitter:
             carried.append(f"{build_carried_value(identifier, sql_type)} AS c{index}")
             value = build_restored_value(f"r.c{index}", sql_type)
             restored.append(f"cast_to_type({value}, {identifier})" if is_state else value)
-        table_name = self._runner.gather_fragment(
-            Fragment(scan.view_name, f"SELECT {', '.join(carried)} FROM ({sql})")
-        )
+        try:
+            table_name = self._runner.gather_fragment(
+                Fragment(scan.view_name, f"SELECT {', '.join(carried)} FROM ({sql})")
+            )
+        except SqlError as error:
+            # An aggregate's argument may have failed on a row that a join or a residual condition removes.
+            has_extra_rows = bool(pushdown.residual_conditions) or select["from_table"] is not scan.table
+            if partials and has_extra_rows and error.state.startswith(_DATA_EXCEPTION_CLASS):
+                return False
+            raise
 
         # Unused columns stay, as NULLs, because they decide whether a name means a column or an alias.
         gathered = dict(zip(pushdown.columns, restored, strict=False))
@@ -306,18 +239,6 @@ class QuerySplitter:
             return None
         texts = f"""unnest(from_json({quote_literal(values)}, '["VARCHAR"]'))"""
         return syntax.parse_query(f"SELECT {build_restored_value(texts, columns[0].type)}")
-
-
-def build_split_error() -> SqlError:
-    return SqlError(SqlState.FEATURE_NOT_SUPPORTED, "the query cannot be split across the query nodes")
-
-
-def _list_operands(query: Node) -> list[Node]:
-    """Return the SELECTs of a set operation whose columns are at the positions of the result's."""
-    if query["type"] != "SET_OPERATION_NODE":
-        return [query]
-    children = query["children"][: 1 if query["setop_type"] == "UNION_BY_NAME" else None]
-    return [select for child in children for select in _list_operands(child)]
 
 
 def _list_equal_columns(join: Node, scan: Scan, other: Scan) -> Iterator[tuple[Column, Column]]:

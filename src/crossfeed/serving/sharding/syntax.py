@@ -11,6 +11,19 @@ from crossfeed.serving.access import Node
 from crossfeed.serving.lexer import fold_case
 
 
+class NodeSet:
+    """Compares nodes by identity."""
+
+    def __init__(self) -> None:
+        self._nodes: dict[int, Node] = {}
+
+    def add_node(self, node: Node) -> bool:
+        """Return whether `node` is new."""
+        is_new = id(node) not in self._nodes
+        self._nodes[id(node)] = node
+        return is_new
+
+
 @functools.cache
 def _open_parser() -> duckdb.DuckDBPyConnection:
     """Return a database that only converts between text and trees, and never binds a query."""
@@ -97,21 +110,23 @@ def replace_node(node: Node, replacement: Node) -> None:
     node.update(replacement)
 
 
-def list_children(tree: Any) -> Iterator[Node]:
-    """Yield the nodes directly below a node, or in a list."""
-    for value in list(tree.values() if isinstance(tree, dict) else tree):
-        if isinstance(value, dict):
-            yield value
-        elif isinstance(value, list):
-            yield from list_children(value)
+def list_children(tree: Any) -> list[Node]:
+    """Return the nodes directly below a node, or in a list."""
+    children = []
+    for value in filter(None, tree.values() if isinstance(tree, dict) else tree):
+        if type(value) is dict:
+            children.append(value)
+        elif type(value) is list:
+            children += list_children(value)
+    return children
 
 
 def walk_tree(tree: Any, is_leaf: Callable[[Node], bool] = lambda node: False) -> Iterator[Node]:
     """Yield the nodes of a node or a list, parents first, except those below a node that `is_leaf`."""
-    pending = list(list_children([tree]))[::-1]
+    pending = list_children([tree])[::-1]
     while pending:
         node = pending.pop()
-        children = [] if is_leaf(node) else list(list_children(node))
+        children = [] if is_leaf(node) else list_children(node)
         yield node
         pending += reversed(children)
 

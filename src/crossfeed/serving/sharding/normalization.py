@@ -1,0 +1,151 @@
+"""Prepares a query for splitting, so that its parts keep their meaning when they are moved or rewritten."""
+
+import copy
+import itertools
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping
+
+from crossfeed.serving.access import Node
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.lexer import fold_case
+from crossfeed.serving.sharding import syntax
+from crossfeed.serving.sharding.scans import ScanFinder
+from crossfeed.serving.tables import VIEW_SCHEMA
+
+_MODIFIER_TYPES = ("DISTINCT_MODIFIER", "ORDER_MODIFIER", "LIMIT_MODIFIER")
+
+
+class QueryNormalizer:
+    """Changes the query `root` in place."""
+
+    def __init__(
+        self, root: Node, finder: ScanFinder, view_names: Collection[str], unique_names: Iterator[str]
+    ) -> None:
+        self._root = root
+        self._finder = finder
+        self._view_names = {fold_case(name): name for name in view_names}
+        self._unique_names = unique_names
+        self._cte_reference_counts: Counter[str] = Counter()
+        self._resolved_nodes = syntax.NodeSet()
+
+    def normalize_query(self) -> Counter[str]:
+        """Return the number of references to each remaining CTE. Raises SqlError for what cannot be split."""
+        nodes = list(syntax.walk_tree(self._root))
+        for query in filter(syntax.is_query, nodes):
+            _check_modifiers(query)
+        self._fix_column_names()
+        self._remove_schema_qualifiers(nodes)
+        for query in filter(syntax.is_query, nodes):
+            _share_grouped_subqueries(query)
+        self._resolve_tables(self._root, {})
+        return self._cte_reference_counts
+
+    def _remove_schema_qualifiers(self, nodes: list[Node]) -> None:
+        """`public.freight.tier` would not refer to the subquery that replaces the view."""
+        for node in nodes:
+            path = syntax.get_column_path(node) if node.get("class") == "COLUMN_REF" else []
+            if len(path) > 2 and path[0] == VIEW_SCHEMA and path[1] in self._view_names:
+                table_names = (item.get("alias") or item.get("key") for item in nodes if "class" not in item)
+                if any(isinstance(name, str) and fold_case(name) in path[:2] for name in table_names):
+                    raise build_split_error(
+                        f"give {VIEW_SCHEMA}.{path[1]} an alias, and use that for its columns"
+                    )
+                del node["column_names"][0]
+
+    def _fix_column_names(self) -> None:
+        """Make explicit what depends on the text of an expression, which may be rewritten."""
+        for query in filter(syntax.is_query, list(syntax.walk_tree(self._root))):
+            order = syntax.find_modifier(query, "ORDER_MODIFIER")
+            if order and query["type"] == "SET_OPERATION_NODE":
+                for item, select in itertools.product(order["orders"], _list_operands(query)):
+                    outputs = [output | {"alias": ""} for output in select["select_list"]]
+                    if item["expression"] in outputs and self._is_rewritable(item["expression"]):
+                        item["expression"] = syntax.parse_expression(
+                            str(outputs.index(item["expression"]) + 1)
+                        )
+            for output in query.get("select_list", ()) if query is not self._root else ():
+                has_star = any(n.get("class") == "STAR" for n in syntax.walk_tree(output, syntax.is_query))
+                if not output["alias"] and not has_star and self._is_rewritable(output):
+                    output["alias"] = syntax.format_expression(output)
+
+    def _is_rewritable(self, expression: Node) -> bool:
+        return expression["class"] != "COLUMN_REF" and any(
+            syntax.is_query(node) or self._finder.is_aggregate(node) or self._finder.is_clock(node)
+            for node in syntax.walk_tree(expression)
+        )
+
+    def _resolve_tables(self, node: Node, ctes: Mapping[str, Node]) -> None:
+        """Qualify views, name each CTE uniquely, and inline the CTEs that are scans.
+
+        After that, a part of the query means the same wherever it is moved. `ctes` are the entries in scope.
+        """
+        if not self._resolved_nodes.add_node(node):
+            return
+        if node.get("type") == "BASE_TABLE":
+            self._resolve_table(node, ctes)
+            return
+        entries = node["cte_map"]["map"] if syntax.is_query(node) else []
+        for entry in entries:
+            name, query = fold_case(entry["key"]), entry["value"]["query_node"]
+            entry["key"] = next(self._unique_names)
+            if query["type"] == "RECURSIVE_CTE_NODE":
+                query["own_entry"] = (name, entry)
+            self._resolve_tables(query, ctes)
+            ctes = {**ctes, name: entry}
+        name, own_entry = node.pop("own_entry", ("", None))
+        if own_entry:
+            node["cte_name"] = own_entry["key"]
+        for child in syntax.list_children(node | {"cte_map": None}):
+            is_recursive_branch = own_entry and child is node["right"]
+            self._resolve_tables(child, {**ctes, name: own_entry} if is_recursive_branch else ctes)
+        entries[:] = [entry for entry in entries if self._cte_reference_counts[entry["key"]]]
+
+    def _resolve_table(self, table: Node, ctes: Mapping[str, Node]) -> None:
+        *qualifiers, name = map(fold_case, table["qualified_name"]["path"])
+        alias = table["alias"] or table["table_name"]
+        if not qualifiers and (entry := ctes.get(name)):
+            query, names = entry["value"]["query_node"], table["column_name_alias"]
+            aliases = {"alias": alias, "column_name_alias": names + entry["value"]["aliases"][len(names) :]}
+            if self._finder.find_scan(inlined := syntax.build_subquery_table(query, table | aliases)):
+                syntax.replace_node(table, copy.deepcopy(inlined))
+                return
+            self._cte_reference_counts[entry["key"]] += 1
+            path = [entry["key"]]
+        elif qualifiers in ([], [VIEW_SCHEMA]) and name in self._view_names:
+            path = [VIEW_SCHEMA, self._view_names[name]]
+        else:
+            return
+        table.update(alias=alias, schema_name="".join(path[:-1]), table_name=path[-1])
+        table["qualified_name"]["path"] = path
+
+
+def build_split_error(hint: str | None = None) -> SqlError:
+    return SqlError(SqlState.FEATURE_NOT_SUPPORTED, "the query cannot be split across the query nodes", hint)
+
+
+def _check_modifiers(query: Node) -> None:
+    """DuckDB formats `(... LIMIT 2) OFFSET 1` without the parentheses."""
+    types = [modifier["type"] for modifier in query["modifiers"]]
+    if types != [name for name in _MODIFIER_TYPES if name in types]:
+        raise build_split_error("to sort or limit a query in parentheses again, make it a subquery in FROM")
+
+
+def _share_grouped_subqueries(query: Node) -> None:
+    """Make equal subqueries one object. DuckDB matches them to GROUP BY only if they are rewritten alike."""
+
+    def list_subqueries(*keys: str) -> list[Node]:
+        nodes = syntax.walk_tree([query.get(key) for key in keys], syntax.is_query)
+        return [node for node in nodes if node.get("class") == "SUBQUERY"]
+
+    for grouped in list_subqueries("group_expressions"):
+        for node in list_subqueries("group_expressions", "select_list", "having", "qualify", "modifiers"):
+            if node["subquery"] == grouped["subquery"]:
+                node["subquery"] = grouped["subquery"]
+
+
+def _list_operands(query: Node) -> list[Node]:
+    """Return the SELECTs of a set operation whose columns are at the positions of the result's."""
+    if query["type"] != "SET_OPERATION_NODE":
+        return [query]
+    children = query["children"][: 1 if query["setop_type"] == "UNION_BY_NAME" else None]
+    return [select for child in children for select in _list_operands(child)]
