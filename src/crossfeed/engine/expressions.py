@@ -11,16 +11,10 @@ from crossfeed.columnar.arrays import Mask, get_arrays
 from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Expression, InputColumn, Output
 from crossfeed.model.predicates import Predicate, format_predicate, list_predicate_columns
+from crossfeed.model.private_database import open_private_database
 from crossfeed.model.types import get_arrow_type
 
 ColumnReader = Callable[[InputColumn], pa.Array]
-
-_DUCKDB_SETTINGS: dict[str, str | bool | int | float | list[str]] = {
-    "threads": 1,
-    "enable_external_access": False,
-    "autoinstall_known_extensions": False,
-    "arrow_large_buffer_size": True,
-}
 
 
 class ExpressionEvaluator:
@@ -31,7 +25,9 @@ class ExpressionEvaluator:
 
     @cached_property
     def _connection(self) -> duckdb.DuckDBPyConnection:
-        return duckdb.connect(config=_DUCKDB_SETTINGS).execute("SET TimeZone = 'UTC'")
+        return open_private_database(
+            enable_external_access=False, autoinstall_known_extensions=False, arrow_large_buffer_size=True
+        )
 
     def evaluate_outputs(
         self, outputs: Sequence[Output], read_column: ColumnReader, row_count: int

@@ -11,6 +11,8 @@ from functools import cache
 import duckdb
 import pyarrow as pa
 
+from crossfeed.model.private_database import open_private_database
+
 _FLAT_TYPES = {
     "BOOLEAN": pa.bool_(),
     "TINYINT": pa.int8(),
@@ -35,7 +37,7 @@ _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
 @cache
 def _open_database() -> duckdb.DuckDBPyConnection:
-    return duckdb.connect(config={"threads": 1})
+    return open_private_database()
 
 
 @cache

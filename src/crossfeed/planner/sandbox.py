@@ -8,6 +8,7 @@ from typing import Any
 import duckdb
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import normalize_type, quote_identifier
 from crossfeed.planner.syntax import MAX_SQL_LENGTH, Node, build_refusal
@@ -19,15 +20,9 @@ class Sandbox:
     """A connection with no access to files, the network or extensions. Methods raise `ConfigError`."""
 
     def __init__(self) -> None:
-        self._connection = duckdb.connect(
-            config={
-                "enable_external_access": False,
-                "autoinstall_known_extensions": False,
-                "autoload_known_extensions": False,
-                "threads": 1,
-            }
+        self._connection = open_private_database(
+            enable_external_access=False, autoinstall_known_extensions=False, autoload_known_extensions=False
         )
-        self.fetch_rows("SET TimeZone = 'UTC'")
 
     def close(self) -> None:
         self._connection.close()

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any
 
-import duckdb
 import msgspec
 
+from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
 from crossfeed.serving.errors import SqlError, SqlState
@@ -62,7 +62,7 @@ def encode_relations_variable(views: ViewStates, catalog: SystemCatalog) -> str:
 @lru_cache(maxsize=64)
 def _encode_relations(relations: tuple[tuple[str, str, tuple[Column, ...]], ...]) -> str:
     rows_by_oid: dict[int, dict[str, Any]] = {}
-    with duckdb.connect() as connection:
+    with open_private_database() as connection:
         for schema, name, columns in relations:
             # Clients send an OID back in later queries, so it must not depend on the other views.
             oid = _FIRST_USER_OID + zlib.crc32(f"{schema}.{name}".encode()) % 2**30

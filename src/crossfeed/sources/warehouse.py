@@ -15,6 +15,7 @@ import pyarrow as pa
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError
 from crossfeed.model.names import match_name
+from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.base import LogBatch, ShardContext, SourceSession
@@ -64,9 +65,7 @@ def check_column_types(
 
 def connect_duckdb() -> duckdb.DuckDBPyConnection:
     """Open a private in-memory database whose text forms do not depend on the machine's time zone."""
-    connection = duckdb.connect(config={"threads": 2})
-    connection.execute("SET GLOBAL TimeZone = 'UTC'")
-    return connection
+    return open_private_database(threads=2)
 
 
 _get_shared_database = cache(connect_duckdb)

@@ -7,6 +7,7 @@ from typing import Any
 
 import duckdb
 
+from crossfeed.model.private_database import open_private_database
 from crossfeed.serving.access import Node
 from crossfeed.serving.lexer import fold_case
 
@@ -27,7 +28,7 @@ class NodeSet:
 @functools.cache
 def _open_parser() -> duckdb.DuckDBPyConnection:
     """Return a database that only converts between text and trees, and never binds a query."""
-    return duckdb.connect(config={"threads": 1, "enable_external_access": False})
+    return open_private_database(enable_external_access=False)
 
 
 def _serialize_query(sql: str) -> str:

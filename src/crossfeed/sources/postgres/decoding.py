@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from crossfeed.model.errors import DataError
+from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.postgres import kernels
@@ -227,8 +228,7 @@ def _decode_array(fields: Fields, column_type: ColumnType) -> pa.Array:
 def _format_with_duckdb(inputs: pa.Table, expression: str, column_type: ColumnType) -> pa.Array:
     """Return the text form of `expression`, after checking that it casts back to the same values."""
     if not hasattr(_thread_state, "connection"):
-        _thread_state.connection = duckdb.connect(config={"threads": 1, "arrow_large_buffer_size": True})
-        _thread_state.connection.execute("SET TimeZone = 'UTC'")
+        _thread_state.connection = open_private_database(arrow_large_buffer_size=True)
     projection = (
         f"({expression})::VARCHAR AS text, "
         f"TRY_CAST(text AS {column_type.sql_type}) IS NOT DISTINCT FROM ({expression}) AS is_exact"

@@ -13,6 +13,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.model.private_database import open_private_database
 from crossfeed.model.types import get_arrow_type, get_carried_type
 
 _EXACT_NUMBER_TYPE = re.compile(r"U?(?:TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL\(\d+,(\d+)\)")
@@ -76,9 +77,7 @@ def _parse_canonical_integers(texts: pa.Array, arrow_type: pa.DataType) -> pa.Ar
 
 @cache
 def _get_database() -> duckdb.DuckDBPyConnection:
-    database = duckdb.connect(config={"threads": 1})
-    database.execute("SET GLOBAL TimeZone = 'UTC'")
-    return database
+    return open_private_database()
 
 
 def _build_exactness_condition(sql_type: str) -> str:
