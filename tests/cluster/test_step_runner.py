@@ -13,7 +13,7 @@ from crossfeed.model.addresses import Address
 from crossfeed.storage.manifest import ManifestRef
 
 
-async def run_on_workers(busy_times, store_wait_seconds=0.0):
+async def run_on_workers(busy_times, store_wait_seconds=0.0, has_standby=lambda range_index: True):
     """Run a step on workers that finish only after they have twice been asked for their `busy_times`."""
     queries = []
 
@@ -32,13 +32,19 @@ async def run_on_workers(busy_times, store_wait_seconds=0.0):
         workers.append(Worker(await network.connect(address, ignore_message), Address("worker", index)))
         replica_id, head = ReplicaId(1, len(busy_times), index), ManifestRef()
         requests.append(RunStep(replica_id, Attempt(1, 1), 0, head, head, {}, Step(1, False, True), []))
-    return [done.next_row_id for done in await run_step(workers, requests, straggler_timeout=0.05)]
+    return [done.next_row_id for done in await run_step(workers, requests, 0.05, has_standby)]
 
 
 @pytest.mark.parametrize("busy_times", [[0.1, 9.0, 0.2], [0.1, 9.0]])
 def test_worker_that_is_much_slower_than_the_others_is_named(busy_times):
     with pytest.raises(SlowWorkerError, match="worker:1 has spent 9 s"):
         asyncio.run(run_on_workers(busy_times))
+
+
+def test_only_the_standby_of_the_slow_range_matters():
+    with pytest.raises(SlowWorkerError):
+        asyncio.run(run_on_workers([0.1, 9.0], has_standby=lambda range_index: range_index == 1))
+    assert asyncio.run(run_on_workers([0.1, 9.0], has_standby=lambda range_index: range_index == 0)) == [0, 1]
 
 
 def test_worker_that_waits_for_the_object_store_is_no_straggler():

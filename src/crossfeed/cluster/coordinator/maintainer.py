@@ -404,11 +404,11 @@ class ViewMaintainer:
                     runner.replica_id, attempt, step_index, base.manifest, target, peers, step, reads, lookups
                 )
             )
-        # If the step is slow on the standby too, the cause is the work. So a version moves only once.
-        may_move = not self._has_moved_step and self._replicas.has_standbys()
         workers = [runner.worker for runner in runners]
         input_size = sum(part.decoded_size for group in step_input.groups for _, part in group)
-        return await run_step(workers, requests, get_straggler_timeout(input_size) if may_move else None)
+        # If the step is slow on the standby too, the cause is the work. So a version moves only once.
+        timeout = None if self._has_moved_step else get_straggler_timeout(input_size)
+        return await run_step(workers, requests, timeout, self._replicas.has_standby)
 
 
 def _describe_repair(record: ViewRecord) -> str | None:

@@ -112,9 +112,9 @@ class ReplicaSet:
         self._has_had_runners = True
         return ready
 
-    def has_standbys(self) -> bool:
-        """Return whether every range is loaded on more than one worker."""
-        return all(sum(state.head is not None for state in states.values()) > 1 for states in self._ranges)
+    def has_standby(self, range_index: int) -> bool:
+        """Return whether the range is loaded on more than one worker."""
+        return sum(state.head is not None for state in self._ranges[range_index].values()) > 1
 
     def get_pins(self) -> Iterator[int]:
         return (state.pinned_sequence for state in _list_states(self._ranges + self._next_ranges))

@@ -2,7 +2,7 @@
 
 import asyncio
 import statistics
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Worker
@@ -33,11 +33,15 @@ def get_straggler_timeout(input_size: int) -> float:
 
 
 async def run_step(
-    workers: Sequence[Worker], requests: Sequence[RunStep], straggler_timeout: float | None
+    workers: Sequence[Worker],
+    requests: Sequence[RunStep],
+    straggler_timeout: float | None,
+    has_standby: Callable[[int], bool],
 ) -> list[StepDone]:
     """Send each worker its request, and return the replies. The first failure ends the wait.
 
     Every `straggler_timeout` seconds, the workers are asked whether one of them is the cause of the wait.
+    That ends the wait too, once `has_standby` is true for its range index.
     """
     replies = [
         asyncio.ensure_future(worker.connection.request(request, StepDone))
@@ -46,7 +50,7 @@ async def run_step(
     all_replies = asyncio.gather(*replies)
     try:
         while not (await asyncio.wait([all_replies], timeout=straggler_timeout))[0]:
-            await _check_progress(workers, requests, straggler_timeout or 0.0)
+            await _check_progress(workers, requests, straggler_timeout or 0.0, has_standby)
         return all_replies.result()
     finally:
         for reply in replies:
@@ -55,7 +59,9 @@ async def run_step(
         all_replies.add_done_callback(lambda future: future.cancelled() or future.exception())
 
 
-async def _check_progress(workers: Sequence[Worker], requests: Sequence[RunStep], timeout: float) -> None:
+async def _check_progress(
+    workers: Sequence[Worker], requests: Sequence[RunStep], timeout: float, has_standby: Callable[[int], bool]
+) -> None:
     activities = await asyncio.gather(
         *(
             worker.connection.request(QueryReplica(request.replica_id), ReplicaActivity)
@@ -63,8 +69,8 @@ async def _check_progress(workers: Sequence[Worker], requests: Sequence[RunStep]
         )
     )
     times = [activity.busy_seconds for activity in activities]
-    if max(times) > max(timeout / 2, _STRAGGLER_FACTOR * statistics.median_low(times)):
-        index = times.index(max(times))
+    index = times.index(max(times))
+    if max(times) > max(timeout / 2, _STRAGGLER_FACTOR * statistics.median_low(times)) and has_standby(index):
         address, wait_seconds = workers[index].address, activities[index].store_wait_seconds
         if 2 * wait_seconds > max(times):
             message = f"the worker at {address} has waited {wait_seconds:.0f} s for the object store"
