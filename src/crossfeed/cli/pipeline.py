@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
+from crossfeed.cli.loading import speed_up_imports
 from crossfeed.cli.options import DEFAULT_GATEWAY_ADDRESS, ConfigPath, WorkerCount
 from crossfeed.model.addresses import Address, parse_address, raise_connection_limit
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
@@ -49,9 +50,10 @@ def run_pipeline(
     """Run every role on this machine, and resume from storage. SIGHUP reloads the sources and views."""
     # Until the nodes run, the file has only just been read.
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
-    from crossfeed.cluster.reload import reload_config
-    from crossfeed.cluster.supervisor import list_node_arguments, supervise
-    from crossfeed.config.loader import load_config
+    with speed_up_imports():
+        from crossfeed.cluster.reload import reload_config
+        from crossfeed.cluster.supervisor import list_node_arguments, supervise
+        from crossfeed.config.loader import load_config
 
     config, address = load_config(config_path), parse_address(listen)
     configure_logging("supervisor", config.monitoring.log_format)
@@ -73,12 +75,13 @@ def run_pipeline(
 
 def _prepare_storage(config: "Config", address: Address) -> None:
     """Check that this is the only `run` and that its ports are free, then plan and store the views."""
-    from crossfeed.cluster.catalog import store_catalog
-    from crossfeed.cluster.network import describe_bind_error
-    from crossfeed.monitoring.server import bind_server
-    from crossfeed.serving.server import check_listen_address
-    from crossfeed.storage.file_lock import acquire_file_lock
-    from crossfeed.storage.pipeline_storage import open_storage
+    with speed_up_imports():
+        from crossfeed.cluster.catalog import store_catalog
+        from crossfeed.cluster.network import describe_bind_error
+        from crossfeed.monitoring.server import bind_server
+        from crossfeed.serving.server import check_listen_address
+        from crossfeed.storage.file_lock import acquire_file_lock
+        from crossfeed.storage.pipeline_storage import open_storage
 
     check_listen_address(config.gateway, address.host)
     acquire_file_lock(config.local_directory / "run.lock", "another `crossfeed run`")
@@ -117,11 +120,12 @@ def run_node(
     """Run one role of a cluster."""
     # A node has no shutdown work: its recovery path is the same after any exit.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    from crossfeed.cluster.network import Network
-    from crossfeed.cluster.node import Node, retry_transient_errors
-    from crossfeed.cluster.reload import ConfigWatcher
-    from crossfeed.columnar.arena import set_arena_directory
-    from crossfeed.storage.pipeline_storage import open_storage
+    with speed_up_imports():
+        from crossfeed.cluster.network import Network
+        from crossfeed.cluster.node import Node, retry_transient_errors
+        from crossfeed.cluster.reload import ConfigWatcher
+        from crossfeed.columnar.arena import set_arena_directory
+        from crossfeed.storage.pipeline_storage import open_storage
 
     watcher = ConfigWatcher(config_path)
     config = watcher.config
@@ -133,7 +137,8 @@ def run_node(
     threading.excepthook = _exit_on_thread_error
     address = parse_address(listen or (DEFAULT_GATEWAY_ADDRESS if role is Role.GATEWAY else "127.0.0.1:0"))
     shard_count = shard_count or config.gateway.shard_count
-    run_role = _load_role(role, watcher, source, shard, workers, shard_count)
+    with speed_up_imports():
+        run_role = _load_role(role, watcher, source, shard, workers, shard_count)
     watcher.wait_for_start()
 
     async def start_node() -> None:

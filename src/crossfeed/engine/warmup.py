@@ -1,7 +1,5 @@
 """Compilation of the kernels at start, so that the first update or takeover does not wait for it."""
 
-import gc
-
 import numpy as np
 import pyarrow as pa
 
@@ -26,6 +24,3 @@ def compile_kernels() -> None:
     decompress_table(compress_table(rows))
     compile_paging_kernels()
     DeletedKeys().cancel_rows([(True, rows), (False, rows)])
-    # Imports leave about 140,000 objects, which each full garbage collection would visit.
-    gc.collect()
-    gc.freeze()
