@@ -8,6 +8,8 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line, store_word, swap_bytes
+
 Bytes = NDArray[np.uint8]
 Integers = NDArray[np.int64]
 
@@ -19,8 +21,15 @@ _NEW_TUPLE, _BINARY_VALUE, _TEXT_VALUE, _UNCHANGED_VALUE, _UPDATE = b"NbtuU"
 _NUMERIC_NEGATIVE = 0x4000
 _POWERS_OF_TEN = np.array([1, 10, 100, 1000, 10000])
 _MAX_DECIMAL_DIGITS = 38
+_PREFETCH_DISTANCE = 24
 _HEX_DIGITS = np.array(list(b"0123456789abcdef"), np.uint8)
 _UUID_DIGIT_INDEXES = np.delete(np.arange(36, dtype=np.uint8), [8, 13, 18, 23])
+
+
+@numba.njit(inline="always")
+def _get_later_index(row: int, row_count: int) -> int:
+    """Return the row to prefetch. A column's fields are a whole tuple apart, so each is a cache miss."""
+    return min(row + _PREFETCH_DISTANCE, row_count - 1)
 
 
 @_compile
@@ -47,17 +56,27 @@ def read_integers(
 ) -> None:
     """Read signed big-endian integers of `width` bytes."""
     for row in range(len(starts)):
-        out[row] = _read_integer(data, starts[row], width) if is_valid[row] else 0
+        prefetch_line(get_address(data) + starts[_get_later_index(row, len(starts))])
+        if not is_valid[row]:
+            out[row] = 0
+        elif starts[row] + 8 <= len(data):
+            out[row] = np.int64(swap_bytes(load_word(get_address(data) + starts[row]))) >> 64 - 8 * width
+        else:
+            out[row] = _read_integer(data, starts[row], width)
 
 
 @_compile
 def gather_bytes(data: Bytes, starts: Integers, offsets: Integers, out: Bytes) -> None:
     """Copy the field at each of `starts` to `out[offsets[row]:offsets[row + 1]]`."""
     for row in range(len(starts)):
-        source = data[starts[row] :]
-        target = out[offsets[row] : offsets[row + 1]]
-        for index in range(len(target)):
-            target[index] = source[index]
+        prefetch_line(get_address(data) + starts[_get_later_index(row, len(starts))])
+        source, target, size = starts[row], offsets[row], offsets[row + 1] - offsets[row]
+        if source + size + 8 <= len(data) and target + size + 8 <= len(out):
+            for index in range(0, size, 8):  # Later fields overwrite the excess.
+                store_word(get_address(out) + target + index, load_word(get_address(data) + source + index))
+        else:
+            for index in range(size):
+                out[target + index] = data[source + index]
 
 
 @_compile
@@ -81,6 +100,7 @@ def read_numerics(
     Return the first row that is not a finite integer of at most 38 digits, or -1.
     """
     for row in range(len(starts)):
+        prefetch_line(get_address(data) + starts[_get_later_index(row, len(starts))])
         start = starts[row]
         if lengths[row] < 0:
             continue
