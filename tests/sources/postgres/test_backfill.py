@@ -46,6 +46,17 @@ def test_chunks_partition_any_key_type_and_collation(database, definition, expre
     assert sorted(n for chunk in chunks for n in chunk["n"].to_pylist()) == list(range(1, 61))
 
 
+@pytest.mark.parametrize(("columns", "expected_counts"), [(["id"], {1}), (["id", "body"], {3, 4})])
+def test_chunks_are_bounded_by_the_size_of_the_captured_values(database, columns, expected_counts):
+    database.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
+    database.execute("ALTER TABLE notes ALTER body SET STORAGE EXTERNAL")
+    database.execute("INSERT INTO notes SELECT n, repeat('x', 200000) FROM generate_series(1, 200) AS n")
+    table = database.describe("notes").select_columns(columns)
+    with Replica(database.source, [table], chunk_row_count=1000) as replica:
+        replica.catch_up()
+        assert len(replica.session.plan_backfill(table, replica.checkpoint)) in expected_counts
+
+
 def test_large_table_is_planned_from_a_sample_and_read_in_parallel(database, server):
     database.execute("CREATE TABLE numbers (id bigint PRIMARY KEY, padding text)")
     database.execute("INSERT INTO numbers SELECT n, repeat('x', 100) FROM generate_series(1, 300000) AS n")

@@ -24,15 +24,14 @@ from crossfeed.sources.postgres.predicates import format_predicate
 
 _SAMPLE_PAGES_PER_CHUNK = 20
 _DENSITY_SAMPLE_PAGES = 200
-_MAX_CHUNK_BYTES = 256 << 20
+_MAX_CHUNK_BYTES = 16 << 20
 _DECODE_BYTES = 4 << 20
 _READ_INTERVAL_SECONDS = 0.005
 _CANCELLATION_CHECK_SECONDS = 0.2
 _SILENCE_TIMEOUT_SECONDS = 30
 _COPY_HEADER_SIZE = 19
-_SIZE_QUERY = """
-SELECT coalesce(sum(pg_relation_size(oid)), 0)::bigint / current_setting('block_size')::int,
-       coalesce(sum(pg_table_size(oid)), 0)::bigint
+_PAGE_COUNT_QUERY = """
+SELECT coalesce(sum(pg_relation_size(oid)), 0)::bigint / current_setting('block_size')::int
 FROM unnest(%s::oid[]) AS oid
 """
 
@@ -45,20 +44,22 @@ class KeyRange(msgspec.Struct, frozen=True):
     upper: list[str] | None
 
 
-def fetch_size(connection: Connection, leaf_oids: list[int]) -> tuple[int, int]:
-    """Return the number of the relations' pages, and their bytes including values stored out of line."""
-    [(page_count, byte_count)] = connection.query(_SIZE_QUERY, [leaf_oids])
-    return page_count, byte_count
+def fetch_page_count(connection: Connection, leaf_oids: list[int]) -> int:
+    [(page_count,)] = connection.query(_PAGE_COUNT_QUERY, [leaf_oids])
+    return page_count
 
 
 def plan_chunks(
     connection: Connection, table: TableSchema, leaf_oids: list[int], chunk_row_count: int
 ) -> list[bytes]:
-    """Return descriptors of about `chunk_row_count` rows each, or fewer if the rows are large."""
-    page_count, byte_count = fetch_size(connection, leaf_oids)
+    """Return descriptors of about `chunk_row_count` rows each, or fewer if the captured values are large."""
+    page_count = fetch_page_count(connection, leaf_oids)
     fraction = min(1, _DENSITY_SAMPLE_PAGES / max(page_count, 1))
-    [(sample_size,)] = connection.query(f"SELECT count(*) FROM {format_sample(table, fraction)}")
-    row_count = max(sample_size, 1) / fraction
+    sums = ", ".join(f"sum(pg_column_size({quote_identifier(column.name)}))" for column in table.columns)
+    [(sample_size, *column_sizes)] = connection.query(
+        f"SELECT count(*), {sums} FROM {format_sample(table, fraction)}"
+    )
+    row_count, byte_count = max(sample_size, 1) / fraction, sum(filter(None, column_sizes)) / fraction
     chunk_count = max(row_count / chunk_row_count, byte_count / _MAX_CHUNK_BYTES)
     fraction = min(1, max(fraction, _SAMPLE_PAGES_PER_CHUNK * chunk_count / max(page_count, 1)))
     step = max(1, round(row_count * fraction / chunk_count))

@@ -2,7 +2,7 @@
 
 from crossfeed.model.schema import TableProfile, TableSchema
 from crossfeed.model.types import get_arrow_type, quote_identifier
-from crossfeed.sources.postgres.backfill import fetch_size, format_sample
+from crossfeed.sources.postgres.backfill import fetch_page_count, format_sample
 from crossfeed.sources.postgres.catalog import Catalog, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.key_arrays import is_key_type
@@ -38,7 +38,7 @@ def profile_table(connection: Connection, table: TableSchema) -> TableProfile:
         [leaf.oid for leaf in catalog_table.leaves],
     )
     types = {name: all_types[name] for name in table.arrow_schema.names if name in all_types}
-    page_count, _ = fetch_size(connection, leaf_oids)
+    page_count = fetch_page_count(connection, leaf_oids)
     [(row_count, passing_count, value_size)] = connection.query(
         f"SELECT count(*), count(*) FILTER (WHERE {format_predicate(connection, table, types)}), "
         f"avg({' + '.join(_format_size(*item) for item in types.items())})::float8 "
