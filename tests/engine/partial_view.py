@@ -64,7 +64,7 @@ class PartialView:
         self.next_paths = {}
         self.fan_out, self.held_sources, self.skipped_sources = None, (), ()
         print(format_plan(plan))
-        self.cluster = RestartableCluster(plan, random.choice([1, 2, 3, 4]))
+        self.cluster = RestartableCluster(plan, random.choice([1, 2, 3, 4]), Random(seed))
         self._evaluator = ExpressionEvaluator()
 
     def read_rows(self, name, shard, keys=None):

@@ -5,12 +5,12 @@ import pyarrow as pa
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.model.deltas import get_key_names
 from crossfeed.model.partitions import split_partitions
-from tests.engine.local_cluster import LocalCluster
+from tests.engine.random_view import RandomHotKeyCluster
 
 
-class RestartableCluster(LocalCluster):
-    def __init__(self, plan, worker_count):
-        super().__init__(plan, worker_count, min_patched_row_count=1)
+class RestartableCluster(RandomHotKeyCluster):
+    def __init__(self, plan, worker_count, random):
+        super().__init__(plan, worker_count, random)
         self._stored_rows, self._committed_rows = {}, {}
 
     @property

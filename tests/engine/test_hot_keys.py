@@ -9,10 +9,15 @@ import pytest
 
 from crossfeed.columnar.hashing import hash_columns
 from crossfeed.engine.hot_keys import MAX_COPIED_ROW_COUNT
+from crossfeed.engine.partial_mirror import PartialAccess
 from crossfeed.engine.partitioning import find_spreadable_relations
+from crossfeed.engine.relation import Slice
+from crossfeed.model.access import AccessEstimate
 from crossfeed.model.changes import Changes, Operation
+from crossfeed.planner.access import add_reductions
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.random_view import RandomView
+from tests.engine.restartable_cluster import RestartableCluster
 from tests.planner.catalog import build_table, plan_sql
 
 TABLES = (
@@ -68,7 +73,7 @@ def test_view_is_exact_while_keys_become_hot_and_cold(seed, joins):
     sql = f"SELECT a.id, a.raw, b.u, c.span FROM db.t0 a {joins}"
     while len(find_spreadable_relations((view := RandomView(random, sql=sql)).plan)) < 3:
         pass
-    cluster = view.create_cluster(view.plan)
+    cluster = RestartableCluster(view.plan, 3, random)
     for step in range(15):
         changes = view.change_tables(is_first_step=step < 2)
         if random.random() < 0.2:
@@ -76,6 +81,8 @@ def test_view_is_exact_while_keys_become_hot_and_cold(seed, joins):
             cluster.roll_back()
         cluster.apply(changes)
         view.assert_exact(cluster)
+        if random.random() < 0.15:
+            cluster.restart_workers(random.randint(1, 5))
         spread_names |= {name for name, keys in cluster.hot_keys.items() if keys.before}
     assert spread_names
 
@@ -106,6 +113,28 @@ def test_update_of_a_partitioned_dimension_is_a_patch():
     results = apply_rows(cluster, customers=[[7], [2]])
     assert [len(result.deltas["view"]) for result in results] == [1] * WORKER_COUNT
     assert count_rows(cluster) == {(2,): 1000}
+
+
+def test_looked_up_row_of_a_hot_key_is_evicted_only_when_no_range_needs_it():
+    def change_orders(order_ids, operation, evicted=None):
+        rows = pa.table([order_ids, [7] * len(order_ids)], plan.mirrors[-1].table.arrow_schema)
+        changes = {("db_orders", 0): Changes.from_rows(rows, operation)}
+        accesses = {"db_customers": PartialAccess(True, evicted=evicted)}
+        cluster.run_step(changes, True, accesses, lambda lookups: [(0, customers) for _ in lookups.keys])
+        cluster.commit()
+
+    plan = plan_sql(f"SELECT tier FROM {JOINS[1]} USING (customer_id)", TABLES)
+    plan, _ = add_reductions(plan, lambda _: AccessEstimate())
+    cluster = LocalCluster(plan, WORKER_COUNT, hot_key_row_count=20)
+    customers = pa.table({"customer_id": [7], "tier": [1]})
+    for kept_id in range(3):
+        change_orders(range(200), Operation.UPSERT)
+        change_orders([kept_id], Operation.UPSERT)
+        change_orders([key for key in range(200) if key != kept_id], Operation.DELETE, Slice(0, 1))
+        assert cluster.hot_keys and count_rows(cluster) == {(1,): 1}
+    for _ in range(2):
+        change_orders(range(200), Operation.DELETE, Slice(0, 1))
+    assert not any(dataflow.relations["db_customers"].states.any() for dataflow in cluster.dataflows)
 
 
 def test_key_with_many_rows_on_both_sides_is_not_spread():
