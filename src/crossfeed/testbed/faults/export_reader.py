@@ -23,7 +23,6 @@ from crossfeed.testbed.faults.history import Contents, History, PositionRow, Rea
 from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT, FINAL_CLIENT
 from crossfeed.testbed.oracle import CHECKSUM_SQL, SourceShard
 from crossfeed.testbed.record import parse_position
-from crossfeed.testbed.servers import MinioServer
 from crossfeed.testbed.servers.process import GuardedProcess
 
 _POLL_INTERVAL_SECONDS = 1.0
@@ -33,9 +32,9 @@ class ExportRecorder:
     """Appends to `history.export_reads` from its construction until `close`."""
 
     def __init__(
-        self, url: str, server: MinioServer, history: History, sample_interval_seconds: float
+        self, url: str, store_options: Mapping[str, object], history: History, sample_interval_seconds: float
     ) -> None:
-        options = {name: value for name, value in server.options.items() if isinstance(value, str)}
+        options = {name: value for name, value in store_options.items() if isinstance(value, str)}
         options |= {"allow_http": "true", "timeout": "10s", "max_retries": "1"}
         arguments = [url, json.dumps(options), str(sample_interval_seconds)]
         self._reads = history.export_reads

@@ -42,7 +42,7 @@ def measure_lags(
     periods = [*faults, Fault("no fault", 0, 0)]
     maxima = [0.0] * len(periods)
     violations = []
-    for view_name, observations in _collect_observations(reads).items():
+    for view_name, observations in collect_observations(reads).items():
         sources = {source for source, _ in observations}
         published_at = min(items[0].seen_at for items in observations.values())
         for source in sorted(sources):
@@ -92,7 +92,7 @@ def check_reported_lags(
         tolerance = _LAG_TOLERANCE_SECONDS + sum(
             abs(fault.clock_skew_seconds)
             for fault in faults
-            if fault.started_at <= read.completed_at and read.invoked_at <= fault.recovered_at
+            if fault.overlaps_period(read.invoked_at, read.completed_at)
         )
         for row in read.rows:
             if row.source_shard not in indexes:
@@ -153,7 +153,7 @@ def _find_status_errors(read: Read, fault: Fault, stopped_versions: dict[str, in
                 yield f"the warnings {contents.warnings} do not name {source} and its age"
 
 
-def _collect_observations(reads: Sequence[Read]) -> dict[str, dict[SourceShard, list[Observation]]]:
+def collect_observations(reads: Sequence[Read]) -> dict[str, dict[SourceShard, list[Observation]]]:
     """Return, by view, when the failover client first saw each position."""
     views: dict[str, dict[SourceShard, list[Observation]]] = defaultdict(lambda: defaultdict(list))
     for read in reads:

@@ -1,7 +1,7 @@
 """What clients saw and which faults were injected. All times are Unix times of the load generator's host."""
 
 import time
-from typing import Self
+from typing import Annotated, Self
 
 import msgspec
 
@@ -72,7 +72,7 @@ class Fault(msgspec.Struct, frozen=True):
     name: str
     started_at: float
     ended_at: float
-    max_lag_seconds: float = MAX_LAG_SECONDS
+    max_lag_seconds: Annotated[float, msgspec.Meta(le=MAX_LAG_SECONDS)] = MAX_LAG_SECONDS
     unreachable_source: str | None = None
     delayed_source: str | None = None
     stops_all_views: bool = False
@@ -87,6 +87,10 @@ class Fault(msgspec.Struct, frozen=True):
     @property
     def affects_status(self) -> bool:
         return bool(self.unreachable_source or self.delayed_source or self.stops_all_views)
+
+    def overlaps_period(self, start_time: float, end_time: float) -> bool:
+        """Whether the fault or its recovery lasted at some moment of the period."""
+        return self.started_at <= end_time and start_time <= self.recovered_at
 
 
 class History(msgspec.Struct):

@@ -54,7 +54,7 @@ class _Client:
             with _abort_after(connection, self._timeout_seconds):
                 invoked_at = time.time()
                 if sampled_view is None:
-                    rows = _read_positions(connection)
+                    rows = read_positions(connection)
                 else:
                     rows, contents = self._read_contents(connection, sampled_view)
         except (psycopg.Error, DataError) as error:
@@ -83,7 +83,7 @@ class _Client:
     ) -> tuple[list[PositionRow], Contents]:
         self._warnings.clear()
         with connection.transaction():
-            rows = _read_positions(connection)
+            rows = read_positions(connection)
             time.sleep(_TRANSACTION_IDLE_SECONDS)
             sample = read_sample(connection, view_name, fetch_rows=False)
         return rows, Contents(view_name, sample.version, sample.row_count, sample.checksum, [*self._warnings])
@@ -183,7 +183,7 @@ class HistoryRecorder:
                 client.record_read(index, next(view_names))
 
 
-def _read_positions(connection: psycopg.Connection) -> list[PositionRow]:
+def read_positions(connection: psycopg.Connection) -> list[PositionRow]:
     return [
         PositionRow(view, version, source, shard, generation, parse_position(source, text), lag, status)
         for view, version, source, shard, generation, text, lag, status in connection.execute(_POSITIONS_SQL)

@@ -1,6 +1,5 @@
 """One fault test: load the sources, start a cluster, inject faults under load, and check the history."""
 
-import bisect
 import contextlib
 import functools
 import re
@@ -22,10 +21,16 @@ from crossfeed.testbed.faults.cluster import ENTRY_POINT, LocalCluster
 from crossfeed.testbed.faults.export_reader import ExportRecorder
 from crossfeed.testbed.faults.history import Violation
 from crossfeed.testbed.faults.injector import EVICTABLE_MEMORY_LIMIT, FaultInjector
-from crossfeed.testbed.faults.matrix import OUTAGE_TARGETS, FaultSpec
+from crossfeed.testbed.faults.matrix import FaultSpec
 from crossfeed.testbed.faults.network import enter_private_network
 from crossfeed.testbed.faults.recorder import HistoryRecorder
 from crossfeed.testbed.faults.source_host import RemoteEnvironment
+from crossfeed.testbed.faults.wal_retention import (
+    WalSample,
+    check_log_release,
+    compute_retained_seconds,
+    sample_wal,
+)
 from crossfeed.testbed.freight.environment import LOOKUP_VIEWS, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates, TableLoad
@@ -38,17 +43,10 @@ _VIEW_WITHOUT_MONGODB = {
     "order_tiers": "SELECT o.order_id, o.amount, t.tier "
     "FROM erp.orders o LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id"
 }
-_RETAINED_WAL_SQL = (
-    "SELECT (pg_current_wal_lsn() - '0/0')::BIGINT, "
-    "coalesce(max(pg_current_wal_lsn() - restart_lsn), 0)::BIGINT FROM pg_replication_slots "
-    "WHERE slot_name LIKE 'crossfeed%' AND NOT temporary"
-)
 _BACKFILL_PROGRESS_PATTERN = re.compile(r"[1-9][0-9,]* rows read")
 _MONITOR_INTERVAL_SECONDS = 0.5
 _MAX_RESTART_COUNT = 10
 _MONGO_HISTORY_SECONDS = 1200
-# PostgreSQL moves a slot's restart position only to a record that it writes every 15 s.
-_MAX_RETAINED_WAL_SECONDS = 120
 
 
 class FaultTestSettings(msgspec.Struct, frozen=True):
@@ -178,9 +176,7 @@ class _FaultTestRun:
         self._injector = FaultInjector(cluster, environment, self._recorder.history, settings.seed)
         self._violations: list[Violation] = []
         self._hosts_with_bad_disk: Sequence[Server] = ()
-        self._max_retained_wal_bytes = 0
-        self._max_retained_wal_seconds = 0.0
-        self._wal_heads: list[tuple[int, float]] = []
+        self._wal_samples: list[WalSample] = []
         self._peak_memory_bytes = dict.fromkeys(cluster.nodes, 0)
 
     def run_and_check(self) -> FaultTestReport:
@@ -194,7 +190,7 @@ class _FaultTestRun:
                 # Faults of one MinIO node hit the first.
                 arguments = (
                     self._cluster.export_url,
-                    self._cluster.object_stores[-1],
+                    self._cluster.object_stores[-1].options,
                     self._recorder.history,
                 )
                 export_recorder = ExportRecorder(*arguments, settings.sample_interval_seconds)
@@ -211,16 +207,13 @@ class _FaultTestRun:
                 export_recorder.record_final_sample(last_positions, timeout_seconds)
         self._report_progress("Checking the history")
         check = check_history(self._recorder.history, environment.record, environment.views)
-        stops_capture = any(spec.target in ("erp", *OUTAGE_TARGETS) for spec in settings.faults)
-        if self._max_retained_wal_seconds > _MAX_RETAINED_WAL_SECONDS and not stops_capture:
-            message = f"PostgreSQL retained {self._max_retained_wal_seconds:.0f} s of WAL."
-            self._violations.append(Violation("log_release", message))
+        self._violations += check_log_release(self._wal_samples, self._recorder.history.faults)
         check = msgspec.structs.replace(check, violations=[*self._violations, *check.violations])
         return FaultTestReport(
             check,
             loads,
-            self._max_retained_wal_bytes,
-            self._max_retained_wal_seconds,
+            max((sample.retained_bytes for sample in self._wal_samples), default=0),
+            float(compute_retained_seconds(self._wal_samples).max(initial=0)),
             self._peak_memory_bytes,
         )
 
@@ -297,13 +290,7 @@ class _FaultTestRun:
     def _inspect_cluster(self) -> None:
         """Update the peak figures. Report and restart each node that has exited by itself."""
         with psycopg.connect(self._environment.dataset.urls["erp"][0]) as connection:
-            [(head_lsn, retained_bytes)] = connection.execute(_RETAINED_WAL_SQL)
-        self._max_retained_wal_bytes = max(self._max_retained_wal_bytes, retained_bytes)
-        self._wal_heads.append((head_lsn, time.monotonic()))
-        _, written_at = self._wal_heads[
-            bisect.bisect_left(self._wal_heads, (head_lsn - max(retained_bytes, 0), 0.0))
-        ]
-        self._max_retained_wal_seconds = max(self._max_retained_wal_seconds, time.monotonic() - written_at)
+            self._wal_samples.append(sample_wal(connection, time.time()))
         for group, nodes in self._cluster.nodes.items():
             for node in nodes:
                 if (exit_code := node.get_exit_code()) is not None:

@@ -14,7 +14,7 @@ from crossfeed.testbed.faults.history import Fault
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.progress import ProgressPrinter
-from crossfeed.testbed.remote import clients, sources
+from crossfeed.testbed.remote import clients, report, sources
 
 SourceAddress = Annotated[str, typer.Option(metavar="HOST:PORT", help="The --listen of `serve`.")]
 
@@ -32,12 +32,15 @@ def serve_source(
     listen: Annotated[str, typer.Option(metavar="HOST:PORT", help="The first of three ports.")],
     orders: int = FreightSize.orders,
     shipments: int = FreightSize.shipments,
+    log_delay: Annotated[float, typer.Option(min=0, help="Seconds, from SIGUSR1 until SIGUSR2.")] = 600,
 ) -> None:
     """Serve one empty source, with caches for the given row counts, until SIGINT or SIGTERM."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     size, progress = FreightSize(orders, shipments), ProgressPrinter(interval_seconds=0)
     with contextlib.suppress(KeyboardInterrupt):
-        sources.serve_source(source, parse_address(listen), directory, size, progress.print_message)
+        sources.serve_source(
+            source, parse_address(listen), directory, size, log_delay, progress.print_message
+        )
 
 
 @app.command("config")
@@ -73,6 +76,10 @@ def record_history(
     shipment_rate: float = 10_000,
     sample_interval: Annotated[float, typer.Option(help="Seconds between a gateway's checksums.")] = 60,
     writer_multiplier: Annotated[float, typer.Option(help="Raise it if the load is behind schedule.")] = 3,
+    analysts: Annotated[int, typer.Option(help="Each sends a query every 15 s on average.")] = 300,
+    export: Annotated[
+        str | None, typer.Option(metavar="URL?OPTIONS", help="Also read the view's Delta Lake table.")
+    ] = None,
 ) -> None:
     """Apply load and read from the gateways until SIGTERM. Leave some time before the first fault."""
     stop_event = threading.Event()
@@ -86,18 +93,20 @@ def record_history(
         writer_multiplier=writer_multiplier,
     )
     progress = ProgressPrinter(interval_seconds=2)
-    clients.record_history(directory, gateway, rates, sample_interval, stop_event, progress.print_message)
+    settings = clients.ClientSettings(gateway, sample_interval, analysts, export)
+    clients.record_history(directory, settings, rates, stop_event, progress.print_message)
 
 
 @app.command("check")
 def check_recording(
     directory: Path,
     faults: Annotated[Path, typer.Argument(help="A JSON list with name, started_at and ended_at of each.")],
+    answers: Annotated[int, typer.Option(min=0, help="How many to check of each kind of query.")] = 5,
 ) -> None:
     """Check the recording against each promise. The exit code is 1 if one is violated."""
     fault_list = msgspec.json.decode(faults.read_bytes(), type=list[Fault])
-    result, egress_text = clients.check_recording(directory, fault_list)
-    print(result.format_text(), egress_text, sep="\n\n")
+    result, figures = report.check_recording(directory, fault_list, answers)
+    print(result.format_text(), figures, sep="\n\n")
     raise typer.Exit(int(bool(result.violations)))
 
 

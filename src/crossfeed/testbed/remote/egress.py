@@ -10,11 +10,13 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from crossfeed.testbed.faults.history import Fault
+from crossfeed.testbed.faults.history import Fault, Violation
 from crossfeed.testbed.freight.tables import TABLES, FreightTable
 from crossfeed.testbed.record import CommitRecord
 
 _LOG_TABLES = (TABLES["orders"], TABLES["shipments"])  # The egress of the other two is mostly polling.
+_MAX_REREAD_SECONDS = 10  # What a capture can have received, but not stored, when its successor takes over.
+_ESTIMATE_ERROR_BYTES = 5e6
 
 
 class EgressSample(msgspec.Struct, frozen=True):
@@ -24,8 +26,13 @@ class EgressSample(msgspec.Struct, frozen=True):
     byte_counts: dict[str, int]
 
 
-def format_egress(samples: Sequence[EgressSample], faults: Sequence[Fault], record: CommitRecord) -> str:
-    """Return a Markdown table of the excess bytes of each fault. `samples` begin before the first fault."""
+def check_egress(
+    samples: Sequence[EgressSample], faults: Sequence[Fault], record: CommitRecord
+) -> tuple[str, list[Violation]]:
+    """Return a Markdown table of each fault's excess bytes, and the faults that cost too many.
+
+    `samples` begin before the first fault.
+    """
     faults = sorted(faults, key=lambda fault: fault.started_at)
     boundaries = [samples[0].sampled_at, *(fault.started_at for fault in faults), samples[-1].sampled_at]
     lines = [
@@ -33,7 +40,7 @@ def format_egress(samples: Sequence[EgressSample], faults: Sequence[Fault], reco
         "before the load"
         for source, byte_count in samples[-1].byte_counts.items()
     ]
-    columns = []
+    columns, violations = [], []
     for table in _LOG_TABLES:
         byte_counts = np.diff(
             np.interp(
@@ -49,11 +56,19 @@ def format_egress(samples: Sequence[EgressSample], faults: Sequence[Fault], reco
             f"{byte_counts[1:].sum() / max(1, change_counts[1:].sum()):.1f} from then on"
         )
         columns.append((byte_counts - bytes_per_change * change_counts)[1:])
+        limit = _MAX_REREAD_SECONDS * byte_counts[0] / (boundaries[1] - boundaries[0]) + _ESTIMATE_ERROR_BYTES
+        # Only a new maximum of the running total counts, so that catching up is not an excess.
+        increases = np.diff(np.maximum.accumulate(np.cumsum([0, *columns[-1]])))
+        violations += [
+            Violation("no_reload", f"{fault.name}: {increase / 1e6:.1f} MB of {table.source} were read again")
+            for fault, increase in zip(faults, increases, strict=True)
+            if increase > limit
+        ]
     names = " | ".join(f"Excess from {table.source} (MB)" for table in _LOG_TABLES)
     lines += ["", f"| Fault | {names} |", "|---" * (1 + len(_LOG_TABLES)) + "|"]
     for fault, *excesses in zip(faults, *columns, strict=True):
         lines.append(f"| {fault.name} | {' | '.join(f'{excess / 1e6:.1f}' for excess in excesses)} |")
-    return "\n".join(lines)
+    return "\n".join(lines), violations
 
 
 def _count_changes(record: CommitRecord, table: FreightTable, times: Sequence[float]) -> np.ndarray:

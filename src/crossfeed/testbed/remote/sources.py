@@ -1,20 +1,30 @@
 """One source of the freight data set, served to other hosts on three consecutive ports.
 
-The pipeline uses the first port, and the load generator the second. The third sends each client the number
-of bytes that the pipeline has received so far. The stores have no passwords, so use a private network.
+The pipeline uses the first port, which enforces the store's query limits, and the load generator the second.
+The third sends each client the first port's `SourceUsage`. The stores have no passwords, so use a private
+network.
 """
 
+import signal
 import socket
+import threading
 from collections.abc import Callable, Mapping
 from enum import StrEnum
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
 import psycopg
 
 from crossfeed.model.addresses import Address
-from crossfeed.testbed.freight.environment import build_server, format_sources_and_views
+from crossfeed.testbed.freight.environment import (
+    DEFAULT_LIMITS,
+    PROXY_PROTOCOLS,
+    build_server,
+    format_sources_and_views,
+)
 from crossfeed.testbed.freight.tables import FreightSize
+from crossfeed.testbed.limits import WAREHOUSE_LIMITS, RequestCounts
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import MinioServer
 
@@ -28,6 +38,11 @@ class SourceName(StrEnum):
     WAREHOUSE = "warehouse"
 
 
+class SourceUsage(msgspec.Struct, frozen=True):
+    egress_bytes: int
+    request_counts: RequestCounts
+
+
 _URL_TEMPLATES = {
     "erp": "postgresql://postgres@{}/erp",
     "tms": "mongodb://{}/db?directConnection=true",
@@ -37,15 +52,33 @@ _URL_TEMPLATES = {
 
 
 def serve_source(
-    source: str, address: Address, directory: Path, size: FreightSize, report_progress: Callable[[str], None]
+    source: str,
+    address: Address,
+    directory: Path,
+    size: FreightSize,
+    log_delay_seconds: float,
+    report_progress: Callable[[str], None],
 ) -> NoReturn:
-    """Serve an empty store until this process is interrupted. The warehouse is a bucket of MinIO."""
+    """Serve an empty store until this process is interrupted. The warehouse is a bucket of MinIO.
+
+    From SIGUSR1 until SIGUSR2, the pipeline gets the store's log `log_delay_seconds` late.
+    """
+    protocol = PROXY_PROTOCOLS.get(source, "other")
     server = MinioServer(directory) if source == "warehouse" else build_server(source, directory, size)
     with (
         server,
-        Proxy(server.port, _add_offset(address, PIPELINE_PORT_OFFSET)) as pipeline_proxy,
+        Proxy(server.port, _add_offset(address, PIPELINE_PORT_OFFSET), protocol) as pipeline_proxy,
         Proxy(server.port, _add_offset(address, LOAD_PORT_OFFSET)),
     ):
+
+        def switch_delay(signal_number: int, frame: object) -> None:
+            # The interrupted thread may hold the proxy's lock.
+            seconds = log_delay_seconds if signal_number == signal.SIGUSR1 else 0
+            threading.Thread(target=lambda: pipeline_proxy.set_delay(seconds, log_only=True)).start()
+
+        signal.signal(signal.SIGUSR1, switch_delay)
+        signal.signal(signal.SIGUSR2, switch_delay)
+        pipeline_proxy.set_limits(DEFAULT_LIMITS.get(source, WAREHOUSE_LIMITS))
         if source == "erp":
             with psycopg.connect(server.url, autocommit=True) as connection:
                 connection.execute("CREATE DATABASE erp")
@@ -53,13 +86,16 @@ def serve_source(
             report_progress(f"{source} is ready on {address}")
             while True:
                 with listener.accept()[0] as client:
-                    client.sendall(str(pipeline_proxy.get_byte_counts().from_server).encode())
+                    usage = SourceUsage(
+                        pipeline_proxy.get_byte_counts().from_server, pipeline_proxy.get_request_counts()
+                    )
+                    client.sendall(msgspec.json.encode(usage))
 
 
-def fetch_egress_bytes(address: Address) -> int:
+def fetch_usage(address: Address) -> SourceUsage:
     counter_address = _add_offset(address, COUNTER_PORT_OFFSET)
     with socket.create_connection(counter_address, timeout=60) as connection, connection.makefile() as file:
-        return int(file.read())
+        return msgspec.json.decode(file.read(), type=SourceUsage)
 
 
 def build_urls(addresses: Mapping[str, Address], port_offset: int) -> dict[str, list[str]]:
