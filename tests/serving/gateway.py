@@ -19,6 +19,7 @@ from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.server import serve_clients
 from crossfeed.serving.tables import TableDelta, TableLayout
+from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.testbed.servers.ports import PortReservation
 
 FREIGHT_SQL = """
@@ -40,6 +41,10 @@ def wait_until(predicate):
     """Poll `predicate`. The test's own timeout ends the wait."""
     while not predicate():
         time.sleep(0.01)
+
+
+def store_record(metadata, key, value):
+    OwnedRecord.acquire(metadata, key, type(value), lambda _: value)
 
 
 def fetch_count(connection):

@@ -92,3 +92,10 @@ def test_concurrent_query_waits_for_the_first_and_survives_its_cancellation(
         threading.Timer(0.3, setattr, [node, "is_paused", False]).start()
         assert second_count.result() == 1000
     assert len(node.fragments) == 1 + is_first_canceled
+
+
+def test_cached_result_follows_the_parameters_and_their_types(connect):
+    connection, sql = connect(), "SELECT %s FROM freight LIMIT 1"
+    for value in (1, 2, 1.0, "1", True, None, "NULL", [1], b"1"):
+        [actual] = connection.execute(sql, [value]).fetchone()
+        assert (actual, type(actual)) == (value, type(value))

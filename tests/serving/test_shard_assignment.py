@@ -11,7 +11,7 @@ from crossfeed.model.addresses import Address
 from crossfeed.model.plan import Plan
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.metadata_store import SqliteMetadataStore
-from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.records import Catalog, ViewDefinition, ViewRecord
 from crossfeed.storage.serving_records import (
     DIRECTORY_KEY,
@@ -20,6 +20,7 @@ from crossfeed.storage.serving_records import (
     ServingDirectory,
     get_served_key,
 )
+from tests.serving.gateway import store_record
 
 EPOCH = 2
 CATALOG = Catalog(tuple(ViewDefinition("freight", build, "", (), Plan((), ())) for build in (1, 2)), 3, EPOCH)
@@ -36,10 +37,6 @@ class RecordingConnection:
 @pytest.fixture
 def metadata(tmp_path):
     return SqliteMetadataStore(tmp_path / "metadata")
-
-
-def store_record(metadata, key, value):
-    OwnedRecord.acquire(metadata, key, type(value), lambda _: value)
 
 
 def connect_node(membership, *report_fields):

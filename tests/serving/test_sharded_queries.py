@@ -218,3 +218,22 @@ def test_random_query(check_query, seed):
 def test_query_that_would_change_its_meaning_is_refused(sharded, sql, hint):
     with sharded.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported, match=hint):
         connection.execute(sql)
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [
+        "SELECT tier AS t, count(*), avg(amount) FROM freight f {} GROUP BY ROLLUP (t)",
+        "SELECT order_id, tier AS t, -amount AS amount FROM freight f {} ORDER BY amount LIMIT 5 OFFSET 2",
+        "SELECT tier AS t, median(rate), max(day) < current_date FROM freight f {} GROUP BY ALL",
+        "SELECT DISTINCT tier AS t, day < current_date FROM freight f {}",
+    ],
+)
+def test_queries_that_differ_only_in_their_condition(check_query, shape):
+    assert check_query(shape.format(""))
+    for condition in (
+        *("amount > 100", "amount > 100.5 OR f.city IS NULL", "false", "order_id % 2", "t = 'gold'"),
+        *("day < current_date", "day > now()", "city COLLATE nocase = 'OSLO'", "random() < 2", "#1 < 9"),
+        *("COLUMNS('.*_id') < 9", "details.weight = 1", "order_id IN (SELECT credit FROM customers)"),
+    ):
+        assert check_query(shape.format(f"WHERE {condition}"))

@@ -136,3 +136,10 @@ def test_query_node_needs_the_secret_and_checks_each_fragment(sharded):
         assert asyncio.run(fetch_error_state(sharded.network, sql)) == state
     with pytest.raises(TransientError, match="cannot connect"):
         asyncio.run(fetch_error_state(Network(ClusterConfig(secret="x" * 16), "pipeline"), "FROM freight"))
+
+
+def test_split_is_not_reused_for_a_view_with_other_columns(sharded, connection):
+    sql = "SELECT sum(salary) FROM salaries WHERE salary > %s"
+    assert [connection.execute(sql, [minimum]).fetchone() for minimum in (0, 100)] == [(100,), (None,)]
+    sharded.load_view("salaries", "SELECT 0.25::DOUBLE AS salary", version=2)
+    assert connection.execute(sql, [0]).fetchone() == (0.25,)

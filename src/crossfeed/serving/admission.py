@@ -10,8 +10,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from typing import TypeVar
 
-from crossfeed.model.errors import TransientError
-from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
+from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
 
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
@@ -83,9 +82,8 @@ class Cancellation:
         try:
             while not concurrent.futures.wait([future], POLL_INTERVAL_SECONDS).done:
                 self.raise_if_canceled()
-            return future.result()
-        except TransientError as error:
-            raise SqlError(SqlState.CANNOT_CONNECT_NOW, error.message, error.hint) from None
+            with translate_transient_errors():
+                return future.result()
         finally:
             future.cancel()
 

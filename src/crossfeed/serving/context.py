@@ -6,12 +6,15 @@ from dataclasses import dataclass, field
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving.admission import AdmissionQueue
-from crossfeed.serving.database import QueryDatabase
+from crossfeed.serving.database import QueryDatabase, ViewStates
 from crossfeed.serving.egress import EgressRow
 from crossfeed.serving.result_cache import ResultCache
 from crossfeed.serving.sharding.client import QueryNodeClient
 
 _METADATA_SLOT_COUNT = 4
+
+SnapshotConfirmation = Callable[[ViewStates], ViewStates]
+"""Returns what a client may see of a new snapshot. It may block, and raise TransientError."""
 
 
 @dataclass
@@ -20,7 +23,7 @@ class ReaderContext:
 
     Attributes:
         confirm_version: Returns once a new snapshot would not be behind any that a client has seen. If it
-            raises TransientError, the client's statement fails.
+            raises TransientError, the client's statement fails. Any result is then called with the snapshot.
         read_egress: Blocks, and returns the rows of `crossfeed.egress`.
         query_nodes: Set if they hold the rows. The tables of `database` are then empty.
         metadata_queue: Admits queries that read no view, so that health checks do not wait behind scans.
@@ -29,7 +32,7 @@ class ReaderContext:
     config: GatewayConfig
     database: QueryDatabase
     read_egress: Callable[[], Sequence[EgressRow]]
-    confirm_version: Callable[[], Coroutine[None, None, None]]
+    confirm_version: Callable[[], Coroutine[None, None, SnapshotConfirmation | None]]
     query_nodes: QueryNodeClient | None = None
     result_cache: ResultCache = field(default_factory=ResultCache)
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)

@@ -10,7 +10,7 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
-from crossfeed.model.errors import CrossfeedError
+from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.serving.cache_errors import exit_if_unusable
 
 
@@ -125,6 +125,14 @@ def translate_duckdb_error(error: Exception) -> SqlError:
         fields = {"exception_type": text.partition(" Error: ")[0], "exception_message": text}
     exit_if_unusable(error, is_corruption=fields["exception_type"] == "Data Corruption")
     return build_sql_error(fields["exception_type"], fields["exception_message"])
+
+
+@contextmanager
+def translate_transient_errors() -> Iterator[None]:
+    try:
+        yield
+    except TransientError as error:
+        raise SqlError(SqlState.CANNOT_CONNECT_NOW, error.message, error.hint) from None
 
 
 @contextmanager

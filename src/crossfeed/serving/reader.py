@@ -28,18 +28,17 @@ from crossfeed.serving.access import (
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
 from crossfeed.serving.commands import Query
-from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.database import list_snapshot_ids
 from crossfeed.serving.dialect import translate_query
 from crossfeed.serving.egress import encode_egress_variable
 from crossfeed.serving.encoding import build_value_expression
-from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
+from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors, translate_transient_errors
 from crossfeed.serving.parameters import build_inference_probe, read_inferred_types
 from crossfeed.serving.pg_types import PgType, ResultColumn, describe_column
 from crossfeed.serving.results import MessageChunks, QueryResult, RowStream
 from crossfeed.serving.settings import SessionSettings
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
-from crossfeed.serving.sharding.normalization import build_split_error
 from crossfeed.serving.sharding.query import ShardedQuery
 from crossfeed.serving.startup import Login
 from crossfeed.serving.view_writer import ViewStates
@@ -64,10 +63,8 @@ class SnapshotReader:
         self._settings = settings
         self._cancellation = cancellation
         self._write_warning = write_warning
-        self._cursor = self._database.open_cursor()
-        self._parser = self._database.open_cursor()
-        memory_bytes = self._database.query_limits.memory_bytes
-        self._cursor.execute(f"SET errors_as_json = true; SET operator_memory_limit = '{memory_bytes}B'")
+        self._cursor = self._database.open_query_cursor()
+        self._parser = self._database.open_parser()
         self._variables: dict[str, str] = {}
         self._time_zone = "UTC"
         self._is_pinned = False
@@ -215,21 +212,17 @@ class SnapshotReader:
                     is_dry_run=prefix == "EXPLAIN",
                 )
                 resources.callback(sharded.close)
-                expected_types, sql = relation.types, sharded.split_query(references)
-                relation, plan_lines = self._cursor.sql(sql), sharded.explanations
-                if relation.types != expected_types:
-                    raise build_split_error()
+                sql, plan_lines = sharded.split_query(references, relation.types), sharded.explanations
             with self._hold_slot(references, is_continuation=bool(plan_lines)):
                 if prefix:
                     plan = "\n".join([*plan_lines, self._cursor.execute(f"{prefix} {sql}").fetchall()[0][1]])
-                    relation = self._cursor.sql(
-                        f"SELECT unnest(split({quote_literal(plan.rstrip())}, chr(10)))"
-                    )
+                    sql = f"SELECT unnest(split({quote_literal(plan.rstrip())}, chr(10)))"
                 expressions = [
                     f"{build_value_expression(f'#{index + 1}', column.type, flags[index])} AS c{index}"
                     for index, column in enumerate(columns)
                 ]
-                batches = relation.select(", ".join(expressions)).to_arrow_reader(VECTOR_ROW_COUNT)
+                relation = self._cursor.sql(f"SELECT {', '.join(expressions)} FROM ({sql})")
+                batches = relation.to_arrow_reader(VECTOR_ROW_COUNT)
                 encoder = ChunkEncoder(resources.enter_context(batches), columns, flags, row_format)
                 first_chunk, later_chunks = encoder.encode_chunk(), None
             if not encoder.is_finished:
@@ -255,13 +248,13 @@ class SnapshotReader:
         self.expire_snapshot()
         if references.needs_snapshot and self._snapshot_error:
             raise self._snapshot_error
-        needs_pin = reads_rows and references.needs_snapshot
+        needs_pin, confirm_snapshot = reads_rows and references.needs_snapshot, None
         if not self._is_pinned:
             self._release_snapshot(None)
             # A restarted gateway may still be loading a view that is published.
             published_names = {name for name, state in self._get_views().items() if state.is_published}
             if needs_pin or references.view_names - published_names:
-                self._cancellation.wait_for_coroutine(self._context.confirm_version(), self._context.loop)
+                confirm_snapshot = self._confirm_version()
         try:
             with self._allow_interrupt():
                 if not self._is_pinned:
@@ -269,6 +262,8 @@ class SnapshotReader:
                         time.monotonic() + self._context.config.transaction_timeout_seconds
                     )
                     self._snapshot = self._database.begin_snapshot(self._cursor)
+                    if confirm_snapshot:
+                        self._snapshot = confirm_snapshot(self._snapshot)
                     self._is_pinned = needs_pin
                     if needs_pin and self._context.query_nodes:
                         self._context.query_nodes.pins[self] = list_snapshot_ids(self._snapshot)
@@ -282,6 +277,10 @@ class SnapshotReader:
         finally:
             if not self._is_pinned and not self._running_stream:
                 self._release_snapshot(None)
+
+    def _confirm_version(self) -> SnapshotConfirmation | None:
+        confirm = self._cancellation.wait_for_coroutine(self._context.confirm_version(), self._context.loop)
+        return translate_transient_errors()(confirm) if confirm else None
 
     def _update_variables(self, views: ViewStates, references: QueryReferences) -> None:
         """Set the DuckDB variables that catalog.sql reads."""
@@ -341,6 +340,9 @@ class SnapshotReader:
                 )
             with self._cancellation.allow_interrupt(lambda: None):
                 time.sleep(POLL_INTERVAL_SECONDS)
+        # The client's next query may go to another gateway.
+        if not self._is_pinned and (confirm_snapshot := self._confirm_version()):
+            confirm_snapshot(self._get_views())
 
 
 def _describe_relation(relation: duckdb.DuckDBPyRelation, references: QueryReferences) -> list[ResultColumn]:

@@ -14,7 +14,7 @@ from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.config.pipeline import Config
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import ConfigError
-from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.egress import read_egress
 from crossfeed.serving.follower import Follower
@@ -22,6 +22,7 @@ from crossfeed.serving.server import check_listen_address, serve_clients
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.query_node import QueryNode
 from crossfeed.serving.sharding.served_views import ServedViews
+from crossfeed.serving.version_ceilings import CeilingWriter
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.records import read_view_snapshot
 
@@ -36,6 +37,8 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
     is_exclusive = config.metadata is None and not is_sharded
     name = "gateway" if is_exclusive else f"gateway-{address.port}"
     acquire_file_lock(config.local_directory / f"{name}.lock", "another gateway")
+    if config.metadata is None and is_sharded:
+        acquire_file_lock(config.local_directory / "gateway.lock", "a gateway without shards", is_shared=True)
     database = _open_database(config, name)
     create_context = partial(ReaderContext, config.gateway, database, partial(read_egress, metadata))
 
@@ -43,17 +46,23 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         committed = await retry_transient_errors(lambda: asyncio.to_thread(read_view_snapshot, metadata))
         client = QueryNodeClient(node.network)
         views = ServedViews(database, metadata, client, committed)
-        context = create_context(views.refresh_views, client)
+        context = create_context(views.confirm_version, client)
         await retry_transient_errors(views.refresh_views)
         await asyncio.gather(
-            views.run(), client.run(), _serve_views(node, context, views.receive_report, dict)
+            views.run(),
+            client.run(),
+            _serve_views(node, context, views.receive_report, dict),
+            asyncio.to_thread(compile_kernels),
         )
         return
 
-    async def confirm_version() -> None:
-        if not is_exclusive:
-            await follower.wait_for_committed_versions(metadata)
+    async def confirm_version() -> SnapshotConfirmation | None:
+        if is_exclusive:
+            return None
+        await follower.wait_for_committed_versions(metadata)
+        return ceilings.cover_snapshot
 
+    ceilings = CeilingWriter(metadata)
     follower = Follower(database, node.storage.objects, is_exclusive)
     await retry_transient_errors(lambda: follower.read_committed_records(metadata))
     await asyncio.gather(

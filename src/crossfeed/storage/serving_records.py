@@ -1,7 +1,8 @@
-"""The metadata records of sharded serving. The coordinator writes them, and gateways read them.
+"""The metadata records of sharded serving. The coordinator writes all but the ceilings.
 
 | Key | Value |
 |---|---|
+| `serving/ceilings` | `VersionRanks` that no gateway with a copy of all rows has gone beyond |
 | `serving/directory` | `ServingDirectory` |
 | `serving/views/NAME` | The newest `ViewRecord` of the view that a query node of every shard has applied |
 """
@@ -15,6 +16,10 @@ from crossfeed.model.addresses import Address
 SERVING_PREFIX = "serving/"
 DIRECTORY_KEY = f"{SERVING_PREFIX}directory"
 SERVED_RECORD_PREFIX = f"{SERVING_PREFIX}views/"
+CEILINGS_KEY = f"{SERVING_PREFIX}ceilings"
+
+VersionRanks = dict[str, tuple[int, int]]
+"""A build and a version, by view name."""
 
 
 def get_served_key(view_name: str) -> str:

@@ -14,8 +14,9 @@ from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.sharding import syntax
 from crossfeed.serving.sharding.normalization import build_split_error
-from crossfeed.serving.sharding.splitter import Fragment, QuerySplitter
+from crossfeed.serving.sharding.splitter import Fragment, QuerySplitter, get_gathered_name
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
+from crossfeed.serving.sharding.templates import run_template
 from crossfeed.serving.view_writer import ViewStates
 
 
@@ -45,7 +46,7 @@ class ShardedQuery:
     def __post_init__(self) -> None:
         self._budget = ByteBudget(self.context.config.max_gathered_bytes)
 
-    def split_query(self, references: QueryReferences) -> str:
+    def split_query(self, references: QueryReferences, expected_types: list[Any]) -> str:
         """Run the query's fragments, and return the SQL that computes its result from theirs."""
         view_columns = {
             name: table.layout.columns for name in references.view_names if (table := self.views[name].table)
@@ -53,16 +54,23 @@ class ShardedQuery:
         functions = self.context.database.system_catalog.functions
         try:
             self._acquire_slot(is_continuation=False)
-            return QuerySplitter(
-                syntax.decode_query(references.tree_text), view_columns, functions, self
-            ).split_query()
+            root = syntax.decode_query(references.tree_text)
+            template = run_template(root, view_columns, functions, self)
+            if template is None:
+                sql = QuerySplitter(root, view_columns, functions, self).split_query()
+                self._check_types(sql, expected_types)
+                return sql
+            if not template.is_verified:
+                self._check_types(template.gateway_sql, expected_types)
+                template.is_verified = True
+            return template.gateway_sql
         except RecursionError:
             raise build_split_error() from None
         finally:
             self._slot.close()
 
     def gather_fragment(self, fragment: Fragment) -> str:
-        table_name, summary = f"gathered_rows_{len(self.explanations)}", ""
+        table_name, summary = get_gathered_name(len(self.explanations)), ""
         if self.is_dry_run:
             self.cursor.register(table_name, self.cursor.sql(fragment.sql).to_arrow_table())
         else:
@@ -70,7 +78,7 @@ class ShardedQuery:
             self.cursor.register(table_name, self._gather_rows(fragment))
             summary = f" ({time.monotonic() - started_at:.3f} s)"
         self.explanations.append(f"{table_name}, from every shard{summary}: {fragment.sql}")
-        return f"temp.{table_name}"
+        return table_name
 
     def bind_query(self, sql: str) -> list[Column] | None:
         self.cancellation.raise_if_canceled()
@@ -86,6 +94,10 @@ class ShardedQuery:
     def close(self) -> None:
         for spool in self._spools:
             spool.close()
+
+    def _check_types(self, sql: str, expected_types: list[Any]) -> None:
+        if self.cursor.sql(sql).types != expected_types:
+            raise build_split_error()
 
     def _acquire_slot(self, is_continuation: bool) -> None:
         queue = self.context.database.query_queue

@@ -172,11 +172,15 @@ def is_carried(sql_type: str) -> bool:
 
 def build_carried_value(value_sql: str, sql_type: str) -> str:
     """Return the expression that converts a value of `sql_type` for sending as a flat Arrow column."""
-    return f"{value_sql}::{_replace_nested_json(sql_type)}::{get_carried_type(sql_type)}"
+    return _build_casts(value_sql, _replace_nested_json(sql_type), get_carried_type(sql_type))
 
 
 def build_restored_value(value_sql: str, sql_type: str) -> str:
-    return f"{value_sql}::{_replace_nested_json(sql_type)}::{sql_type}"
+    return _build_casts(value_sql, _replace_nested_json(sql_type), sql_type)
+
+
+def _build_casts(value_sql: str, *sql_types: str) -> str:
+    return "::".join([value_sql, *dict.fromkeys(sql_types)])
 
 
 def _replace_nested_json(sql_type: str) -> str:

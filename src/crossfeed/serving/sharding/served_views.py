@@ -16,13 +16,23 @@ from crossfeed.cluster.messages import ViewReport
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import ViewStatus
 from crossfeed.serving.build_reports import BuildReports, get_layout
-from crossfeed.serving.database import QueryDatabase, list_snapshot_ids
-from crossfeed.serving.sharding.client import QueryNodeClient
+from crossfeed.serving.context import SnapshotConfirmation
+from crossfeed.serving.database import QueryDatabase, ViewState, ViewStates, list_snapshot_ids
+from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
+from crossfeed.serving.version_ceilings import NO_RANK, get_committed_ranks, get_published_ranks
 from crossfeed.storage.metadata_store import MetadataStore
-from crossfeed.storage.records import ViewRecord, ViewSnapshot
-from crossfeed.storage.serving_records import DIRECTORY_KEY, SERVING_PREFIX, ServingDirectory, get_served_key
+from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
+from crossfeed.storage.serving_records import (
+    CEILINGS_KEY,
+    DIRECTORY_KEY,
+    SERVING_PREFIX,
+    ServingDirectory,
+    VersionRanks,
+    get_served_key,
+)
 
 _POLL_INTERVAL = 0.2
+_CATCH_UP_POLL_INTERVAL = 0.02
 _logger = logging.getLogger(__name__)
 
 
@@ -43,11 +53,8 @@ class ServedViews:
         self._metadata = metadata
         self._client = client
         self._builds = {build: BuildReports(record) for build, record in committed.records.items()}
-        self._minimum_ranks = {
-            record.name: (build, record.version)
-            for build, record in sorted(committed.records.items())
-            if record.version
-        }
+        self._minimum_ranks = get_committed_ranks(committed)
+        self._ceilings: VersionRanks = {}
         self._served: dict[str, ViewRecord] = {}
         self._refresh_lock = asyncio.Lock()
         self._refreshed_at = 0.0
@@ -65,6 +72,45 @@ class ServedViews:
         await asyncio.shield(self._refresh_since(called_at))
         if self._refresh_error:
             raise TransientError(self._refresh_error.message)
+
+    async def confirm_version(self) -> SnapshotConfirmation | None:
+        """Also wait for the versions that a gateway with all rows may have shown (see `version_ceilings`)."""
+        await self.refresh_views()
+        views = self._database.get_latest_views()
+        served = get_published_ranks(views)
+        ceilings = {
+            name: rank
+            for name, rank in self._ceilings.items()
+            if name in views and served.get(name, NO_RANK) < rank
+        }
+        if not ceilings:
+            return None
+        committed = get_committed_ranks(await asyncio.to_thread(read_view_snapshot, self._metadata))
+        required = {name: min(rank, committed.get(name, rank)) for name, rank in ceilings.items()}
+
+        def list_behind(views: ViewStates) -> list[str]:
+            return [
+                name
+                for name, rank in get_published_ranks(views).items()
+                if rank < required.get(name, NO_RANK)
+            ]
+
+        def withhold_views(views: ViewStates) -> ViewStates:
+            cause = "the query nodes are behind a gateway that holds all rows"
+            return {
+                **views,
+                **{name: ViewState(ViewStatus(name, None, (), cause)) for name in list_behind(views)},
+            }
+
+        deadline = time.monotonic() + UNAVAILABLE_TIMEOUT
+        # A stale view, which has a message, would only delay the queries of the others.
+        while time.monotonic() < deadline and not all(
+            views[name].status.message for name in list_behind(views)
+        ):
+            await asyncio.sleep(_CATCH_UP_POLL_INTERVAL)
+            await self.refresh_views()
+            views = self._database.get_latest_views()
+        return withhold_views
 
     async def run(self) -> None:
         while True:
@@ -87,6 +133,8 @@ class ServedViews:
 
     def _update_views(self, builds: Mapping[int, BuildReports]) -> ServingDirectory:
         entries = self._metadata.get_prefix(SERVING_PREFIX)
+        if entry := entries.get(CEILINGS_KEY):
+            self._ceilings = msgspec.msgpack.decode(entry.value, type=VersionRanks)
         if entry := entries.get(DIRECTORY_KEY):
             directory = msgspec.msgpack.decode(entry.value, type=ServingDirectory)
         else:
@@ -102,7 +150,7 @@ class ServedViews:
             pending = (
                 newest.build_pending_status(problem) if newest else ViewStatus(name, None, (), "starting")
             )
-            if served is None or (served.build, served.version or 0) < self._minimum_ranks.get(name, (0, 0)):
+            if served is None or (served.build, served.version or 0) < self._minimum_ranks.get(name, NO_RANK):
                 self._database.set_status(pending)
                 continue
             if served.build not in directory.view_names and not (newest and newest.report.record.version):

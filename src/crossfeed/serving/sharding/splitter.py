@@ -44,7 +44,7 @@ class Fragment(NamedTuple):
 
 class FragmentRunner(Protocol):
     def gather_fragment(self, fragment: Fragment) -> str:
-        """Run `fragment` on all shards, and return the SQL name of a table of their rows."""
+        """Run `fragment` on all shards, and return the name of a temporary table of their rows."""
 
     def bind_query(self, sql: str) -> list[Column] | None:
         """Return the columns of `sql`, or None if it is not valid outside the query that it is part of."""
@@ -127,7 +127,7 @@ class QuerySplitter:
         names = [next(self._unique_names) for _ in values]
         outputs = [value | {"alias": name} for value, name in zip(values, names, strict=True)]
         query = pushdown.query | {"select_list": [*pushdown.query["select_list"], *outputs]}
-        sql = syntax.format_query(self._freeze_clock(query))
+        sql = syntax.format_query(freeze_clock(query, self._finder, self._runner))
         columns = (self._finder.bind_query(sql) or [])[-len(names) :]
         partial_types = [column.type for column in columns[len(pushdown.columns) :]]
         if [column.name for column in columns] != names or not all(
@@ -164,7 +164,7 @@ class QuerySplitter:
         select_list += map("{} AS {}".format, restored[len(gathered) :], partial_names)
         # The type of an aggregate's state has no name, so it is taken from the fragment's own columns.
         type_source = f"LEFT JOIN ({sql}) ON false" if STATE_TYPE in partial_types else ""
-        rows = syntax.parse_query(f"SELECT {', '.join(select_list)} FROM {table_name} r {type_source}")
+        rows = syntax.parse_query(f"SELECT {', '.join(select_list)} FROM temp.{table_name} r {type_source}")
         syntax.replace_node(scan.table, syntax.build_subquery_table(rows, scan.table))
         select["where_clause"] = syntax.build_conjunction(pushdown.residual_conditions)
         for aggregate in pushdown.aggregates:
@@ -172,19 +172,6 @@ class QuerySplitter:
             merge = syntax.parse_expression(aggregate.merge_template.format(*arguments))
             syntax.replace_node(aggregate.call, merge | {"alias": aggregate.call["alias"]})
         return True
-
-    def _freeze_clock(self, query: Node) -> Node:
-        """Return `query` with the gateway's values in place of `now()` and the like."""
-        if any(map(self._finder.is_clock, syntax.walk_tree(query))):
-            query = copy.deepcopy(query)
-        for node in filter(self._finder.is_clock, list(syntax.walk_tree(query))):
-            sql = syntax.format_expression(node)
-            [(text, sql_type)] = self._runner.fetch_rows(f"SELECT {sql}::VARCHAR, typeof({sql})")
-            [constant] = syntax.parse_query(f"SELECT {quote_literal(text)}::{sql_type}")["select_list"]
-            syntax.replace_node(
-                node, constant | {"alias": node["alias"] or "".join(node.get("column_names", ()))}
-            )
-        return query
 
     def _evaluate_integer(self, expression: Node) -> int | None:
         if expression.get("literal", {}).get("text", "").isdecimal():
@@ -239,6 +226,24 @@ class QuerySplitter:
             return None
         texts = f"""unnest(from_json({quote_literal(values)}, '["VARCHAR"]'))"""
         return syntax.parse_query(f"SELECT {build_restored_value(texts, columns[0].type)}")
+
+
+def get_gathered_name(fragment_index: int) -> str:
+    return f"gathered_rows_{fragment_index}"
+
+
+def freeze_clock(tree: Node, finder: ScanFinder, runner: FragmentRunner) -> Node:
+    """Return `tree` with the gateway's values in place of `now()` and the like."""
+    if any(map(finder.is_clock, syntax.walk_tree(tree))):
+        tree = copy.deepcopy(tree)
+    for node in filter(finder.is_clock, list(syntax.walk_tree(tree))):
+        sql = syntax.format_expression(node)
+        [(text, sql_type)] = runner.fetch_rows(f"SELECT {sql}::VARCHAR, typeof({sql})")
+        [constant] = syntax.parse_query(f"SELECT {quote_literal(text)}::{sql_type}")["select_list"]
+        syntax.replace_node(
+            node, constant | {"alias": node["alias"] or "".join(node.get("column_names", ()))}
+        )
+    return tree
 
 
 def _list_equal_columns(join: Node, scan: Scan, other: Scan) -> Iterator[tuple[Column, Column]]:

@@ -14,6 +14,7 @@ from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.storage.encoding import decompress_table
 
 _MAX_MEMORY_BYTES = 2 * 2**20
+_MAX_DECOMPRESSED_BYTES = 8 * 2**20
 
 
 class ChunkLocation(NamedTuple):
@@ -26,11 +27,11 @@ class ByteBudget:
 
     def __init__(self, max_bytes: int) -> None:
         self._max_bytes = max_bytes
-        self._used_bytes = 0
+        self.used_bytes = 0
 
     def add_bytes(self, byte_count: int) -> None:
-        self._used_bytes += byte_count
-        if byte_count > 0 and self._used_bytes > self._max_bytes:
+        self.used_bytes += byte_count
+        if byte_count > 0 and self.used_bytes > self._max_bytes:
             raise SqlError(
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                 f"the query needs more than {self._max_bytes} bytes of rows from the query nodes",
@@ -63,11 +64,22 @@ class Spool:
         return self._schema.__arrow_c_schema__()
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        if self._small_table is not None:
+            return self._small_table.to_reader().__arrow_c_stream__()
         return pa.RecordBatchReader.from_batches(self._schema, self._read_batches()).__arrow_c_stream__()
 
     @cached_property
+    def _small_table(self) -> pa.Table | None:
+        """All rows, if they are few. DuckDB's low-priority threads then never hold the interpreter lock."""
+        if self.budget.used_bytes > _MAX_DECOMPRESSED_BYTES:
+            return None
+        return pa.concat_tables(map(self._read_chunk, self.locations)).combine_chunks()
+
+    @cached_property
     def _schema(self) -> pa.Schema:
-        return self._read_chunk(self.locations[0]).schema
+        return (
+            self._read_chunk(self.locations[0]) if self._small_table is None else self._small_table
+        ).schema
 
     def _read_batches(self) -> Iterator[pa.RecordBatch]:
         for location in self.locations:

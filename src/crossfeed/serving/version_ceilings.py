@@ -1,0 +1,58 @@
+"""Keeps reads monotonic between gateways that hold all rows and gateways that ask the query nodes.
+
+The former show a version once it is committed, and the latter only once it is served, which is later. So
+before one of the former shows a version, it stores a *ceiling* at or above that version. Each transaction of
+the latter reads the ceilings with the served records. Below its ceiling, a view must first be served at the
+version that was committed when the transaction began. A ceiling needs no removal: the served versions pass
+it.
+"""
+
+import threading
+
+from crossfeed.serving.database import ViewStates
+from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.records import ViewSnapshot
+from crossfeed.storage.serving_records import CEILINGS_KEY, VersionRanks
+
+NO_RANK = (0, 0)
+_VERSIONS_PER_WRITE = 200
+
+
+def get_published_ranks(views: ViewStates) -> VersionRanks:
+    return {
+        name: (state.status.snapshot_id.build, state.status.version)
+        for name, state in views.items()
+        if state.status.snapshot_id and state.status.version
+    }
+
+
+def get_committed_ranks(committed: ViewSnapshot) -> VersionRanks:
+    records = sorted(committed.records.items())
+    return {record.name: (build, record.version) for build, record in records if record.version}
+
+
+class CeilingWriter:
+    """Thread-safe."""
+
+    def __init__(self, metadata: MetadataStore) -> None:
+        self._metadata = metadata
+        self._ceilings: VersionRanks = {}
+        self._lock = threading.Lock()
+
+    def cover_snapshot(self, views: ViewStates) -> ViewStates:
+        """Return `views` once no version in it is above its stored ceiling. Raises TransientError."""
+
+        def raise_ceilings(stored: VersionRanks | None) -> VersionRanks:
+            ceilings = stored or {}
+            return ceilings | {
+                name: (build, version + _VERSIONS_PER_WRITE)
+                for name, (build, version) in get_published_ranks(views).items()
+                if (build, version) > ceilings.get(name, NO_RANK)
+            }
+
+        with self._lock:
+            if raise_ceilings(self._ceilings) != self._ceilings:
+                record = OwnedRecord.acquire(self._metadata, CEILINGS_KEY, VersionRanks, raise_ceilings)
+                self._ceilings = record.value
+        return views
