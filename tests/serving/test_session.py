@@ -252,3 +252,15 @@ def test_malformed_message_is_refused(shared_gateway, data, sqlstate):
     with socket.create_connection(("127.0.0.1", shared_gateway.port)) as client:
         client.sendall(data)
         assert b"\0C" + sqlstate in client.makefile("rb").read()
+
+
+def test_first_row_per_key_keeps_the_window_column_of_a_joined_subquery(gateway):
+    load_view(gateway.database, "customers", "SELECT i AS key FROM range(4) t(i)")
+    load_view(gateway.database, "orders", "SELECT i AS key, j AS amount FROM range(4) t(i), range(3) u(j)")
+    sql = """
+        SELECT o.key, amount, position
+        FROM orders o JOIN (SELECT key, row_number() OVER (ORDER BY key) AS position FROM customers) c
+        ON c.key = o.key QUALIFY row_number() OVER (PARTITION BY o.key ORDER BY amount) = 1 ORDER BY ALL
+    """
+    with gateway.connect() as connection:
+        assert connection.execute(sql).fetchall() == [(key, 0, key + 1) for key in range(4)]

@@ -29,6 +29,9 @@ STATUS_SCHEMA = "crossfeed"
 # One query can occupy DuckDB's whole pool, which leaves every other statement only the thread that called it.
 # At this niceness the pool yields a core to each of those.
 _POOL_NICENESS = 5
+# In DuckDB 2.0.1 these return wrong rows and wrong decimal sums. The first makes `QUALIFY row_number() = 1`
+# 2.5 times as fast. Enable them when a release passes the queries in journal/sharded-serving.md.
+_DISABLED_OPTIMIZERS = "top_n_window_elimination,partial_aggregate_pushdown"
 
 
 @dataclass(frozen=True)
@@ -103,6 +106,7 @@ def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.Duc
             "autoload_known_extensions": False,
             "allow_community_extensions": False,
             "temp_directory": str(cache_directory / "spill"),
+            "disabled_optimizers": _DISABLED_OPTIMIZERS,
             "checkpoint_threshold": "1000TB",
             "fsync_mode": "NONE",  # The file is never reopened.
             # A checkpoint blocks merges, and merging row groups is its only unbounded part.
