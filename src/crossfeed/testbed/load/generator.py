@@ -23,7 +23,7 @@ from crossfeed.testbed.record import CommitRecord
 from crossfeed.testbed.servers.process import GuardedProcess
 from crossfeed.testbed.stores.postgres import WalCommitReader
 
-_CHANGES_PER_WRITER_SECOND = {"orders": 2_500, "shipments": 1_700}
+_CHANGES_PER_WRITER_SECOND = {"orders": 2_500, "shipments": 1_000}
 _PLANNING_INTERVAL_SECONDS = 0.1
 _WAL_READ_INTERVAL_SECONDS = 1.0
 
