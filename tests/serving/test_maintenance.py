@@ -1,6 +1,7 @@
-"""Versions that arrive in the middle of a merge, or at the end of a compaction."""
+"""Versions that arrive in the middle of a merge or a compaction."""
 
 import math
+import queue
 import threading
 from contextlib import contextmanager
 
@@ -14,7 +15,7 @@ from crossfeed.serving.compaction import Compaction
 from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT, StoredTable
 from tests.serving.gateway import apply_delta, build_status, replace_view, wait_until
 
-ACTIVE_KEY_COUNT = 60
+ACTIVE_KEY_COUNT = 600
 
 
 class TieredView:
@@ -48,7 +49,7 @@ class TieredView:
 
     def check_rows(self):
         keys = np.flatnonzero(self._is_present[:ACTIVE_KEY_COUNT])
-        rows = self._connection.execute(f"FROM numbers WHERE id < {ACTIVE_KEY_COUNT} ORDER BY id, random()")
+        rows = self._connection.execute(f"FROM numbers WHERE id < {ACTIVE_KEY_COUNT} ORDER BY id")
         assert rows.fetchall() == [(key, self._values[key], self._tiers[key % 3]) for key in keys]
         assert self.table.state.row_count == self._is_present.sum()
 
@@ -119,7 +120,30 @@ def test_versions_are_served_during_the_end_of_a_compaction(
         wait_until(is_paused.is_set)
         view.apply_version(tier=2)
         view.apply_version(tier=last_tier)
-    wait_until(lambda: view.table is not source)
+    wait_until(lambda: view.table is not source and view.table.state.row_count)
     wait_until(lambda: view.check_rows() or not view.table.state.pending_count)
     view.check_rows()
     view.apply_version()
+
+
+def test_versions_between_the_ranges_of_a_compaction_are_kept(gateway, connection, monkeypatch):
+    def copy_rows_and_wait(*arguments):
+        for _ in copy_rows(*arguments):
+            requests.put(is_applied := threading.Event())
+            is_applied.wait(60)
+            yield
+        requests.put(None)
+
+    copy_rows, requests = Compaction.copy_rows, queue.SimpleQueue()
+    monkeypatch.setattr(Compaction, "copy_rows", copy_rows_and_wait)
+    monkeypatch.setattr("crossfeed.serving.compaction._ROWS_PER_RANGE", 100)
+    view = TieredView(gateway, connection, ACTIVE_KEY_COUNT)
+    source, version_count = view.table, 0
+    view.apply_version(tier=1)
+    for is_applied in iter(requests.get, None):
+        view.apply_version()
+        version_count += 1
+        is_applied.set()
+    wait_until(lambda: view.table is not source and view.table.state.row_count)
+    view.check_rows()
+    assert version_count > 3

@@ -4,6 +4,7 @@ A build is loaded and followed in a hidden table while it is still backfilling, 
 a swap, both for a new view and for the successor of an edited one.
 """
 
+import functools
 import itertools
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
@@ -11,6 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import pyarrow as pa
 
 from crossfeed.cluster.node import RepeatedErrorLog
+from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.model.partitions import ALL_PARTITIONS, PARTITION_COLUMN, PartitionRange
 from crossfeed.model.status import ViewStatus
@@ -22,7 +24,7 @@ from crossfeed.storage.manifest import read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.records import ViewRecord
 
-# In compressed bytes. One delta at a time is held in memory.
+# In compressed bytes. One delta is read while the one before it is applied.
 _MAX_DELTA_SIZE = 16 << 20
 # Beyond this, one transaction would hold back the other views for longer than a full load does.
 _MAX_SERVED_SLICE_COUNT = 64
@@ -172,7 +174,8 @@ class BuildFollower(BuildReports):
 
     def _read_deltas(self, record: ViewRecord, slices: Sequence[Sequence[Layer]]) -> Iterator[TableDelta]:
         """Read the first slice now, before the writer is locked, so a slow store delays no other view."""
-        deltas = (self._read_delta(record, layers) for layers in slices)
+        read_delta = functools.partial(self._read_delta, record)
+        deltas = map_in_threads(read_delta, slices, 1, 1) if len(slices) > 1 else map(read_delta, slices)
         return itertools.chain(iter([next(deltas)]), deltas)
 
     def _read_delta(self, record: ViewRecord, layers: Sequence[Layer]) -> TableDelta:

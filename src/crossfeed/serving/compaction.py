@@ -8,7 +8,8 @@ A catch-up takes the recorded keys, then starts a snapshot and copies those keys
 differs between the tables is always either recorded, or in a transaction that has yet to record it. While
 the writer is locked out there is no such transaction, so a catch-up that starts then makes the target equal
 to its snapshot. The writer leaves all later changes pending, and the target takes those over as they are.
-Nothing depends on the ranges being copied from one snapshot.
+Nothing depends on the ranges being copied from one snapshot. A key that is recorded before its range's
+snapshot needs no catch-up, which covers most keys, since recent rows change most and are copied last.
 
 The copy also folds in the overlays as they were at its start. Entries that differ from those at its end
 stay in the new table's overlays. The end of a staged fan-out records no keys, so its deletion is repeated.
@@ -68,11 +69,16 @@ class Compaction:
             f"SELECT k0 FROM {self.source.name} USING SAMPLE {range_count * 100} ROWS"
         ).fetchall()
         bounds = [-(2**63), *sorted(key for (key,) in sample)[100::100], 2**63]
+        outdated_keys = []
         for lower, upper in itertools.pairwise(bounds):
             if lower < upper:
+                keys = self.take_keys()
+                outdated_keys.append(keys.filter(keys["k0"].to_numpy() < lower))
                 with run_transaction():
                     self.target.copy_rows(connection, self.source, f"k0 BETWEEN {lower} AND {upper - 1}")
                 yield
+        while outdated_keys:
+            self.record_keys(outdated_keys.pop())
         for _ in range(_MAX_CATCH_UP_ROUNDS):
             keys = self.take_keys()
             with run_transaction():

@@ -23,6 +23,7 @@ from crossfeed.serving.instance import get_query_limits, open_cursor, open_insta
 from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.maintenance import Maintenance
 from crossfeed.serving.maintenance_timer import MERGE_POLICY, MaintenanceTimer
+from crossfeed.serving.overlays import ROW_GROUP_ROW_COUNT
 from crossfeed.serving.tables import (
     VIEW_SCHEMA,
     StoredTable,
@@ -80,7 +81,9 @@ class QueryDatabase:
                 for rows in table.coalesce_batches(batches):
                     with self._writer.checkpoint_lock, translate_write_errors():
                         table.state = table.append_rows(cursor, rows)
-                    self._maintenance.count_unflushed_bytes(rows.nbytes)
+                    # DuckDB has already compressed the full row groups to disk.
+                    unflushed_share = min(ROW_GROUP_ROW_COUNT / rows.num_rows, 1)
+                    self._maintenance.count_unflushed_bytes(int(rows.nbytes * unflushed_share))
             except BaseException:
                 self.drop_table(table)
                 raise

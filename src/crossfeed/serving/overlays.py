@@ -17,7 +17,7 @@ from crossfeed.columnar.patches import find_patches, get_patched_names, keep_las
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.types import get_carried_type, quote_literal
 
-_INPUT_BATCH_ROW_COUNT = 122_880  # One row group. DuckDB's threads each scan one batch at a time.
+ROW_GROUP_ROW_COUNT = 122_880
 # Within these limits an expression is faster than a hash join (journal/gateway-apply.md).
 _MAX_CASE_ENTRY_COUNT = 8
 _MAX_LIST_LENGTH = 4096
@@ -34,7 +34,8 @@ class _InputRows:
         return self.table.schema.__arrow_c_schema__()
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        return self.table.to_reader(_INPUT_BATCH_ROW_COUNT).__arrow_c_stream__()
+        # DuckDB's threads each scan one batch at a time. Short batches would become short row groups.
+        return self.table.combine_chunks().to_reader(ROW_GROUP_ROW_COUNT).__arrow_c_stream__()
 
 
 def execute_with_input(connection: duckdb.DuckDBPyConnection, sql: str, rows: pa.Table) -> None:
