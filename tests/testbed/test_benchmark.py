@@ -41,8 +41,16 @@ def test_lag_ends_at_the_first_position_of_the_same_shard_that_includes_the_comm
         unseen_commit_count=0,
         fanout_seconds=[7.0],
         max_seconds_by_fanout={"crm": 7.0, "none": 4.0},
+        rise_seconds_by_fanout={"crm": [7.0]},
     )
     assert lags["erp"].commits.count == 0
+
+
+def test_rise_in_lag_compares_each_fanout_with_the_time_just_before_it(record):
+    times, lags = [50.0, 95.0, 100.0, 105.0, 195.0, 200.0], [9, 2, 1, 5, 3, 1]
+    append_tier_changes(record, range(6), times, is_fanout=[time % 100 == 0 for time in times])
+    observations = {("crm", 0): [Observation(index, times[index] + lag) for index, lag in enumerate(lags)]}
+    assert compute_lags(record, observations, 0.0, 300.0)["crm"].rise_seconds_by_fanout == {"crm": [3, -2]}
 
 
 def test_commit_that_is_never_seen_lags_until_the_end(record):
@@ -54,6 +62,7 @@ def test_commit_that_is_never_seen_lags_until_the_end(record):
         unseen_commit_count=2,
         fanout_seconds=[],
         max_seconds_by_fanout={"none": 98.0},
+        rise_seconds_by_fanout={},
     )
 
 

@@ -51,6 +51,9 @@ def run_benchmark(
     fanout_interval: Annotated[
         float, typer.Option(min=0, help="Seconds between tier changes of the largest customer. 0 means none.")
     ] = 60,
+    fanout_share: Annotated[
+        float, typer.Option(min=0, max=1, help="The largest customer's share of the orders.")
+    ] = 0.3,
     rate_card_interval: Annotated[
         float, typer.Option(min=0, help="Seconds between changes of all rates. 0 means none.")
     ] = 0,
@@ -70,6 +73,9 @@ def run_benchmark(
     ] = None,
     mongodb_history: Annotated[
         int | None, typer.Option(min=0, help="Seconds of history that MongoDB keeps.")
+    ] = None,
+    mongodb_directory: Annotated[
+        str | None, typer.Option(help="A directory on another disk, or in memory, for MongoDB's files.")
     ] = None,
     index_shipments: Annotated[
         bool, typer.Option(help="Index shipments.order_id, which lookups need.")
@@ -110,7 +116,7 @@ def run_benchmark(
     from crossfeed.testbed.progress import ProgressPrinter
 
     settings = BenchmarkSettings(
-        size=FreightSize(orders, shipments),
+        size=FreightSize(orders, shipments, large_customer_share=fanout_share),
         rates=LoadRates(
             order_rate,
             shipment_rate,
@@ -140,6 +146,7 @@ def run_benchmark(
         config_settings=parse_assignments(assignments or []),
         mongo_history_seconds=mongodb_history,
         has_order_id_index=index_shipments,
+        mongo_directory=mongodb_directory,
     )
     with create_command_directory() as directory:
         report = measure_pipeline(settings, directory, ProgressPrinter(interval_seconds=10).print_message)

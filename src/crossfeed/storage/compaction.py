@@ -12,6 +12,13 @@ _MIN_MERGED_LAYER_COUNT = 16
 _MIN_DEAD_ROW_COUNT = 10_000
 
 
+def count_inserted_and_deleted(layers: Sequence[Layer]) -> list[int]:
+    return [
+        sum(piece.row_count for layer in layers for piece in layer if piece.kind == kind)
+        for kind in (PieceKind.INSERTED, PieceKind.DELETED)
+    ]
+
+
 def choose_layers_to_merge(layers: Sequence[Layer], has_older_layers: bool = False) -> tuple[int, int] | None:
     """Return the bounds of the slice of `layers` to merge next, or None.
 
@@ -20,10 +27,7 @@ def choose_layers_to_merge(layers: Sequence[Layer], has_older_layers: bool = Fal
     layer removed.
     """
     row_counts = [sum(piece.row_count for piece in layer) for layer in layers]
-    inserted_count, dead_count = (
-        sum(piece.row_count for layer in layers for piece in layer if piece.kind == kind)
-        for kind in (PieceKind.INSERTED, PieceKind.DELETED)
-    )
+    inserted_count, dead_count = count_inserted_and_deleted(layers)
     live_count = inserted_count - dead_count
     if not has_older_layers and dead_count >= max(live_count // 2, _MIN_DEAD_ROW_COUNT):
         return 0, len(layers)

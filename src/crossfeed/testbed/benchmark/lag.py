@@ -43,12 +43,14 @@ class SourceLag(msgspec.Struct, frozen=True):
     """The lag of a source's commits. `commits` includes the fan-outs and the unseen commits.
 
     `max_seconds_by_fanout` is the maximum around each source's fan-outs, and under `none` at other times.
+    `rise_seconds_by_fanout` has, for each fan-out, that maximum minus that of an equally long time before it.
     """
 
     commits: Latencies
     unseen_commit_count: int
     fanout_seconds: list[float]
     max_seconds_by_fanout: dict[str, float]
+    rise_seconds_by_fanout: dict[str, list[float]]
 
 
 def summarize_latencies(seconds: Sequence[float] | np.ndarray) -> Latencies:
@@ -93,13 +95,17 @@ def compute_lags(
     with record.connect() as connection:
         all_commits = [read_commits(connection, table, start_time) for table in TABLES.values()]
     seen_times = {commits.source: find_seen_times(commits, observations) for commits in all_commits}
+    windows = {
+        commits.source: _find_fanout_windows(commits, seen_times[commits.source])
+        for commits in all_commits
+        if commits.is_fanout.any()
+    }
     lags = {}
     for commits in all_commits:
         seconds = compute_lag_seconds(commits, seen_times[commits.source], end_time)
         masks = {
-            other.source: _find_commits_near_fanouts(commits, other, seen_times[other.source])
-            for other in all_commits
-            if other.is_fanout.any()
+            source: np.searchsorted(starts, commits.times) > np.searchsorted(ends, commits.times)
+            for source, (starts, ends) in windows.items()
         }
         masks["none"] = ~np.any([np.zeros(len(seconds), np.bool_), *masks.values()], axis=0)
         lags[commits.source] = SourceLag(
@@ -107,11 +113,25 @@ def compute_lags(
             int(np.isinf(seen_times[commits.source]).sum()),
             seconds[commits.is_fanout].tolist(),
             {name: float(seconds[mask].max(initial=0)) for name, mask in masks.items()},
+            {name: compute_lag_rises(commits.times, seconds, *bounds) for name, bounds in windows.items()},
         )
     return lags
 
 
-def _find_commits_near_fanouts(commits: Commits, other: Commits, seen_times: np.ndarray) -> np.ndarray:
-    starts = other.times[other.is_fanout] - _FANOUT_MARGINS[0]
-    ends = np.sort(seen_times[other.is_fanout]) + _FANOUT_MARGINS[1]
-    return np.searchsorted(starts, commits.times) > np.searchsorted(ends, commits.times)
+def compute_lag_rises(
+    times: np.ndarray, lags: np.ndarray, starts: np.ndarray, ends: np.ndarray
+) -> list[float]:
+    """Return the maximum of `lags` in each window of `times`, minus that in the window just before it."""
+
+    def find_max_lag(start: float, end: float) -> float:
+        return float(lags[np.searchsorted(times, start) : np.searchsorted(times, end)].max(initial=0))
+
+    return [
+        find_max_lag(start, end) - find_max_lag(2 * start - end, start)
+        for start, end in zip(starts, ends, strict=True)
+    ]
+
+
+def _find_fanout_windows(commits: Commits, seen_times: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    starts = commits.times[commits.is_fanout] - _FANOUT_MARGINS[0]
+    return starts, np.sort(seen_times[commits.is_fanout]) + _FANOUT_MARGINS[1]

@@ -49,6 +49,7 @@ def measure_pipeline(
         source_settings=settings.config_settings,
         mongo_history_seconds=settings.mongo_history_seconds,
         has_order_id_index=settings.has_order_id_index,
+        mongo_directory=Path(settings.mongo_directory) if settings.mongo_directory else None,
     ) as environment:
         environment.write_config(
             "".join(
@@ -92,10 +93,12 @@ class BenchmarkRun:
 
     def measure_phases(self, core_count: int) -> BenchmarkReport:
         settings = self._settings
-        sample_sizes = functools.partial(self._monitor.run_size_sampling, self._environment.storage_directory)
-        with self._pipeline, _run_in_threads([self._monitor.run_sampling, sample_sizes]):
+        sample_sizes = functools.partial(
+            self._monitor.run_size_sampling, load_config(self._environment.config_path)
+        )
+        with self._pipeline, _run_in_threads([self._monitor.run_sampling]):
             backfill = self._measure_backfill()
-            with _run_in_threads([self._poller.run_requests]):
+            with _run_in_threads([self._poller.run_requests, sample_sizes]):
                 self._wait_until_caught_up()
                 start_time, start_counters = time.time(), self._read_counters()
                 loads, sampler, analysts = self._apply_load()
@@ -105,6 +108,7 @@ class BenchmarkRun:
             with self._pipeline.connect() as connection:
                 final_sample = read_sample(connection, FREIGHT_VIEW_NAME, self._fetch_rows)
             storage_bytes = measure_directory_bytes(self._environment.storage_directory)
+        self._environment.remove_servers()  # The oracle needs their memory and disk space.
         lags = compute_lags(self._environment.record, self._poller.observations, start_time, end_time)
         change_counts = {TABLES[name].source: load.change_count for name, load in loads.items()}
         cpu_seconds = dict(steady_state.cpu_seconds)

@@ -1,6 +1,7 @@
 """The four stores with generated data, their proxies, and a Crossfeed configuration that reads them."""
 
 import json
+import shutil
 import tempfile
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
@@ -180,6 +181,13 @@ class FreightEnvironment:
         """Return an oracle for the commits so far. No load generator may be running."""
         return Oracle(self.record, self.views)
 
+    def remove_servers(self) -> None:
+        """Stop the servers and delete their data. The commit record stays."""
+        for servers in self.servers.values():
+            for server in servers:
+                server.discard()
+                shutil.rmtree(server.data_directory)
+
     def _create_directory(self, resources: ExitStack) -> None:
         directory = tempfile.TemporaryDirectory(prefix="crossfeed-", dir=self._parent_directory)
         self.directory = Path(resources.enter_context(directory)).resolve()
@@ -272,15 +280,20 @@ def format_sources_and_views(
 def build_server(source: str, directory: Path, size: FreightSize, shard_count: int = 1) -> Server:
     """Return a server for `erp`, `tms` or `crm` whose cache is in proportion to its share of the data."""
     if source == "erp":
-        cache_megabytes = min(8192, max(128, size.orders // 2_500 // shard_count))
+        cache_megabytes = min(4096, max(128, size.orders // 2_500 // shard_count))
         settings = {
             "shared_buffers": f"{cache_megabytes}MB",
             "max_wal_size": f"{min(4 * cache_megabytes, 4096)}MB",
         }
         return PostgresServer(directory, settings)
     if source == "tms":
-        cache_gigabytes = min(8, max(0.5, size.shipments / 500_000 / shard_count))
-        return MongoServer(directory, {"wiredTigerCacheSizeGB": f"{cache_gigabytes:.2f}"})
+        cache_gigabytes = min(6, max(0.5, size.shipments / 500_000 / shard_count))
+        # By default, writers must evict pages themselves once a fifth of the cache is dirty.
+        eviction = "eviction_dirty_target=20,eviction_dirty_trigger=60"
+        return MongoServer(
+            directory,
+            {"wiredTigerCacheSizeGB": f"{cache_gigabytes:.2f}", "wiredTigerEngineConfigString": eviction},
+        )
     return ValkeyServer(directory)
 
 
