@@ -7,6 +7,7 @@ The last version is compared with a from-scratch join. The exit code is 1 if it 
 
 import dataclasses
 import functools
+import itertools
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
@@ -31,9 +32,8 @@ _FREIGHT_CASES = {
     "freight": (list(TABLES), FREIGHT_VIEW_SQL),
     "uniform": (list(TABLES), FREIGHT_VIEW_SQL),
 }
-_PEAK_RATES = LoadRates(orders=40_000, shipments=10_000, tiers=100, rates=1, fanout_interval_seconds=None)
+_PEAK_RATES = LoadRates(orders=40_000, shipments=10_000, tiers=20, rates=0.5, fanout_interval_seconds=None)
 
-Checkout = Annotated[Path | None, typer.Option(help="Run the pipeline of this checkout of another commit.")]
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
 
 
@@ -64,7 +64,9 @@ def measure_freight(
     workers: int = 4,
     seed: int = 1,
     cgroup: Annotated[Path | None, typer.Option(help="A control group for the workers of `uniform`.")] = None,
-    checkout: Checkout = None,
+    checkouts: Annotated[
+        list[Path] | None, typer.Option("--checkout", help="Run each case with these checkouts in turn.")
+    ] = None,
 ) -> None:
     """Backfill one table of the freight data, or the freight view.
 
@@ -90,7 +92,7 @@ def measure_freight(
                     for name, item in load.wait_until_finished().items()
                 }
 
-        for case in cases:
+        for case, checkout in itertools.product(cases, checkouts or [None]):
             table_names, sql = _FREIGHT_CASES[case]
             with ExitStack() as stack:
                 stack.callback(_release_postgres_log, urls["erp"])
@@ -98,7 +100,7 @@ def measure_freight(
                 environment.views, environment.storage_directory = {"result": sql}, Path(directory)
                 environment.write_config()
                 pipeline = _start_pipeline(stack, environment.config_path, workers, checkout)
-                timer = PhaseTimer(stack, case, pipeline, urls)
+                timer = PhaseTimer(stack, f"{case} {checkout or ''}".strip(), pipeline, urls)
                 if cgroup and case == "uniform":
                     timer.move_workers(cgroup)
                 timer.measure_backfill(environment.views, sum(map(size.get_row_count, table_names)))
@@ -129,7 +131,9 @@ def measure_shape(
     scale: Annotated[float, typer.Option(help="Multiplies the rows, the rate and the backlog.")] = 1,
     seconds: Annotated[float, typer.Option(help="The duration of the steady load.")] = 10,
     workers: int = 4,
-    checkout: Checkout = None,
+    checkout: Annotated[
+        Path | None, typer.Option(help="Run the pipeline of this checkout of another commit.")
+    ] = None,
 ) -> None:
     """Backfill views of PostgreSQL tables, follow a steady load, drain a backlog, and stay idle."""
     sizes = ("row_count", "changes_per_second", "backlog_change_count")

@@ -15,6 +15,7 @@ from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.access import AccessController, StepAccess, abandon_moves
 from crossfeed.cluster.coordinator.fan_outs import FanOutController, StepRejectedError
 from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.pacing import VersionPacer
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.scheduling import (
     STEP_SIZE_PER_RANGE,
@@ -67,6 +68,7 @@ class Builds:
     pipeline_id: str
     maintainers: dict[int, "ViewMaintainer"] = field(default_factory=dict)
     catalog_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    pacer: VersionPacer = field(default_factory=VersionPacer)
 
     def list_by_name(self, name: str) -> list["ViewMaintainer"]:
         """Return the maintainers of a view's builds, oldest first."""
@@ -139,6 +141,7 @@ class ViewMaintainer:
     async def _commit_continuously(self) -> None:
         while True:
             started_at, next_change = time.monotonic(), self._membership.next_change
+            first_row_id = self._latest.next_row_id  # Only steps raise it.
             try:
                 async with self._commit_lock:
                     has_committed = not self._is_paused() and await self._commit_next_version()
@@ -167,11 +170,17 @@ class ViewMaintainer:
             else:
                 if has_committed and self._latest.version is not None:
                     self._replicas.find_runners(self.store.record.manifest)
-                    interval = self._builds.get_config().cluster.version_interval_seconds
-                    interval = min(interval, _MAX_SLICE_INTERVAL) if self._latest.fan_out else interval
-                    await asyncio.sleep(started_at + interval - time.monotonic())
+                    await self._pace_versions(started_at, self._latest.next_row_id > first_row_id)
                 elif not has_committed:
                     await wait_for_event(next_change, _IDLE_CHECK_INTERVAL)
+
+    async def _pace_versions(self, started_at: float, has_run_steps: bool) -> None:
+        """Wait until the successor of the version that began at `started_at` may begin."""
+        interval = self._builds.get_config().cluster.version_interval_seconds
+        interval = min(interval, _MAX_SLICE_INTERVAL) if self._latest.fan_out else interval
+        await asyncio.sleep(started_at + interval - time.monotonic())
+        if has_run_steps and not self._latest.fan_out:
+            await asyncio.sleep(self._builds.pacer.reserve_version(interval, time.monotonic()))
 
     def _report_delay(self, cause: str) -> None:
         """Report a condition that normally passes by itself, if it has lasted."""
