@@ -135,5 +135,40 @@ The gateway is the limit, at about 0.7M deleted or inserted rows a second. Once 
 at that rate, staging gains little, and the view needs more query nodes. Smaller slices gained only 0.2 s, probably
 because each checkpoint of the gateway's cache stalls it for 0.3 to 0.9 s anyway.
 
-Not covered: a dimension in the same source as a partitioned table, one too large to replicate, one in an earlier
-stage, and one on the `lookup` path.
+## Fan-outs that neither method covered
+
+**A dimension in an earlier stage** was mostly the planner's doing: it joined replicated tables before any join that
+needs a new stage. Carrying references and tags through an exchange would have changed every stage's format. Now a
+replicated table is joined last, unless a condition on it makes the new stage smaller. Three alternating pairs, with
+only that rule changed, on overloaded cores, with 2M orders, 5,000 changes/s and tier changes of 600,000 rows:
+
+| Tiers are joined | The orders' lag in a tier change | Otherwise | The change shows after | MB from workers |
+|---|---|---|---|---|
+| Before the exchange | 1.05, 1.26, 1.98 s | 0.51 to 0.69 s | 0.9 to 1.9 s | 35 |
+| Last | 0.55, 0.59, 0.73 s | 0.51 to 0.55 s | 0.3 to 0.4 s | 9 to 10 |
+
+The command was `python benchmarks/fan_outs.py --orders 2000000 --order-rate 4000 --analysts 2 --interval 16
+--duration 30 --sql SQL default`, with the freight view joined on `s.order_id = coalesce(o.order_id, 0)`. My first
+attempt used `o.order_id + 1` and gained nothing: an addition can overflow, and a join that can fail comes after all
+others ([planner-fallible-expressions.md](planner-fallible-expressions.md)).
+
+**A dimension too large to replicate** now has overlays. A patch never needed replication, only a worker that sees
+the dimension row change, and the copies of [hot keys](hot-keys.md) provide that. The reference column added 5% to
+the stored bytes of the `chain` workload, and no CPU time.
+
+**A dimension in the fact table's source** has overlays, but is not staged. It could be, on paper: apply the
+dimension's changes first, and the same log range's fact changes with the last slice. But a position covers both
+tables, so the facts would wait for the whole staged fan-out. With the same command, a filter on the tier and
+`amount * rate`, one pair of runs showed a tier change after 1.9 to 3.0 s plain, and after 5.2 to 5.8 s staged. The
+others' maximum lag was 4.5 and 1.9 s. So the busiest source would wait two to three times as long, and the view's
+maximum lag would rise. Not built.
+
+**A dimension on the `lookup` path** has overlays too. Staging it would need every new key looked up at two
+positions, and coverage for each snapshot. Not built.
+
+## Export and verification
+
+Both need a version whose stored rows are the join of its mirrors. They waited for the fan-out's end, and timed out
+if the view had stopped in it. Exporting the visible rows instead would have needed a scan of the whole view for the
+hidden ones at the switch, and verification has no mirror at the held position. So the record now keeps the last
+version before the fan-out, and garbage collection and capture keep what that needs. Neither reader waits any more.

@@ -23,7 +23,7 @@ only if it is a primary key of either side; otherwise the stage ends, in the par
 
 My first version repartitioned that stage by the next join's left key. If the key came from a left-joined
 input, all unmatched rows would have had a NULL key and gone to one partition. It now keeps its partitioning.
-The same skew remains where a left side must be repartitioned by a key that is mostly NULL.
+Where a side must be repartitioned, the engine spreads NULL keys and [hot keys](hot-keys.md).
 
 ## Evidence
 
