@@ -1,5 +1,6 @@
 """Bounded parallelism for blocking I/O."""
 
+import itertools
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -13,6 +14,14 @@ ResultT = TypeVar("ResultT")
 def map_concurrently(function: Callable[[ItemT], ResultT], items: Collection[ItemT]) -> list[ResultT]:
     """Return `function(item)` for all `items`, for short requests. A single item needs no thread."""
     return list(map(function, items) if len(items) < 2 else map_in_threads(function, items, 32, len(items)))
+
+
+def prefetch_items(items: Iterable[ItemT]) -> Iterator[ItemT]:
+    """Yield `items`, while a thread produces the next one."""
+    iterator = iter(items)
+    batches = map_in_threads(lambda _: list(itertools.islice(iterator, 1)), itertools.count(), 1, 1)
+    while batch := next(batches):
+        yield batch.pop()
 
 
 def map_in_threads(

@@ -14,6 +14,7 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.config.gateway import GatewayConfig
+from crossfeed.model.concurrency import prefetch_items
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.status import SnapshotId, ViewStatus
 from crossfeed.model.types import quote_identifier
@@ -78,7 +79,7 @@ class QueryDatabase:
             try:
                 with self._writer.checkpoint_lock, translate_write_errors():
                     table.create(cursor)
-                for rows in table.coalesce_batches(batches):
+                for rows in prefetch_items(table.coalesce_batches(batches)):
                     with self._writer.checkpoint_lock, translate_write_errors():
                         table.state = table.append_rows(cursor, rows)
                     # DuckDB has already compressed the full row groups to disk.
