@@ -8,11 +8,14 @@ from contextlib import contextmanager
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from crossfeed.model.errors import TransientError
 from crossfeed.model.schema import Column
+from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.compaction import Compaction
-from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT, StoredTable
+from crossfeed.serving.sharding.snapshots import SnapshotPool
+from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT, StoredTable, Writer
 from tests.serving.gateway import apply_delta, build_status, replace_view, wait_until
 
 ACTIVE_KEY_COUNT = 600
@@ -147,3 +150,31 @@ def test_versions_between_the_ranges_of_a_compaction_are_kept(gateway, connectio
     wait_until(lambda: view.table is not source and view.table.state.row_count)
     view.check_rows()
     assert version_count > 3
+
+
+def test_held_version_never_begins_between_the_two_commits_of_a_merge(gateway, connection):
+    class HookedConnection:
+        def __getattr__(self, name):
+            return getattr(memory, name)
+
+        def commit(self):
+            holder.start()
+            holder.join(1)
+            memory.commit()
+
+    database, pool = gateway.database, SnapshotPool(gateway.database)
+    table = TieredView(gateway, connection, SMALL_TABLE_ROW_COUNT + 1).table
+    table.merge_timer.duration = math.inf
+    rows = pa.table([[0, -1], *[[0, 0]] * 5], list("abcdef"))
+    status = replace(build_status("numbers"), snapshot_id=(1, 1))
+    apply_delta(database, status, rows.select([0, 1])[:1], [rows[1:]])
+    holder = threading.Thread(target=pool.hold_latest_version, args=["numbers"])
+    file, memory = database._writer.connections
+    database._writer.connections = Writer(file, HookedConnection())
+    table.merge_timer.duration = 0.0
+    wait_until(lambda: not table.state.pending_count)
+    holder.join()
+    database.set_status(replace(status, snapshot_id=(1, 2)))
+    with pool.borrow_cursor("numbers", status.snapshot_id, Cancellation()) as cursor:
+        [(row_count,)] = cursor.connection.execute("SELECT count(*) FROM numbers").fetchall()
+    assert row_count == SMALL_TABLE_ROW_COUNT + 1

@@ -69,7 +69,7 @@ class SnapshotPool:
         if old is None or time.monotonic() - old.created_at > _MAX_LATEST_AGE:
             cursors = [self._take_idle_cursor() for _ in range(_TRANSACTION_COUNT)]
             for cursor in cursors:
-                cursor.connection.execute("BEGIN TRANSACTION READ ONLY")
+                self._database.begin_snapshot(cursor.connection)
             with self._changed:
                 self._snapshots[snapshot_id] = _Snapshot(cursors, old.expires_at if old else 0.0)
             self._end_transactions(old.free_cursors if old else [])
