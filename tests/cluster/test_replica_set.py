@@ -5,10 +5,11 @@ from collections import Counter
 
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet
-from crossfeed.cluster.messages import ReleaseReplica, ReplicaId, WorkerHello
+from crossfeed.cluster.messages import Done, ReleaseReplica, ReplicaId, WorkerHello
 from crossfeed.cluster.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import ViewDefinition
 from tests.planner.catalog import plan_sql
@@ -20,21 +21,23 @@ HEAD = ManifestRef(1, "head")
 class Cluster:
     """Workers only record what they hold. They finish loading a replica while `may_load` is set."""
 
-    def __init__(self, range_count):
-        self.membership = Membership(range_count, standby_count=1, shrink_delay=0.2)
+    def __init__(self, range_count, standby_count=1, shrink_delay=0.2):
+        self.membership = Membership(range_count, standby_count, shrink_delay)
         self.replicas = ReplicaSet(DEFINITION, self.membership)
         self.may_load = asyncio.Event()
         self.may_load.set()
         self.held = {}
         self._network = Network(ClusterConfig(), "pipeline")
 
-    async def add_worker(self, announced=()):
+    async def add_worker(self, announced=(), is_disk_full=False):
         async def handle_hello(connection, message, payload):
             self.membership.handle_message(connection, message)
 
         async def handle_request(connection, message, payload):
             if isinstance(message, ReleaseReplica):
                 self.held[connection].discard(message.replica_id)
+            elif is_disk_full:
+                raise TransientError("the disk is full")
             elif message.replica_id not in self.held[connection]:
                 self.held[connection].add(message.replica_id)
                 await self.may_load.wait()
@@ -42,7 +45,7 @@ class Cluster:
         address = await self._network.listen(Address("127.0.0.1", 0), None, handle_hello)
         connection = await self._network.connect(address, handle_request)
         self.held[connection] = set(dict(announced))
-        connection.notify(WorkerHello(address, list(announced)))
+        await connection.request(WorkerHello(address, list(announced)), Done)
         return connection
 
     def count_copies(self):
@@ -63,7 +66,7 @@ def test_old_ranges_run_until_the_new_ones_are_loaded():
         connections = [await cluster.add_worker() for _ in range(3)]
         await cluster.wait_for_runners(2, {2: 4})
         cluster.may_load.clear()
-        await cluster.wait_for_runners(2, {2: 4, 3: 3})
+        await cluster.wait_for_runners(2, {2: 4, 3: 2})
         cluster.may_load.set()
         runners = await cluster.wait_for_runners(3, {3: 6})
         assert len({runner.worker for runner in runners}) == 3
@@ -123,3 +126,45 @@ def test_new_coordinator_loses_the_last_holder_of_the_old_ranges_during_a_resize
         await cluster.wait_for_runners(2, {2: 4})
 
     asyncio.run(lose_worker())
+
+
+def test_large_growth_loads_few_ranges_at_once_in_several_resizes():
+    async def grow():
+        cluster = Cluster(range_count=1, standby_count=0)
+        await cluster.add_worker()
+        await cluster.wait_for_runners(1, {1: 1})
+        cluster.may_load.clear()
+        for _ in range(15):
+            await cluster.add_worker()
+        await cluster.wait_for_runners(1, {1: 1, 4: 2})
+        assert len(cluster.membership.replica_loads) == 2
+        cluster.may_load.set()
+        await cluster.wait_for_runners(16, {16: 16})
+        assert not cluster.membership.replica_loads
+
+    asyncio.run(grow())
+
+
+def test_lost_range_loads_although_the_load_limit_is_reached():
+    async def lose_range():
+        cluster = Cluster(range_count=2, standby_count=0, shrink_delay=600)
+        connections = [await cluster.add_worker() for _ in range(2)]
+        [runner, _] = await cluster.wait_for_runners(2, {2: 2})
+        cluster.membership.replica_loads |= {(runner.worker, ReplicaId(build, 2, 0)) for build in (2, 3)}
+        connections[0].close()
+        del cluster.held[connections[0]]
+        await cluster.wait_for_runners(2, {2: 2})
+
+    asyncio.run(lose_range())
+
+
+def test_failing_loads_do_not_block_the_others():
+    async def grow():
+        cluster = Cluster(range_count=1, standby_count=0)
+        await cluster.add_worker()
+        await cluster.wait_for_runners(1, {1: 1})
+        for is_disk_full in (True, True, False):
+            await cluster.add_worker(is_disk_full=is_disk_full)
+        await cluster.wait_for_runners(1, {1: 1, 4: 2})
+
+    asyncio.run(grow())

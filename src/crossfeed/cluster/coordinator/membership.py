@@ -65,6 +65,7 @@ class Membership:
         range_count: The number of ranges that views should have. It follows the number of workers.
         next_change: Is set, and then replaced, when a node or a replica has news.
         gateways: The objects that each gateway has pinned.
+        replica_loads: The replicas, of all views, whose rows are being loaded.
         looked_up_tables: The tables in which a worker has asked for a lookup.
         serving_changed: Set when `query_nodes` or `view_reports` has a new entry.
     """
@@ -79,6 +80,7 @@ class Membership:
         self.compactors: list[Connection] = []
         self.view_reports: dict[int, ViewReport] = {}
         self.looked_up_tables: set[TableSchema] = set()
+        self.replica_loads: set[tuple[Worker, ReplicaId]] = set()
         self._standby_count = standby_count
         self._shrink_delay = shrink_delay
         self._usable_workers: list[Worker] | None = None

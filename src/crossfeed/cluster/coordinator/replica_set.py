@@ -6,6 +6,9 @@ that is, so a worker that is still loading delays nothing.
 
 So is a change of the number of ranges. The primaries of the new ranges load and follow while the old ranges
 go on, and take over between two versions.
+
+Loads share the object store with the running ranges, so only a few run at once. A range that has no loaded
+replica is exempt from that limit, and missing copies of the running ranges precede the new ranges.
 """
 
 import asyncio
@@ -27,6 +30,10 @@ _MAX_WAIT_FOR_RESIZE = 10.0
 _STANDBY_SYNC_INTERVAL = 1.0
 """A standby applies several versions at once, which costs about as much as one."""
 _RETRY_DELAY = 1.0
+_MIN_LOAD_LIMIT = 2
+_RANGES_PER_LOAD = 4
+_MAX_GROWTH_FACTOR = 4
+"""A new range reads all that the wider, running range writes. So a larger growth takes several resizes."""
 _logger = logging.getLogger(__name__)
 
 
@@ -40,6 +47,7 @@ class ReplicaState:
         pinned_sequence: The oldest manifest whose objects it may still read.
         was_announced: The worker already held it when it connected, so it may be warm.
         has_failed_step: It may be in the middle of a step, and must be synchronized.
+        failure_count: How many of its synchronizations have failed.
         sync_started_at: Set while a synchronization is running.
     """
 
@@ -50,12 +58,17 @@ class ReplicaState:
     head: ManifestRef | None = None
     current_at: float = 0.0
     has_failed_step: bool = False
+    failure_count: int = 0
     sync_started_at: float | None = None
     sync_task: asyncio.Task[None] | None = None
 
     def set_head(self, head: ManifestRef) -> None:
         self.head, self.pinned_sequence, self.has_failed_step = head, head.sequence, False
         self.current_at = self.sync_started_at or time.monotonic()
+
+    def is_cold(self) -> bool:
+        """Return whether a synchronization has to load all rows of the range."""
+        return self.head is None and not self.was_announced
 
     def is_ready(self, head: ManifestRef) -> bool:
         return self.head == head and not self.has_failed_step and self.sync_started_at is None
@@ -106,6 +119,7 @@ class ReplicaSet:
         is_switching = self._update_next_ranges(head)
         placement = self._membership.get_placement(len(self._ranges))
         runners = [self._update_range(self._ranges, *item, head) for item in enumerate(placement)]
+        self._start_waiting_loads()
         ready = [runner for runner in runners if runner]
         if is_switching or len(ready) < len(runners):
             return None
@@ -157,7 +171,7 @@ class ReplicaSet:
 
     def _update_next_ranges(self, head: ManifestRef) -> bool:
         """Advance a change of the number of ranges. Return whether versions must wait for its last step."""
-        range_count = self._membership.range_count
+        range_count = min(self._membership.range_count, _MAX_GROWTH_FACTOR * len(self._ranges))
         self._set_range_count(self._next_ranges, 0 if range_count == len(self._ranges) else range_count)
         if not self._next_ranges:
             return False
@@ -187,19 +201,36 @@ class ReplicaSet:
 
         primary = states[placed[0]] if placed and placed[0].is_connected else None
         is_primary_ready = primary is not None and primary.is_ready(head)
+        is_lost = all(state.head is None or not state.worker.is_connected for state in states.values())
         for state in list(states.values()):
-            is_cold = state.head is None and not state.was_announced
+            is_cold = state.is_cold()
             is_useless = state.worker not in placed and (is_primary_ready or (is_cold and bool(placed)))
             is_due = not is_primary_ready or time.monotonic() - state.current_at >= _STANDBY_SYNC_INTERVAL
             if is_useless or not state.worker.is_connected:
                 self._release_replica(state)
+            elif is_cold and head.sequence and not (is_lost and state is primary and ranges is self._ranges):
+                continue  # Left to `_start_waiting_loads`.
             elif is_due and not state.is_ready(head) and state.sync_started_at is None:
-                state.sync_started_at = time.monotonic()
-                state.sync_task = asyncio.create_task(self._synchronize_replica(state, head))
+                self._start_synchronization(state, head)
 
         if primary and primary.is_warm(head, self._committed_at, _MAX_WAIT_FOR_PRIMARY):
             return primary if is_primary_ready else None
         return next((state for state in states.values() if state.is_ready(head)), None)
+
+    def _start_waiting_loads(self) -> None:
+        load_limit = max(_MIN_LOAD_LIMIT, len(self._ranges) // _RANGES_PER_LOAD)
+        states = _list_states(self._ranges + self._next_ranges)
+        waiting = [state for state in states if state.is_cold() and state.sync_started_at is None]
+        for state in sorted(waiting, key=lambda item: item.failure_count):
+            state.pinned_sequence = self._head.sequence
+            if len(self._membership.replica_loads) < load_limit:
+                self._start_synchronization(state, self._head)
+
+    def _start_synchronization(self, state: ReplicaState, head: ManifestRef) -> None:
+        state.sync_started_at = time.monotonic()
+        state.sync_task = asyncio.create_task(self._synchronize_replica(state, head))
+        if state.is_cold():
+            self._membership.replica_loads.add((state.worker, state.replica_id))
 
     def _find_states(self, replica_id: ReplicaId) -> dict[Worker, ReplicaState] | None:
         ranges = self._ranges if replica_id.range_count == len(self._ranges) else self._next_ranges
@@ -210,10 +241,12 @@ class ReplicaSet:
         assert states is not None
         del states[state.worker]
         state.worker.release_replica(state.replica_id)
+        self._membership.replica_loads.discard((state.worker, state.replica_id))
         if state.sync_task:
             state.sync_task.cancel()
 
     async def _synchronize_replica(self, state: ReplicaState, head: ManifestRef) -> None:
+        was_cold = state.is_cold()
         try:
             await state.worker.connection.request(
                 SynchronizeReplica(state.replica_id, self._definition.plan, head), Done
@@ -222,6 +255,11 @@ class ReplicaSet:
             self.error = None
         except CrossfeedError as error:
             state.head, state.pinned_sequence, self.error = None, head.sequence, str(error)
+            state.failure_count += 1
+        if was_cold:
+            self._membership.replica_loads.discard((state.worker, state.replica_id))
+            self._start_waiting_loads()
+        if state.head is None:
             await asyncio.sleep(_RETRY_DELAY)
         state.sync_started_at = None
         self._membership.signal_change()
