@@ -3,13 +3,13 @@
 import asyncio
 from collections import Counter
 
+from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet
 from crossfeed.cluster.messages import Done, ReleaseReplica, ReplicaId, WorkerHello
 from crossfeed.cluster.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import TransientError
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import ViewDefinition
 from tests.planner.catalog import plan_sql
@@ -37,7 +37,7 @@ class Cluster:
             if isinstance(message, ReleaseReplica):
                 self.held[connection].discard(message.replica_id)
             elif is_disk_full:
-                raise TransientError("the disk is full")
+                raise PeerUnreachableError("the disk is full", address)
             elif message.replica_id not in self.held[connection]:
                 self.held[connection].add(message.replica_id)
                 await self.may_load.wait()
@@ -116,7 +116,9 @@ def test_new_coordinator_loses_the_last_holder_of_the_old_ranges_during_a_resize
         holder = await cluster.add_worker([(ReplicaId(1, 2, 0), True)])
         for _ in range(2):
             await cluster.add_worker()
-        await cluster.wait_for_runners(0, {2: 4, 3: 3})
+        while cluster.membership.range_count != 3:
+            assert cluster.replicas.find_runners(HEAD) is None
+            await asyncio.sleep(0.01)
         holder.close()
         del cluster.held[holder]
         while cluster.membership.workers[0].is_connected:
@@ -168,3 +170,14 @@ def test_failing_loads_do_not_block_the_others():
         await cluster.wait_for_runners(1, {1: 1, 4: 2})
 
     asyncio.run(grow())
+
+
+def test_range_that_none_of_its_workers_can_load_moves_to_another():
+    async def place_range():
+        cluster = Cluster(range_count=1)
+        for is_disk_full in (True, True, False):
+            await cluster.add_worker(is_disk_full=is_disk_full)
+        [runner] = await cluster.wait_for_runners(1, {1: 1})
+        assert runner.worker is cluster.membership.workers[2]
+
+    asyncio.run(place_range())

@@ -49,6 +49,7 @@ _TRANSIENT_RETRY_DELAY = 0.1
 _MISSING_HISTORY_RETRY_DELAY = 0.5
 _DATA_ERROR_RETRY_DELAY = 3.0
 _TRANSIENT_ERROR_REPORT_DELAY = 10.0
+_TIMEOUT_FACTOR_PER_MOVE = 6
 _REPAIR_BACKOFF_DELAYS = (60.0, 3600.0)
 _logger = logging.getLogger(__name__)
 
@@ -102,7 +103,7 @@ class ViewMaintainer:
         self._repair_backoff = Backoff(*_REPAIR_BACKOFF_DELAYS)
         self._commit_lock = asyncio.Lock()
         self._is_taking_over = False
-        self._has_moved_step = False
+        self._move_count = 0
         self.storage_error: str | None = None
 
     async def run(self) -> None:
@@ -158,10 +159,10 @@ class ViewMaintainer:
                 _logger.debug("view %r retries a version: %s", self.definition.name, error)
                 if isinstance(error, PeerUnreachableError):
                     self._membership.quarantine_worker(error.address)
-                    self._has_moved_step |= isinstance(error, SlowWorkerError)
+                    self._move_count += isinstance(error, SlowWorkerError)
                 if isinstance(error, StoreWaitError):
                     self._membership.demote_worker(error.address)
-                    self._has_moved_step = True
+                    self._move_count += 1
                 if isinstance(error, ObjectStoreUnreachableError):
                     self.storage_error = str(error)
                 self._is_taking_over = False
@@ -307,7 +308,7 @@ class ViewMaintainer:
         if is_first_version:
             _logger.info("view %r is published", self.definition.name)
         self._latest = self.store.record if has_changed else record
-        self._failing_since, self._is_netting, self._has_moved_step = None, False, False
+        self._failing_since, self._is_netting, self._move_count = None, False, 0
         self._repair_backoff.reset()
         self._errors.set_error(None)
         if has_changed:
@@ -415,8 +416,8 @@ class ViewMaintainer:
             )
         workers = [runner.worker for runner in runners]
         input_size = sum(part.decoded_size for group in step_input.groups for _, part in group)
-        # If the step is slow on the standby too, the cause is the work. So a version moves only once.
-        timeout = None if self._has_moved_step else get_straggler_timeout(input_size)
+        # If the step is slow on the standby too, the cause is probably the work. So each move waits longer.
+        timeout = get_straggler_timeout(input_size) * _TIMEOUT_FACTOR_PER_MOVE**self._move_count
         return await run_step(workers, requests, timeout, self._replicas.has_standby)
 
 

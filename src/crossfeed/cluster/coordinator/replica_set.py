@@ -18,6 +18,7 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Membership, Worker
 from crossfeed.cluster.messages import Done, ReplicaId, SynchronizeReplica
 from crossfeed.model.errors import CrossfeedError
@@ -201,14 +202,15 @@ class ReplicaSet:
 
         primary = states[placed[0]] if placed and placed[0].is_connected else None
         is_primary_ready = primary is not None and primary.is_ready(head)
-        is_lost = all(state.head is None or not state.worker.is_connected for state in states.values())
         for state in list(states.values()):
             is_cold = state.is_cold()
             is_useless = state.worker not in placed and (is_primary_ready or (is_cold and bool(placed)))
             is_due = not is_primary_ready or time.monotonic() - state.current_at >= _STANDBY_SYNC_INTERVAL
             if is_useless or not state.worker.is_connected:
                 self._release_replica(state)
-            elif is_cold and head.sequence and not (is_lost and state is primary and ranges is self._ranges):
+            elif (
+                is_cold and head.sequence and not (state is primary and self._is_range_lost(state.replica_id))
+            ):
                 continue  # Left to `_start_waiting_loads`.
             elif is_due and not state.is_ready(head) and state.sync_started_at is None:
                 self._start_synchronization(state, head)
@@ -236,6 +238,13 @@ class ReplicaSet:
         ranges = self._ranges if replica_id.range_count == len(self._ranges) else self._next_ranges
         return ranges[replica_id.range_index] if replica_id.range_count == len(ranges) else None
 
+    def _is_range_lost(self, replica_id: ReplicaId) -> bool:
+        """Return whether versions need the range of `replica_id`, and no connected worker has loaded it."""
+        return replica_id.range_count == len(self._ranges) and all(
+            state.head is None or not state.worker.is_connected
+            for state in self._ranges[replica_id.range_index].values()
+        )
+
     def _release_replica(self, state: ReplicaState) -> None:
         states = self._find_states(state.replica_id)
         assert states is not None
@@ -256,6 +265,8 @@ class ReplicaSet:
         except CrossfeedError as error:
             state.head, state.pinned_sequence, self.error = None, head.sequence, str(error)
             state.failure_count += 1
+            if isinstance(error, PeerUnreachableError) and self._is_range_lost(state.replica_id):
+                self._membership.quarantine_worker(error.address)
         if was_cold:
             self._membership.replica_loads.discard((state.worker, state.replica_id))
             self._start_waiting_loads()

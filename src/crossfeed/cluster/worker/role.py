@@ -3,8 +3,9 @@
 import asyncio
 import itertools
 import time
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from crossfeed.cluster.connection import Connection, PeerUnreachableError
@@ -96,12 +97,8 @@ class _Worker:
             case ExchangeData():
                 self._exchange.receive_data(message, payload)
             case RunStep():
-                try:
+                with self._report_disk_errors():
                     return await self._run_step(connection, message)
-                except LocalDiskError as error:  # Makes the coordinator move the ranges to their standbys.
-                    address = self._exchange.own_address
-                    assert address is not None
-                    raise PeerUnreachableError(f"the worker at {address} {error}", address) from error
             case QueryReplica():
                 hosted = self._replicas.get(message.replica_id)
                 return ReplicaActivity(
@@ -109,11 +106,22 @@ class _Worker:
                     self._node.storage.objects.get_wait_seconds(),
                 )
             case SynchronizeReplica():
-                await self._synchronize_replica(message)
+                with self._report_disk_errors():
+                    await self._synchronize_replica(message)
             case ReleaseReplica() if hosted := self._replicas.pop(message.replica_id, None):
                 hosted.supersede_request()
                 self._exchange.discard_messages(message.replica_id)
         return None
+
+    @contextmanager
+    def _report_disk_errors(self) -> Iterator[None]:
+        """Make the coordinator move this worker's ranges if its disk is full."""
+        try:
+            yield
+        except LocalDiskError as error:
+            address = self._exchange.own_address
+            assert address is not None
+            raise PeerUnreachableError(f"the worker at {address} {error}", address) from error
 
     async def _synchronize_replica(self, request: SynchronizeReplica) -> None:
         if request.replica_id not in self._replicas:
