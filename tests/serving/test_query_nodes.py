@@ -151,3 +151,9 @@ def test_queries_stay_exact_and_monotonic_while_nodes_fail_and_change(cluster):
         process.suspend()
     wait_until(lambda: len(cluster.get_ready_shards()) == 1)
     cluster.read_new_versions()
+
+    # With a metadata file, a gateway that holds all rows would not confirm its version.
+    config_path = cluster.pipeline.config_path.with_name("unsharded.toml")
+    config_path.write_text(cluster.pipeline.config_path.read_text().replace("shard_count = 2", ""))
+    command = [sys.executable, "-m", "crossfeed", "node", "gateway", config_path, "--listen", "127.0.0.1:0"]
+    assert "another gateway" in subprocess.run(command, capture_output=True, text=True, timeout=120).stderr

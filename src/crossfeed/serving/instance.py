@@ -28,7 +28,7 @@ INFORMATION_SCHEMA = "postgres_information_schema"
 STATUS_SCHEMA = "crossfeed"
 # One query can occupy DuckDB's whole pool, which leaves every other statement only the thread that called it.
 # At this niceness the pool yields a core to each of those.
-_POOL_NICENESS = 5
+QUERY_NICENESS = 5
 # In DuckDB 2.0.1 these return wrong rows and wrong decimal sums. The first makes `QUALIFY row_number() = 1`
 # 2.5 times as fast. Enable them when a release passes the queries in journal/sharded-serving.md.
 _DISABLED_OPTIMIZERS = "top_n_window_elimination,partial_aggregate_pushdown"
@@ -67,7 +67,7 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
     """Create a database in `cache_directory` that holds the system catalog and no view."""
     cache_directory.mkdir(parents=True, exist_ok=True)
     # DuckDB's pool inherits the niceness of the thread that creates it.
-    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_POOL_NICENESS,)) as executor:
+    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(QUERY_NICENESS,)) as executor:
         instance = executor.submit(_create_instance, config, cache_directory).result()
     instance.execute(f"""
         SET GLOBAL python_enable_replacements = false;

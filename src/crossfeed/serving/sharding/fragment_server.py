@@ -1,6 +1,7 @@
 """Runs gateways' fragments on a query node, under the same lock-down and limits as a gateway's queries."""
 
 import asyncio
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -12,6 +13,7 @@ from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.chunks import VECTOR_ROW_COUNT, read_chunk
 from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
+from crossfeed.serving.instance import QUERY_NICENESS
 from crossfeed.serving.sharding.snapshots import QueryCursor, SnapshotMissingError, SnapshotPool
 from crossfeed.serving.watchdog import watch_queries
 from crossfeed.storage.encoding import compress_table
@@ -25,7 +27,8 @@ class FragmentServer:
 
     def __init__(self, database: QueryDatabase) -> None:
         self._database = database
-        self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "fragment")
+        # A calling thread does half of a scan's work. At full priority they starve a gateway on this machine.
+        self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "fragment", os.nice, (QUERY_NICENESS,))
         self._loop = asyncio.get_running_loop()
         self._running: dict[tuple[Connection, int], Cancellation] = {}
 
