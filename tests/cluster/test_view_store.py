@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
 from crossfeed.cluster.messages import LayersMerged
@@ -17,7 +15,7 @@ from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Piece, PieceKind
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.metadata_store import SqliteMetadataStore
-from crossfeed.storage.object_store import LocalObjectStore, ObjectStoreUnreachableError
+from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewDefinition
 from tests.planner.catalog import plan_sql
@@ -81,15 +79,3 @@ def test_later_layers_are_merged_during_a_long_merge_and_only_live_objects_remai
     pieces = [piece for [piece] in read_committed().layers]
     assert len(pieces) < 100
     assert [p.extent.offset + index for p in pieces for index in range(p.row_count)] == [*range(commit_count)]
-
-
-def test_repeatedly_refused_manifest_writes_count_as_an_unreachable_store(tmp_path):
-    (tmp_path / "file").touch()
-    objects = LocalObjectStore(tmp_path / "file")
-    storage = PipelineStorage("pipeline", SqliteMetadataStore(tmp_path / "metadata"), objects)
-    membership = Membership(range_count=1, standby_count=0, shrink_delay=0)
-    store = ViewStore(storage, claim_view_record(storage, DEFINITION, 1), DEFINITION.plan, membership)
-    for expected_type in (TransientError, TransientError, ObjectStoreUnreachableError):
-        with pytest.raises(TransientError, match="cannot write") as error, store.start_attempt() as attempt:
-            asyncio.run(store.commit_layers(store.record, store.get_target(attempt, 1), []))
-        assert error.type is expected_type

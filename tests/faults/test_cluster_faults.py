@@ -69,6 +69,7 @@ def test_role_moves_to_a_standby_that_reaches_what_it_cannot(tmp_path):
         "partition-from-workers:coordinator",
         "partition-from-minio:capture-erp",
         "partition-from-minio:worker",
+        "partition-from-minio:coordinator",
     ]
     assert_correct(check_faults(tmp_path, faults, holds_until_fresh=True), len(faults))
     assert "most workers cannot reach this coordinator" in read_logs(tmp_path, "coordinator")

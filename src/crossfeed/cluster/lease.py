@@ -8,7 +8,6 @@ import logging
 import secrets
 import threading
 import time
-from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -17,6 +16,7 @@ from msgspec.structs import replace
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
+from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import LeaseRecord
 
@@ -25,7 +25,8 @@ LEASE_DURATION = 3.0
 HANDOVER_DELAY = 1.0
 """How long a process waits after `abandon` before it competes again, so that a standby wins."""
 _RENEWAL_INTERVAL = 0.5
-_OFFER_DELAY = 2.5
+_MAX_STORE_WAIT = 1.0
+_OFFER_DELAY = 1.5
 """Lets the holder withdraw its offer, if the fault has ended for it too."""
 _PARTITION_KEY = "leases/coordinator-partition"
 _logger = logging.getLogger(__name__)
@@ -50,9 +51,8 @@ class Lease:
 
     `time_scale` multiplies that duration, and the intervals between requests.
 
-    Attributes:
-        is_offered: Set by a holder that cannot work. A standby then takes over if its `can_work` returns
-            true. So a fault that they share moves nothing.
+    A holder that cannot write to `store` *offers* the lease, and a standby takes it only if it can. So an
+    outage of the store itself moves nothing.
     """
 
     def __init__(
@@ -61,10 +61,10 @@ class Lease:
         key: str,
         address: Address | None = None,
         time_scale: float = 1.0,
-        can_work: Callable[[], bool] = lambda: True,
+        store: ObjectStore | None = None,
     ) -> None:
-        self.is_offered = False
-        self._can_work = can_work
+        self._is_offered = False
+        self._store = store
         self._key = key
         self._time_scale = time_scale
         self._record = self._wait_for_lease(metadata, address)
@@ -73,6 +73,8 @@ class Lease:
         _logger.info("acquired %s with epoch %d", key, self.epoch)
         self._has_ended = threading.Event()
         threading.Thread(target=self._renew_periodically, daemon=True).start()
+        if store:
+            threading.Thread(target=self._monitor_store, args=(store,), daemon=True).start()
 
     def check(self) -> None:
         """Raise `FencedError` if another process is known to hold the lease."""
@@ -101,7 +103,11 @@ class Lease:
                     record = OwnedRecord(metadata, self._key, value, entry.revision if entry else ABSENT)
                     record.write(value)
                     return record
-                if accepts_offer := held.is_offered and self._can_work():
+                if (
+                    accepts_offer := held.is_offered
+                    and self._store is not None
+                    and self._store.probe_writes()
+                ):
                     time.sleep(_OFFER_DELAY * self._time_scale)
             except FencedError:
                 pass
@@ -111,12 +117,24 @@ class Lease:
                 seen_revision = ABSENT
             time.sleep(0.2 * self._time_scale)
 
+    def _monitor_store(self, store: ObjectStore) -> None:
+        while not self._has_ended.wait(_RENEWAL_INTERVAL / 2 * self._time_scale):
+            is_suspect = (
+                store.has_failed_recently() or store.get_wait_seconds() > _MAX_STORE_WAIT * self._time_scale
+            )
+            is_failing = is_suspect and not store.probe_writes()
+            if is_failing and not self._is_offered:
+                _logger.warning(
+                    "offering %s, because this process cannot write to the object store", self._key
+                )
+            self._is_offered = is_failing
+
     def _renew_periodically(self) -> None:
         try:
             while not self._has_ended.wait(_RENEWAL_INTERVAL * self._time_scale):
                 value, started_at = self._record.value, time.monotonic()
                 self._record.write(
-                    replace(value, renewal_count=value.renewal_count + 1, is_offered=self.is_offered)
+                    replace(value, renewal_count=value.renewal_count + 1, is_offered=self._is_offered)
                 )
                 self._renewed_at = started_at
             self._record.write(replace(self._record.value, is_released=True))

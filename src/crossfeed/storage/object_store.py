@@ -1,6 +1,8 @@
 """The interface to immutable objects, and its local implementation."""
 
+import math
 import os
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -8,17 +10,15 @@ from pathlib import Path
 
 from crossfeed.model.errors import TransientError
 
+_RECENT_FAILURE_SECONDS = 5.0
+
 
 class ObjectNotFoundError(TransientError):
     """The object was collected as garbage, or a replica of the store does not have it yet."""
 
 
 class ObjectStoreError(TransientError):
-    """Every attempt at a request to a remote store has failed."""
-
-
-class ObjectStoreUnreachableError(ObjectStoreError):
-    """No endpoint of the store has answered this process, or it keeps failing while others succeed."""
+    """Every attempt at a request to a remote store has failed, or none was answered in time."""
 
 
 class ObjectStore(ABC):
@@ -26,6 +26,8 @@ class ObjectStore(ABC):
 
     An object is referenced only after `put` has returned, so a partly written one is never read.
     """
+
+    _last_failure_at = -math.inf
 
     @abstractmethod
     def put(self, name: str, data: bytes) -> None:
@@ -47,9 +49,16 @@ class ObjectStore(ABC):
         """Return the age of this process's oldest unanswered request to a remote store, or 0."""
         return 0.0
 
-    def probe_writes(self) -> bool:
-        """Return whether a remote store promptly takes a write of a typical size. Waits about a second."""
-        return True
+    def has_failed_recently(self) -> bool:
+        """Return whether a request has failed in the last few seconds, other than for a missing object."""
+        return time.monotonic() - self._last_failure_at < _RECENT_FAILURE_SECONDS
+
+    def probe_writes(self, size: int = 1) -> bool:
+        """Return whether the store takes a write of `size` bytes. A remote one gets about a second."""
+        with suppress(TransientError):
+            self.put("barriers/0", bytes(size))
+            return True
+        return False
 
 
 def sync_directory(path: Path) -> None:
@@ -81,6 +90,8 @@ class LocalObjectStore(ObjectStore):
             yield
         except OSError as error:
             error_type = ObjectNotFoundError if isinstance(error, FileNotFoundError) else TransientError
+            if error_type is TransientError:
+                self._last_failure_at = time.monotonic()
             raise error_type(f"cannot {action} {self._root / name}: {error.strerror}") from error
 
     def put(self, name: str, data: bytes) -> None:

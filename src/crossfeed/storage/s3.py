@@ -8,12 +8,12 @@ When every node loads at once, all requests are slow, and hedging them all would
 So hedges have a budget, and a read waits for as long as the store answers any request of this process.
 """
 
+import functools
 import random
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, as_completed, wait
-from functools import cached_property
 from typing import Any, TypeVar
 
 import obstore
@@ -25,7 +25,6 @@ from crossfeed.storage.object_store import (
     ObjectNotFoundError,
     ObjectStore,
     ObjectStoreError,
-    ObjectStoreUnreachableError,
 )
 
 ResultT = TypeVar("ResultT")
@@ -37,8 +36,9 @@ _FIRST_RETRY_DELAY = 0.05
 _BARRIER_COUNT = 1024
 _HEDGES_PER_SECOND = 2.0
 _HEDGE_BURST = 8.0
-_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
-_PROBE_NAME_COUNT = 64
+_SMALL_WRITE_SIZE = 2 << 20
+# A write that hangs in MinIO locks its name until the client disconnects, also after it has been given up.
+_SMALL_WRITE_TIMEOUT = "20s"
 _PROBE_TIMEOUT = "1500ms"
 
 
@@ -84,6 +84,7 @@ class S3ObjectStore(ObjectStore):
         endpoints: list[Any] = configured if isinstance(configured, list) and configured else [configured]
         self._url, self._options, self._endpoints = url, options, endpoints
         self._clients = [_create_client(url, options, endpoint) for endpoint in endpoints]
+        self._get_clients = functools.cache(self._create_clients)
         self._preferred_index = random.randrange(len(self._clients))
         self._needs_barrier = any(endpoint and "amazonaws.com" not in endpoint for endpoint in endpoints)
         self._executor = ThreadPoolExecutor(256)
@@ -92,16 +93,13 @@ class S3ObjectStore(ObjectStore):
         self._request_start_times: list[float] = []
 
     def put(self, name: str, data: bytes) -> None:
-        def write_barrier(client: S3Store) -> None:
-            obstore.put(client, f"barriers/{random.randrange(_BARRIER_COUNT)}", b"1")
-
         self._request(
             "write", name, len(data), lambda client: obstore.put(client, name, data, use_multipart=False)
         )
         if self._needs_barrier:
             # MinIO syncs an object's contents but not the rename that publishes it. The next write's sync
             # commits the file system's journal, and the rename with it.
-            self._request("write", name, 0, write_barrier)
+            self._request("write", name, 0, _write_barrier)
 
     def get(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         def read_range(client: S3Store) -> bytes:
@@ -125,17 +123,15 @@ class S3ObjectStore(ObjectStore):
         now = time.monotonic()
         return now - min(self._request_start_times, default=now)
 
-    def probe_writes(self) -> bool:
-        def write_probe(client: S3Store) -> None:
-            obstore.put(client, f"barriers/probe-{random.randrange(_PROBE_NAME_COUNT)}", bytes(_PROBE_SIZE))
-
-        probes = [self._executor.submit(write_probe, client) for client in self._probe_clients]
+    def probe_writes(self, size: int = 1) -> bool:
+        probes = [
+            self._executor.submit(_write_barrier, client, size)
+            for client in self._get_clients(_PROBE_TIMEOUT)
+        ]
         return any(probe.exception() is None for probe in as_completed(probes))
 
-    @cached_property
-    def _probe_clients(self) -> list[S3Store]:
-        """Clients with a short timeout, so that unanswered probes do not occupy the threads."""
-        client_options = self._options.get("client_options", {}) | {"timeout": _PROBE_TIMEOUT}
+    def _create_clients(self, timeout: str) -> list[S3Store]:
+        client_options = self._options.get("client_options", {}) | {"timeout": timeout}
         options = {**self._options, "client_options": client_options}
         return [_create_client(self._url, options, endpoint) for endpoint in self._endpoints]
 
@@ -143,6 +139,9 @@ class S3ObjectStore(ObjectStore):
         self._request_start_times.append(started_at := time.monotonic())
         try:
             return self._send_hedged(action, name, size, send)
+        except ObjectStoreError:
+            self._last_failure_at = time.monotonic()
+            raise
         finally:
             self._request_start_times.remove(started_at)
 
@@ -154,6 +153,8 @@ class S3ObjectStore(ObjectStore):
         first_index, attempt_count = self._preferred_index, 0
         # Concurrent writes of one name contend for its lock, which also blocks the object's readers.
         max_pending_count = 2 if action == "write" else _ATTEMPT_COUNT
+        is_small_write = action == "write" and size <= _SMALL_WRITE_SIZE
+        clients = self._get_clients(_SMALL_WRITE_TIMEOUT) if is_small_write else self._clients
         started_at = next_attempt_at = time.monotonic()
         while len(errors) < _ATTEMPT_COUNT:
             now = time.monotonic()
@@ -169,7 +170,7 @@ class S3ObjectStore(ObjectStore):
             if is_due and (
                 not pending or (len(pending) < max_pending_count and self._hedge_budget.try_acquire())
             ):
-                client = self._clients[(first_index + attempt_count) % len(self._clients)]
+                client = clients[(first_index + attempt_count) % len(clients)]
                 pending[self._executor.submit(send, client)] = attempt_count
                 next_attempt_at = now + hedge_delay * 2**attempt_count
                 attempt_count += 1
@@ -192,6 +193,10 @@ class S3ObjectStore(ObjectStore):
         raise _build_error(f"cannot {action} the object {name}", errors)
 
 
+def _write_barrier(client: S3Store, size: int = 1) -> None:
+    obstore.put(client, f"barriers/{random.randrange(_BARRIER_COUNT)}", bytes(size))
+
+
 def _is_missing(errors: Sequence[Exception]) -> bool:
     """Most attempts must agree: a MinIO node that has just rejoined denies that objects exist."""
     return 2 * sum(isinstance(error, NotFoundError | FileNotFoundError) for error in errors) > _ATTEMPT_COUNT
@@ -201,5 +206,5 @@ def _build_error(prefix: str, errors: Sequence[Exception]) -> TransientError:
     if _is_missing(errors):
         return ObjectNotFoundError(f"{prefix}: it does not exist")
     if not errors:
-        return ObjectStoreUnreachableError(f"{prefix}: the store does not answer")
+        return ObjectStoreError(f"{prefix}: the store does not answer")
     return ObjectStoreError(f"{prefix}: {str(errors[-1]).splitlines()[0]}")

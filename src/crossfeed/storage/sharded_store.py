@@ -38,8 +38,11 @@ class ShardedObjectStore(ObjectStore):
     def get_wait_seconds(self) -> float:
         return max(store.get_wait_seconds() for store in self._stores)
 
-    def probe_writes(self) -> bool:
-        return all(map_concurrently(lambda store: store.probe_writes(), self._stores))
+    def has_failed_recently(self) -> bool:
+        return any(store.has_failed_recently() for store in self._stores)
+
+    def probe_writes(self, size: int = 1) -> bool:
+        return all(map_concurrently(lambda store: store.probe_writes(size), self._stores))
 
     def _find_store(self, name: str) -> ObjectStore:
         return self._find_capture_store(name) or self._stores[zlib.crc32(name.encode()) % len(self._stores)]

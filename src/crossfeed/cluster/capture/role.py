@@ -49,6 +49,7 @@ from crossfeed.storage.segments import Stream
 _TRANSIENT_RETRY_DELAY = 0.5
 _PERMANENT_RETRY_DELAY = 10.0
 _HANDOVER_TIMEOUT = 10.0
+_STORE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
 _CATALOG_POLL_INTERVAL = 1.0
 _GARBAGE_COLLECTION_INTERVAL = 5.0
 _GAP_BACKOFF_DELAYS = (2.0, 600.0)
@@ -127,13 +128,10 @@ class _ActiveCapture:
             self._has_stopped.set()
 
     def _wait_for_store(self) -> None:
-        """Keep the lease, unless a standby can write to the object store while this process cannot."""
+        """Delay the next session, whose first write would otherwise hang in the same stall."""
         deadline = time.monotonic() + _HANDOVER_TIMEOUT  # A slow link can fail probes and still take writes.
-        while time.monotonic() < deadline:
+        while time.monotonic() < deadline and not self._node.storage.objects.probe_writes(_STORE_PROBE_SIZE):
             self._lease.check()
-            self._lease.is_offered = not self._node.storage.objects.probe_writes()
-            if not self._lease.is_offered:
-                break
             time.sleep(_TRANSIENT_RETRY_DELAY * self._config.polling_scale)
         self._last_success_at = time.monotonic()
 
@@ -259,7 +257,6 @@ class _ActiveCapture:
 
     def _report_progress(self, complete_at: float) -> None:
         self._complete_at, self._last_success_at = complete_at, time.monotonic()
-        self._lease.is_offered = False
         self._send_report(None)
 
     def _send_report(self, error: str | None, is_blocked: bool = False) -> None:
@@ -351,7 +348,7 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
                 node.storage.metadata,
                 f"leases/{shard_id.key}",
                 time_scale=node.config.polling_scale,
-                can_work=node.storage.objects.probe_writes,
+                store=node.storage.objects,
             )
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:

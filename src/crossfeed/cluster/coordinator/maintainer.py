@@ -40,7 +40,6 @@ from crossfeed.engine.partial_mirror import get_lookup_range
 from crossfeed.engine.routing import list_hops
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.hot_keys import advance_hot_keys
-from crossfeed.storage.object_store import ObjectStoreUnreachableError
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _IDLE_CHECK_INTERVAL = 0.25
@@ -82,8 +81,6 @@ class ViewMaintainer:
     A build that replaces a predecessor lets that one go on until it has caught up with the logs itself. The
     predecessor is then paused, and this one is published once it has reached the same positions. So readers
     never see one go back.
-
-    `storage_error` is set once this process, as opposed to a worker, has failed to reach the object store.
     """
 
     def __init__(self, definition: ViewDefinition, store: ViewStore, builds: Builds) -> None:
@@ -104,7 +101,6 @@ class ViewMaintainer:
         self._commit_lock = asyncio.Lock()
         self._is_taking_over = False
         self._move_count = 0
-        self.storage_error: str | None = None
 
     async def run(self) -> None:
         try:
@@ -163,8 +159,6 @@ class ViewMaintainer:
                 if isinstance(error, StoreWaitError):
                     self._membership.demote_worker(error.address)
                     self._move_count += 1
-                if isinstance(error, ObjectStoreUnreachableError):
-                    self.storage_error = str(error)
                 self._is_taking_over = False
                 self._report_delay(str(error))
                 await asyncio.sleep(_TRANSIENT_RETRY_DELAY)

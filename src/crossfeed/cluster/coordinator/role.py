@@ -91,8 +91,6 @@ class _ActiveCoordinator:
                 self._release_unknown_replicas()
                 for maintainer in self._builds.maintainers.values():
                     maintainer.publish_report()
-                    if self._may_have_standby and maintainer.storage_error:
-                        raise TransientError(maintainer.storage_error)
                 await asyncio.sleep(_REPORT_INTERVAL)
 
     async def _fail_if_partitioned_from_workers(self) -> None:
@@ -238,7 +236,9 @@ async def run_coordinator(
     address = await node.network.listen(node.listen_address, node.advertised_host, handle_message)
     attach_monitor(address, lambda: membership)
     while True:
-        lease = await asyncio.to_thread(Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address)
+        lease = await asyncio.to_thread(
+            Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address, store=node.storage.objects
+        )
         membership = Membership(
             range_count, node.config.standby_count, node.config.cluster.shrink_delay_seconds
         )

@@ -24,7 +24,6 @@ from crossfeed.storage.compaction import choose_layers_to_merge
 from crossfeed.storage.export_record import read_export_pins
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count, read_manifest
-from crossfeed.storage.object_store import ObjectStoreUnreachableError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import PartialMirror, ViewDefinition, ViewRecord, get_view_key
@@ -34,7 +33,6 @@ _LISTING_DELAYS = (2.0, 600.0)
 _MERGE_CHECK_INTERVAL = 0.5
 _MERGE_RETRY_DELAY = 2.0
 _MAX_MERGE_COUNT = 3
-_MAX_FAILED_COMMIT_COUNT = 3
 _MAX_BACKGROUND_SHARE = 0.05
 """The share of time that listings may take, and likewise the choice of merges."""
 _logger = logging.getLogger(__name__)
@@ -100,7 +98,6 @@ class ViewStore:
         self._garbage = GarbageTracker(record.value.epoch)
         self._listing_backoff = Backoff(*_LISTING_DELAYS)
         self._pins: list[int] = []
-        self._failed_commit_count = 0
 
     @property
     def record(self) -> ViewRecord:
@@ -208,15 +205,7 @@ class ViewStore:
                 return manifest, set()  # Only a node with a snapshot removes objects.
             return manifest, previous.get_object_names() - manifest.get_object_names()
 
-        try:
-            self._manifest, dead_names = await asyncio.to_thread(commit)
-        except TransientError as error:
-            # Other nodes have written the layers, so a standby coordinator may be able to write the manifest.
-            self._failed_commit_count += 1
-            if self._failed_commit_count >= _MAX_FAILED_COMMIT_COUNT:
-                raise ObjectStoreUnreachableError(str(error)) from error
-            raise
-        self._failed_commit_count = 0
+        self._manifest, dead_names = await asyncio.to_thread(commit)
         self._garbage.add_dead_objects(dead_names, self._manifest.head.sequence, time.monotonic())
 
     def _write_record(self, record: ViewRecord) -> None:
