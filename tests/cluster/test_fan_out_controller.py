@@ -39,6 +39,23 @@ def test_second_dimension_waits_for_the_first():
     assert (record.fan_out.relations, held_sources) == ((SECOND,), set())
 
 
+def test_dimension_whose_source_is_held_cannot_reject_the_version_again():
+    """A move of hot keys changes a dimension even then, so every retry would be rejected too."""
+    controller = FanOutController(PLAN, Membership(1, 0, 0))
+    for name in (FIRST, SECOND):
+        with pytest.raises(StepRejectedError):
+            run_version(controller, RECORD, rejected_relation=name)
+    record, _ = controller.plan_version(RECORD, is_enabled=True)
+    assert controller.list_stageable_relations(record) == ()
+
+
+def test_dimension_cannot_reject_the_later_steps_of_the_version_that_ends_its_fan_out():
+    controller = FanOutController(PLAN, Membership(1, 0, 0))
+    record, _ = run_version(controller, replace(RECORD, fan_out=FanOut(100, (FIRST,), 10, MAX_WATERMARK)))
+    assert record.fan_out is None
+    assert controller.list_stageable_relations(record) == (SECOND,)
+
+
 def test_version_before_the_fan_out_is_kept_until_its_end():
     controller = FanOutController(PLAN, Membership(1, 0, 0))
     with pytest.raises(StepRejectedError):

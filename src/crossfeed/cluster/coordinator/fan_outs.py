@@ -41,7 +41,7 @@ class FanOutController:
         self._clock = clock
         self._membership = membership
         self._groups = find_dimension_groups(plan)
-        self._eligible_groups: list[DimensionGroup] = []
+        self._stageable_groups: list[DimensionGroup] = []
         self._queue: list[DimensionGroup] = []
         self._slice_base_sequence = 0
         self._deadline: float | None = None
@@ -50,13 +50,13 @@ class FanOutController:
     def plan_version(self, record: ViewRecord, is_enabled: bool) -> tuple[ViewRecord, set[str]]:
         """Return the record from which the next version starts, and the sources that it must not read."""
         is_enabled = is_enabled and record.version is not None and not record.repair_causes
-        self._eligible_groups = [item for item in self._groups if is_enabled and _is_eligible(item, record)]
-        self._queue = [group for group in self._queue if group in self._eligible_groups]
+        eligible_groups = [item for item in self._groups if is_enabled and _is_eligible(item, record)]
+        self._queue = [group for group in self._queue if group in eligible_groups]
         if self._deadline is None or not record.fan_out:
             self._deadline = self._clock() + (_MAX_HOLD_SECONDS - self._measure_backlog(record)) / 2
         held_groups = self._queue
         if fan_out := record.fan_out:
-            active = [group for group in self._eligible_groups if group.relations == fan_out.relations]
+            active = [group for group in eligible_groups if group.relations == fan_out.relations]
             self._queue = [group for group in self._queue if group not in active]
             held_groups = active + self._queue
             record = record if active else replace(record, fan_out=fan_out.cancel())
@@ -65,6 +65,8 @@ class FanOutController:
             cursors = tuple(cursor for cursor in record.cursors if cursor.shard_id.source in group.sources)
             fan_out = FanOut(record.next_row_id, group.relations)
             record = replace(record, fan_out=fan_out, held_cursors=cursors, unstaged=record)
+        # A move of hot keys can change a dimension whose source is held. Rejecting that would never end.
+        self._stageable_groups = [group for group in eligible_groups if group not in held_groups]
         self._is_waiting_for_readers = self._has_unapplied_slice(record)
         return record, {source for group in held_groups for source in group.sources}
 
@@ -86,7 +88,7 @@ class FanOutController:
 
     def list_stageable_relations(self, record: ViewRecord) -> tuple[str, ...]:
         held = record.fan_out.relations if record.fan_out else ()
-        return tuple(name for group in self._eligible_groups for name in group.relations if name not in held)
+        return tuple(name for group in self._stageable_groups for name in group.relations if name not in held)
 
     def add_results(self, record: ViewRecord, results: Sequence[StepDone], is_last_step: bool) -> ViewRecord:
         """Return `record` after one step, or raise `StepRejectedError`."""
