@@ -23,6 +23,7 @@ from tests.planner.catalog import build_table, plan_sql
 TABLES = (
     build_table("db.orders", "id BIGINT; customer_id BIGINT; site_id BIGINT", 2 * 10**9),
     build_table("db.customers", "customer_id BIGINT; tier BIGINT", 10**8),
+    build_table("db.profiles", "customer_id BIGINT; score BIGINT", 10**8),
     build_table("db.accounts", "customer_id BIGINT; site_id BIGINT", 10**8, key_length=2),
     build_table("db.visits", "visit_id BIGINT; customer_id BIGINT", 10**9),
 )
@@ -112,6 +113,26 @@ def test_update_of_a_partitioned_dimension_is_a_patch():
     apply_rows(cluster, orders=[range(1000), [7] * 1000], customers=[[7], [1]])
     results = apply_rows(cluster, customers=[[7], [2]])
     assert [len(result.deltas["view"]) for result in results] == [1] * WORKER_COUNT
+    assert count_rows(cluster) == {(2,): 1000}
+
+
+def test_bulk_update_of_a_partitioned_dimension_patches_only_rows_with_many_matches():
+    cluster, keys = create_cluster(f"SELECT tier FROM {JOINS[1]} USING (customer_id)"), range(1000)
+    apply_rows(cluster, orders=[range(6000), [*keys] * 5 + [7] * 1000], customers=[keys, [1] * 1000])
+    results = apply_rows(cluster, customers=[keys, [2] * 1000])
+    patches = [table for result in results for table in result.deltas["view"].patches]
+    assert [table.num_rows for table in patches] == [1] * WORKER_COUNT
+    assert count_rows(cluster) == {(2,): 6000}
+
+
+def test_update_of_a_dimension_that_joins_through_another_is_a_patch():
+    cluster = create_cluster(
+        f"SELECT score FROM {JOINS[1]} c USING (customer_id) "
+        "LEFT JOIN db.profiles p ON p.customer_id = c.customer_id"
+    )
+    apply_rows(cluster, orders=[range(1000), [7] * 1000], customers=[[7]], profiles=[[7], [1]])
+    apply_rows(cluster, profiles=[[7], [2]])
+    assert cluster.patch_count == WORKER_COUNT
     assert count_rows(cluster) == {(2,): 1000}
 
 

@@ -153,6 +153,14 @@ class DeltaJoin:
             start = end
         return left > 0 and bool(matches) and self.has_left_matches(left, np.concatenate(matches), count)
 
+    def count_left_matches(self, right: int, slots: Indexes, limit: int) -> Indexes:
+        """Estimate the rows of input 0 that join to each of `slots` of the input `right`, up to `limit`."""
+        left = self._joins[right].left_input
+        keys = self._relations[right].read_columns(self._right_names[right], slots)
+        rows, matches = self._relations[left].find_candidates(self._left_names[right], keys, UNCHANGED, limit)
+        weights = self.count_left_matches(left, matches, limit) if left else None
+        return np.minimum(np.bincount(rows, weights, len(slots)), limit).astype(np.int64)
+
     def create_reader(self, tuples: Tuples) -> ColumnReader:
         """Return a function that reads an input's column for each of `tuples`."""
         return lambda column: self._relations[column.input_index].read_column(

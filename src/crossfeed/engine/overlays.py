@@ -22,6 +22,8 @@ from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Stage
 
 _MIN_ROWS_PER_PATCH = 4
+# Readers hold all patches in memory, and a partitioned dimension can have any size (journal/fan-out.md).
+_MIN_ROWS_PER_PARTITIONED_PATCH = 100
 
 
 class OverlayOperator:
@@ -43,6 +45,7 @@ class OverlayOperator:
         self._fixed_names = layout.get_stored_names(overlay.fixed_columns)
         self._relation = relation
         self._stored_names = layout.stored_names
+        self._is_replicated = layout.is_replicated
         self._join = join
         self._evaluator = evaluator
 
@@ -55,6 +58,10 @@ class OverlayOperator:
             relation.deleted, relation.added, self._fixed_names
         )
         old_slots, new_slots = old_slots[is_equal], new_slots[is_equal]
+        if not self._is_replicated:
+            limit = min(min_row_count, _MIN_ROWS_PER_PARTITIONED_PATCH)
+            is_patched = self._join.count_left_matches(self.input_index, old_slots, limit) == limit
+            old_slots, new_slots = old_slots[is_patched], new_slots[is_patched]
         min_row_count = max(min_row_count, _MIN_ROWS_PER_PATCH * len(new_slots))
         if not self._join.has_left_matches(self.input_index, old_slots, min_row_count):
             return None
