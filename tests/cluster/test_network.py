@@ -4,7 +4,7 @@ import subprocess
 import pyarrow as pa
 import pytest
 
-from crossfeed.cluster.messages import CompactorHello, Done, StepDone
+from crossfeed.cluster.messages import CompactorHello, Done, FragmentDone, StepDone
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message
 from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig
@@ -41,6 +41,16 @@ def create_certificate(directory, name):
 
 def test_large_payload_arrives_whole():
     assert asyncio.run(send_payload(create_network(), create_network(), 50_000_000)) == 50_000_000
+
+
+def test_request_to_a_node_of_another_role_may_be_retried():
+    async def request_fragment():
+        address = await create_network().listen(LOOPBACK, None, ignore_message)
+        connection = await create_network().connect(address, ignore_message)
+        await connection.request(CompactorHello(), FragmentDone)
+
+    with pytest.raises(TransientError, match="does not handle CompactorHello"):
+        asyncio.run(request_fragment())
 
 
 def test_handler_error_keeps_its_type():

@@ -88,7 +88,8 @@ class Connection:
             if reply.unreachable_peer:
                 raise PeerUnreachableError(reply.message, reply.unreachable_peer)
             raise (DataError if reply.is_data_error else TransientError)(reply.message)
-        assert isinstance(reply, reply_type)
+        if not isinstance(reply, reply_type):  # A node of another role has taken over the address.
+            raise TransientError(f"{self.peer_name} does not handle {type(message).__name__}")
         return reply
 
     def close(self) -> None:

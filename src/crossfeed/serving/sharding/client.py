@@ -126,7 +126,7 @@ class QueryNodeClient:
                         for shard in pending:
                             shard_request = replace(request, shard=shard)
                             tasks.create_task(self._run_on_shard(shard_request, spool, results, lost_shards))
-                except* SqlError as errors:
+                except ExceptionGroup as errors:
                     raise errors.exceptions[0] from None
                 if all(shard in results for shard in shards):
                     spool.locations = [location for shard in shards for location in results[shard]]
