@@ -9,6 +9,7 @@ That is the same step as resuming a session at a position, so the events are tho
 """
 
 import math
+import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -55,6 +56,14 @@ class StreamReply(NamedTuple):
     has_backlog: bool
 
 
+class _Slice(NamedTuple):
+    """`reader` fetches ahead until `stop_event` is set. A late log fills a slice only at its own pace."""
+
+    start_time: int
+    reader: Future[_Reader]
+    stop_event: threading.Event
+
+
 class ChangeStream:
     """The events after `start_time`, through `stages`, which keep each event's cluster time as `t`.
 
@@ -70,7 +79,7 @@ class ChangeStream:
         self._stages = stages
         self._max_slice_count = client.config.backfill_parallelism - 1
         self._executor = ThreadPoolExecutor(self._max_slice_count + 1, "change-stream")
-        self._slices: deque[tuple[int, Future[_Reader]]] = deque()
+        self._slices: deque[_Slice] = deque()
         self._progress: deque[tuple[int, int]] = deque(maxlen=2 * _SLICE_REPLY_COUNT)  # Seconds, and events.
         self.process_ids = client.list_process_ids()
         self._reader = _Reader(self._open_cursor, start_time)
@@ -90,8 +99,9 @@ class ChangeStream:
         if not reply.has_backlog:
             self._discard_slices()
             return reply
-        if self._slices and reply.batch.token_time > self._slices[0][0]:
-            start_time, future = self._slices.popleft()
+        if self._slices and reply.batch.token_time > self._slices[0].start_time:
+            start_time, future, stop_event = self._slices.popleft()
+            stop_event.set()
             reply = StreamReply(_drop_later_events(reply.batch, start_time), True)
             self._start_slices(reply.batch)
             previous, self._reader = self._reader, future.result()
@@ -116,12 +126,14 @@ class ChangeStream:
         seconds_per_event = (seconds[-1] - seconds[0]) / max(sum(event_counts[1:]), 1)
         length = max(math.floor(seconds_per_event * _SLICE_REPLY_COUNT * _SLICE_REPLY_EVENT_COUNT), 1) << 32
         while len(self._progress) > 1 and len(self._slices) < self._max_slice_count:
-            start_time = (self._slices[-1][0] if self._slices else batch.token_time) + length
+            start_time = (self._slices[-1].start_time if self._slices else batch.token_time) + length
             if start_time >= self._client.last_head:
                 break
-            self._slices.append((start_time, self._executor.submit(self._read_slice, start_time, length)))
+            stop_event = threading.Event()
+            future = self._executor.submit(self._read_slice, start_time, length, stop_event)
+            self._slices.append(_Slice(start_time, future, stop_event))
 
-    def _read_slice(self, start_time: int, length: int) -> _Reader:
+    def _read_slice(self, start_time: int, length: int, stop_event: threading.Event) -> _Reader:
         reader, byte_count = _Reader(self._open_cursor, start_time), 0
         while True:
             reader.replies.append(reply := reader.fetch_reply(_SLICE_REPLY_EVENT_COUNT))
@@ -130,13 +142,16 @@ class ChangeStream:
                 reply.batch.token_time > start_time + length
                 or byte_count >= _MAX_SLICE_BYTES
                 or not reply.has_backlog
+                or stop_event.is_set()
             ):
                 return reader
 
     def _discard_slices(self) -> None:
         self._progress.clear()
         while self._slices:
-            self._executor.submit(lambda future: future.result().cursor.kill(), self._slices.pop()[1])
+            _, future, stop_event = self._slices.pop()
+            stop_event.set()
+            self._executor.submit(lambda future: future.result().cursor.kill(), future)
 
 
 def _drop_later_events(batch: CursorBatch, end_time: int) -> CursorBatch:
