@@ -41,7 +41,7 @@ SCENARIOS = {
 }
 
 
-def measure_scenario(name: str, mode: str, duration: float, seed: int) -> BenchmarkReport:
+def measure_scenario(name: str, mode: str, duration: float, seed: int, timeout: float) -> BenchmarkReport:
     condition, burst_factor, budget, shard_count = SCENARIOS[name]
     shared = {"access": "lookup" if mode == "per-row" else mode, "egress_cost_per_gb": 0.09}
     limits = {"max_mirror_bytes": budget, "max_keys_per_query": 1 if mode == "per-row" else None}
@@ -53,6 +53,8 @@ def measure_scenario(name: str, mode: str, duration: float, seed: int) -> Benchm
         sample_count=8,
         analyst_count=0,
         seed=seed,
+        backfill_timeout_seconds=timeout,
+        catch_up_timeout_seconds=timeout,
         shard_counts={"tms": shard_count},
         view_sql=f"{FREIGHT_VIEW_SQL} WHERE {condition}",
         config_settings={"erp": shared, "tms": shared | limits},
@@ -68,13 +70,14 @@ def format_row(report: BenchmarkReport) -> list[str]:
     traffic = [sum(p.egress_bytes[name] + p.request_bytes[name] for p in phases) for name in ("erp", "tms")]
     access = {item.table: item for item in report.status.views[0].access}
     requests = report.request_counts["tms"]
+    max_lag = max(lag.commits.max_seconds for lag in report.lag.values())
     return [
         f"{access['erp.orders'].path}, {access['tms.shipments'].path}",
         *(f"{size / 1e6:.2f}" for size in (*traffic, sum(traffic), access["tms.shipments"].byte_count)),
         f"{sum(shard.request_count for shard in requests):,}",
         f"{sum(sum(shard.refusal_counts.values()) for shard in requests)}",
         f"{report.backfill.seconds:.0f}",
-        f"{max(lag.commits.max_seconds for lag in report.lag.values()):.1f}",
+        "timeout" if report.verdict.unseen_commit_count else f"{max_lag:.1f}",
         "WRONG" if report.verdict.mismatches or report.verdict.position_regressions else "exact",
     ]
 
@@ -84,6 +87,7 @@ def compare_modes(
     modes: Annotated[list[str], typer.Option("--mode")] = MODES,
     duration: float = 45,
     seed: int = 5,
+    timeout: Annotated[float, typer.Option(help="Seconds for the backfill, and again for catching up.")] = 120,
 ) -> None:
     """Print a table row for each scenario and mode."""
     print(
@@ -92,8 +96,11 @@ def compare_modes(
     )
     for name in scenarios or SCENARIOS:
         for mode in modes:
-            cells = [name, mode, *format_row(measure_scenario(name, mode, duration, seed))]
-            print(f"| {' | '.join(cells)} |", flush=True)
+            try:
+                cells = format_row(measure_scenario(name, mode, duration, seed, timeout))
+            except CrossfeedError as error:  # Per-row lookups can exceed the backfill's timeout.
+                cells = [error.message.splitlines()[0]]
+            print(f"| {' | '.join([name, mode, *cells])} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -43,7 +43,7 @@ class PartialView:
 
     def __init__(self, seed, sql=None):
         self.random = random = Random(seed)
-        self.view = RandomView(random, 0.35, sql, extra_value_count=random.choice([0, 6, 6, 20]))
+        self.view = RandomView(random, 0.35, sql, extra_value_count=random.choice([0, 2, 6, 12]))
         plan, _ = add_reductions(
             self.view.plan, lambda _: AccessEstimate(100, TableProfile(selectivity=random.random()))
         )
@@ -71,8 +71,9 @@ class PartialView:
         table = self.mirrors[name].table
         rows = list(self.view.tables[table.name].shards[shard].values())
         if keys is not None:
-            assert len({tuple(key.values()) for key in keys.to_pylist()}) == keys.drop_null().num_rows
-            rows = [row for row in rows if {n: row[n] for n in keys.column_names} in keys.to_pylist()]
+            names, key_set = keys.column_names, {tuple(key.values()) for key in keys.to_pylist()}
+            assert len(key_set) == keys.num_rows == keys.drop_null().num_rows
+            rows = [row for row in rows if tuple(row[n] for n in names) in key_set]
         return pa.Table.from_pylist(rows, table.arrow_schema)
 
     def test_predicate(self, name, rows):
@@ -218,11 +219,12 @@ class PartialView:
             assert stored <= set(map(repr, rows.to_pylist()))
 
     def choose_eviction(self, name):
-        return {"evicted": self.random.choice([None, None, Slice(0, 1), Slice(0, 2), Slice(1, 2)])}
+        return {"evicted": self.random.choice([None, Slice(0, 1), Slice(0, 1), Slice(0, 2), Slice(1, 2)])}
 
     def load(self):
         """Chunks are newer than the start of the log, and lookups are at several later positions."""
-        self.view.change_tables(is_first_step=True)
+        for table in self.view.tables.values():
+            table.insert_unlogged_rows(self.random.choice([0, 15, 40, 40, 40]))
         first_log = self.change_tables()
         steps = [
             {key: Changes.from_rows(self.read_passing_rows(*key))} for key in self.list_channels("prefilter")

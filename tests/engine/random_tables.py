@@ -42,10 +42,13 @@ class RandomTable:
     """A source table. `shards[i]` maps each primary key tuple to its row.
 
     The columns that views join on have `extra_value_count` more values, some of which overflow another one.
+    Most changes are then partial updates, by which rows that a partial mirror lacks begin to join.
     """
 
     def __init__(self, name, random, extra_value_count=0):
         self._random = random
+        self._action_weights = [3, 16, 2, 1, 1] if extra_value_count else [6, 3, 2, 1, 1]
+        self._unchanged_shares = [0, 0.5, 0.6, 0.7, 0.8] if extra_value_count else [0, 0.5, 0.9, 1]
         numbers = list(range(3, 3 + extra_value_count))
         extras = {
             "id": [2**32 + 1, *numbers],
@@ -67,6 +70,10 @@ class RandomTable:
         rows = [row for shard in self.shards for row in shard.values()]
         return pa.Table.from_pylist(rows, self.schema.arrow_schema)
 
+    def insert_unlogged_rows(self, row_count):
+        for row in (self._create_row() for _ in range(row_count)):
+            self._random.choice(self.shards)[self._get_key(row)] = row
+
     def apply_random_changes(self, change_count):
         """Change the table, and return the `Changes` of each shard that changed."""
         logs = [[] for _ in self.shards]
@@ -85,7 +92,7 @@ class RandomTable:
     def _apply_random_change(self, shard_index, logs):
         random, shard, log = self._random, self.shards[shard_index], logs[shard_index]
         row = self._create_row()
-        action = random.choices(["upsert", "update", "move", "delete", "reshard"], [6, 3, 2, 1, 1])[0]
+        action = random.choices(["upsert", "update", "move", "delete", "reshard"], self._action_weights)[0]
         if action == "upsert" or not shard:
             shard[self._get_key(row)] = row
             log.append((Operation.UPSERT, row, (), row))
@@ -101,7 +108,7 @@ class RandomTable:
             return
         if action == "update" or self._get_key(row) in shard:
             row |= old_key
-        unchanged_share = random.choice([0, 0.5, 0.9, 1])
+        unchanged_share = random.choice(self._unchanged_shares)
         unchanged = [name for name in row if name not in old_key and random.random() < unchanged_share]
         shard[self._get_key(row)] = row | {name: old_row[name] for name in unchanged}
         is_move = self._get_key(row) != self._get_key(old_row)

@@ -31,6 +31,7 @@ class RandomHotKeyCluster(LocalCluster):
 class RandomView:
     def __init__(self, random, condition_probability=0.2, sql=None, extra_value_count=0):
         self._random = random
+        self._change_counts = [0, 2, 15, 30, 40] if extra_value_count else [0, 1, 2, 6, 15]
         self.tables = {name: RandomTable(name, random, extra_value_count) for name in ("t0", "t1", "t2")}
         generator = ViewGenerator(list(self.tables), random, condition_probability)
         self._name, _ = generator.generate_view(random.choice([1, 2, 2, 3, 3, 3, 4, 4, 5]))
@@ -57,7 +58,9 @@ class RandomView:
             if mirror.table.name in skipped_names:
                 continue
             table = self.tables[mirror.table.name]
-            change_count = self._random.choice([0, 15, 15, 15, 15, 30] if is_first_step else [0, 1, 2, 6, 15])
+            change_count = self._random.choice(
+                [0, 15, 15, 15, 15, 30] if is_first_step else self._change_counts
+            )
             for shard, shard_changes in table.apply_random_changes(change_count).items():
                 changes[mirror.name, shard] = shard_changes.select_columns(mirror.table.arrow_schema.names)
         for name in self.tables.keys() - held_names:

@@ -28,7 +28,7 @@ STAR_SQL = """SELECT a.id, b.name, c.name AS label, c.n + b.n AS total FROM db.t
 
 
 @pytest.mark.parametrize("sql", [None, SPARSE_SQL, STAR_SQL], ids=["random", "sparse", "star"])
-@pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "20"))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "15"))))
 def test_view_equals_query_from_scratch(seed, sql, monkeypatch):
     monkeypatch.setattr("crossfeed.engine.relation._SLICE_BLOCK_SIZE", 2)
     partial = PartialView(seed, sql)

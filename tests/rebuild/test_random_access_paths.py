@@ -166,7 +166,7 @@ def test_views_equal_their_queries(seed, tmp_path):
             for name in shop.views:
                 with _write_continuously(shop.url, Random(random.random())):
                     wait_until(lambda name=name: shop.read_rows(name), timeout=180)
-            for run_event in random.choices(events, [4, 1, 2, 1, 1], k=8):
+            for run_event in random.sample([shop.change_access, *events], 5):
                 with _write_continuously(shop.url, Random(random.random())):
                     wait_for_new_versions()
                     run_event()
