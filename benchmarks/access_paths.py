@@ -7,6 +7,7 @@ from typing import Annotated, NamedTuple
 
 import typer
 
+from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.benchmark.report import BenchmarkReport, BenchmarkSettings
 from crossfeed.testbed.benchmark.runner import measure_pipeline
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
@@ -87,7 +88,9 @@ def compare_modes(
     modes: Annotated[list[str], typer.Option("--mode")] = MODES,
     duration: float = 45,
     seed: int = 5,
-    timeout: Annotated[float, typer.Option(help="Seconds for the backfill, and again for catching up.")] = 120,
+    timeout: Annotated[
+        float, typer.Option(help="Seconds for the backfill, and again for catching up.")
+    ] = 120,
 ) -> None:
     """Print a table row for each scenario and mode."""
     print(

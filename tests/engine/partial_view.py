@@ -25,7 +25,7 @@ from crossfeed.sources.log_filter import filter_changes
 from tests.engine.random_view import RandomView
 from tests.engine.restartable_cluster import RestartableCluster
 
-PAGE_COUNT = 2
+PAGE_COUNT = 3
 
 
 def list_paths(mirror):

@@ -24,7 +24,8 @@ SPARSE_SQL = """SELECT a.id, b.id AS b_id, b.name, c.k FROM db.t0 a
     LEFT JOIN db.t2 c ON c.raw = b.raw AND c.n = b.k WHERE a.d = 1"""
 # `c` can have an overlay or a staged fan-out while `b` is looked up.
 STAR_SQL = """SELECT a.id, b.name, c.name AS label, c.n + b.n AS total FROM db.t0 a
-    LEFT JOIN db.t1 b ON b.k = a.id LEFT JOIN db.t2 c ON c.id = b.n AND c.d > 0 WHERE a.d > 0"""
+    LEFT JOIN db.t1 b ON b.k = a.id AND b.d > 1
+    LEFT JOIN db.t2 c ON c.id = b.n AND c.d > 0 WHERE a.d > 0 AND a.raw <> 'x'"""
 
 
 @pytest.mark.parametrize("sql", [None, SPARSE_SQL, STAR_SQL], ids=["random", "sparse", "star"])
@@ -39,7 +40,7 @@ def test_view_equals_query_from_scratch(seed, sql, monkeypatch):
         partial.widen_mirrors,
         partial.narrow_mirrors,
     ]
-    for run_version in [partial.load, *partial.random.choices(kinds, [8, 2, 1, 1, 2], k=12)]:
+    for run_version in [partial.load, *partial.random.choices(kinds, [6, 1, 1, 2, 3], k=10)]:
         run_version()
         partial.commit_exact_version()
 

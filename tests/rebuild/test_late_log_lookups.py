@@ -2,6 +2,8 @@
 
 import pytest
 
+from crossfeed.cli.explain import format_view_plans
+from crossfeed.config.loader import load_config
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
 from tests.pipeline.checks import wait_until
@@ -59,6 +61,9 @@ def shop(tmp_path_factory):
 def test_only_keys_from_the_same_source_are_looked_up(shop):
     record = shop.pipeline.read_views().records[shop.pipeline.list_builds("prices")[-1]]
     assert {name: state.path for name, state in record.partial_mirrors.items()} == {"shop_items": "lookup"}
+    explanation = format_view_plans(load_config(shop.pipeline.config_path), "prices")
+    assert "max_log_delay is above 60 s; otherwise the lookup path would save" in explanation
+    assert "another view" not in explanation
 
 
 @pytest.mark.parametrize("event", ["capture restart", "new view"])

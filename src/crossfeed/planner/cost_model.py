@@ -88,12 +88,12 @@ class CostModel:
         share = self.estimate_load_cost(best) / (self.estimate_load_cost(widest) or 1)
         if widest != "mirror":
             return Choice(best, "a full mirror would exceed max_mirror_bytes")
-        if is_scan_free:
-            return Choice(widest, "another view reads the whole table")
         if best == widest or share > _MAX_PARTIAL_COST_SHARE:
             return Choice(widest, self._explain_full_mirror())
         if self.estimate.row_count < _MIN_PARTIAL_ROW_COUNT:
             return Choice(widest, "the table is small")
+        if is_scan_free:
+            return Choice(widest, "another view reads the whole table")
         return Choice(best, f"it costs about {share:.1%} of a full scan")
 
     def choose_next_path(self, observed: Observation) -> Choice | None:
