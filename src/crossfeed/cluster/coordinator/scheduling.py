@@ -253,18 +253,23 @@ class Scheduler:
         loaded_counts, step, size = dict(record.loaded_chunk_counts), StepInput(), 0
         for mirror in sort_mirrors_for_load(plan, looked_up):
             chunk_names, is_loaded = self._list_chunks(record, mirror)
-            pending = [
-                name for key, names in chunk_names.items() for name in names[loaded_counts.get(key, 0) :]
-            ]
-            self._segments.prefetch_headers(pending[: max(0, step_size - size) // _EXPECTED_CHUNK_SIZE])
-            for key, names in chunk_names.items():
-                while (index := loaded_counts.get(key, 0)) < len(names) and size < step_size:
-                    loaded_counts[key] = index + 1
-                    for part_name, part in self._segments.read_header(names[index]).parts.items():
-                        shard = int(part_name if key == mirror.name else key.rpartition("/")[2])
-                        step.groups.append([((mirror.name, shard), part)])
-                        size += part.decoded_size
-                is_loaded &= loaded_counts.get(key, 0) == len(names)
+            # The shards alternate, because all chunks of one shard are in the same bucket.
+            pending = sorted(
+                (index, key, names[index])
+                for key, names in chunk_names.items()
+                for index in range(loaded_counts.get(key, 0), len(names))
+            )
+            expected_count = max(0, step_size - size) // _EXPECTED_CHUNK_SIZE
+            self._segments.prefetch_headers([name for _, _, name in pending[:expected_count]])
+            for index, key, name in pending:
+                if size >= step_size:
+                    is_loaded = False
+                    break
+                loaded_counts[key] = index + 1
+                for part_name, part in self._segments.read_header(name).parts.items():
+                    shard = int(part_name if key == mirror.name else key.rpartition("/")[2])
+                    step.groups.append([((mirror.name, shard), part)])
+                    size += part.decoded_size
             if not is_loaded:
                 return Schedule(
                     [step] if step.groups else [], replace(record, loaded_chunk_counts=loaded_counts)
