@@ -73,6 +73,9 @@ class Oracle:
         )
         for table in self._tables:
             self._create_source_view(table)
+        if other_tables:
+            # DuckDB would otherwise build a hash table of all orders, at seven times the memory.
+            self._connection.execute("SET disabled_optimizers = 'build_side_probe_side'")
         for name, rows in other_tables.items():
             source = TABLES[name].source
             self._connection.register(f"{name}_rows", rows)

@@ -83,7 +83,7 @@ class SourceShardRunner:
         self._record = CommitRecord(self._directory / "record")
         self._order_id_stride = math.gcd(len(self._members["erp"]), len(self._members["tms"]))
         self._oracle_lock = threading.Lock()
-        self._compute_rows_once = functools.lru_cache(2)(self._compute_rows)
+        self._compute_rows_once = functools.lru_cache(1)(self._compute_rows)
         self._encode_rows_once = functools.lru_cache(2)(self._encode_rows)
         self._start_time = 0.0
 
