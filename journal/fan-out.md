@@ -156,8 +156,10 @@ others ([planner-fallible-expressions.md](planner-fallible-expressions.md)).
 the dimension row change, and the copies of [hot keys](hot-keys.md) provide that. The reference column added 5% to
 the stored bytes of the `chain` workload, and no CPU time. At first it had a replicated dimension's rule, four rows per
 patch on average, so a bulk update made a patch of every dimension row. With 1M patches, the gateway's Python code
-took 1.1 CPU-seconds for each later version, and folding them from 100 pieces took 8 to 10 s, four times as long as
-from 50. Now such a dimension's row is patched only if it has 100 matches in the worker, and the others are rewritten.
+took 0.3 to 0.4 CPU-seconds for each later version (a first figure of 1.1 included one-time costs). Folding them from
+100 pieces took 8 to 10 s, nearly four times as long as from 50. Now such a dimension's row is patched only if it has
+100 matches in the worker, and the others are rewritten. The gateway also keeps entries that a version does not
+change, which leaves 0.10 to 0.15 s.
 
 **A dimension in the fact table's source** has overlays, but is not staged. It could be, on paper: apply the
 dimension's changes first, and the same log range's fact changes with the last slice. But a position covers both

@@ -76,6 +76,8 @@ class OverlayState:
         if entries.num_rows == 0:
             return self.entries
         refreshed = [rows.select(names).filter(find_patches(rows, entries).is_valid()) for rows in inserted]
+        if len(parts) == 1 and not any(find_differing_entries(rows, entries) for rows in refreshed if rows):
+            return self.entries  # Saves a sort and two comparisons of all entries.
         return keep_last_patches(pa.concat_tables([entries, *refreshed]))
 
 
