@@ -1,7 +1,7 @@
 """Measures the capture process of one PostgreSQL table: its rate, its CPU time and its traffic.
 
 `live` runs a whole pipeline, idle and then at a fixed rate, and checks the view against the table.
-`saturated` runs capture alone, on a backfill and on a backlog, beside pg_recvlogical on the same backlog.
+`saturated` runs capture alone, on a backfill and on a backlog, beside the source's ceiling for that backlog.
 `lookups` times the connector's lookups, each at a new position, while the table changes.
 
     python benchmarks/capture.py --help
@@ -192,7 +192,7 @@ def measure_saturated(
                     "backlog", process, changes, lambda: (get_offset() - start) / (end - start) or -1
                 )
             seconds = time_postgres_log(setup.server.url, end_text)
-            _print_result("pg_recvlogical", per_second=round(changes / seconds))
+            _print_result("ceiling", per_second=round(changes / seconds))
 
         with setup.run_capture() as process:
             _time_progress("backfill", process, rows, get_loaded_share)

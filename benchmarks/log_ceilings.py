@@ -1,14 +1,27 @@
 """The time in which a source delivers a backlog to a client that does nothing with it."""
 
-import subprocess
+import contextlib
+import os
 import time
 
 import bson
-import psutil
 import psycopg
 import pymongo
 
-from crossfeed.testbed.servers import get_executable
+_READ_INTERVAL_SECONDS = 0.02
+_FIRST_BYTE_COUNT = 10_000
+_BUFFER = bytearray(8 << 20)
+
+
+def _discard_input(descriptor: int) -> int:
+    """Pause, then read the non-blocking `descriptor` until it is empty. Return the number of bytes."""
+    time.sleep(_READ_INTERVAL_SECONDS)
+    byte_count = 0
+    with contextlib.suppress(BlockingIOError):
+        while size := os.readv(descriptor, [_BUFFER]):
+            byte_count += size
+        raise ConnectionError("the WAL sender closed its connection")
+    return byte_count
 
 
 def copy_slot(url: str) -> str:
@@ -22,22 +35,29 @@ def copy_slot(url: str) -> str:
 
 
 def time_postgres_log(url: str, end_lsn: str) -> float:
-    """Return pg_recvlogical's seconds from the copied slot's first changes to `end_lsn`. Drops that slot."""
+    """Return the WAL sender's seconds from the copied slot's first changes to `end_lsn`. Drops that slot.
+
+    The reader discards the socket's bytes, and pauses so that TCP merges the sender's messages. That makes
+    the sender about twice as fast as it is for pg_recvlogical.
+    """
     with psycopg.connect(url, autocommit=True) as connection:
         [(publications,)] = connection.execute("SELECT string_agg(pubname, ',') FROM pg_publication")
-        options = [
-            "-oproto_version=1",
-            f"-opublication_names={publications}",
-            "-obinary=true",
-            f"-E{end_lsn}",
-        ]
-        command = [str(get_executable("pg_recvlogical")), f"-d{url}", "-Sceiling", "--start", "--no-loop"]
-        with subprocess.Popen([*command, "-F0", "-f/dev/null", *options]) as receiver:
-            while receiver.poll() is None and psutil.Process(receiver.pid).io_counters().write_count < 1000:
-                time.sleep(0.005)
+        options = f"proto_version '1', publication_names '{publications}', binary 'true'"
+        progress_sql = "SELECT FROM pg_stat_replication WHERE pid = %s AND coalesce(sent_lsn, '0/0') < %s"
+        with psycopg.connect(
+            url, autocommit=True, replication="database", options="-c wal_sender_timeout=0"
+        ) as stream:
+            arguments = [stream.info.backend_pid, end_lsn]
+            result = stream.pgconn.exec_(f"START_REPLICATION SLOT ceiling LOGICAL 0/0 ({options})".encode())
+            assert result.status == psycopg.pq.ExecStatus.COPY_BOTH, result.error_message
+            byte_count = 0
+            while byte_count < _FIRST_BYTE_COUNT and connection.execute(progress_sql, arguments).rowcount:
+                byte_count += _discard_input(stream.fileno())
             started_at = time.monotonic()
-        seconds = time.monotonic() - started_at
-        assert receiver.returncode == 0, f"pg_recvlogical exited with code {receiver.returncode}"
+            while connection.execute(progress_sql, arguments).rowcount:
+                _discard_input(stream.fileno())
+            seconds = time.monotonic() - started_at
+            stream.close()
         drop_sql = (
             "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots "
             "WHERE slot_name = 'ceiling' AND NOT active"

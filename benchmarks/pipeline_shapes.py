@@ -45,7 +45,7 @@ class Shape:
     views: list[str]
     row_count: int = 2_000_000
     changes_per_second: int = 40_000
-    backlog_change_count: int = 1_000_000
+    backlog_change_count: int = 2_000_000
     transaction_row_count: int = 100
 
 
@@ -110,7 +110,7 @@ SHAPES = {
         [f"SELECT o.id, o.amount, c.tier {_JOIN} WHERE o.item_count >= {10 * index}" for index in range(20)],
         row_count=200_000,
         changes_per_second=5_000,
-        backlog_change_count=200_000,
+        backlog_change_count=500_000,
     ),
     "tiny": Shape(
         _ORDERS,
