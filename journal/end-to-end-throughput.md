@@ -12,17 +12,18 @@ Capture, the workers and the memory cap had each been measured alone. The only f
 
 - No load generator here can saturate the pipeline. So capture is paused while a backlog is written, and the time runs from
   its resumption until the last change is served. That includes about 1 s of lag, which short backlogs feel most.
-- PostgreSQL's ceiling is `pg_recvlogical` on a copy of the slot. It wakes for every message, so a reader that pauses beats it
-  ([capture-speed.md](capture-speed.md)). The stricter reference is capture alone, at 223,000 to 265,000 changes/s.
+- PostgreSQL's ceiling is one WAL sender on a copy of the slot, read by a client that pauses and discards the bytes. I first
+  used `pg_recvlogical`, and the pipeline "beat the ceiling" twofold: that client wakes for every message, which halves the
+  sender's rate. Decoding inside the server, with nothing sent, ran at 1.2M changes/s, so most of the sender's time is sending.
 - MongoDB's ceiling is one change stream that returns only resume tokens. Capture reads a backlog with several.
 
 ## First timings
 
 Commit 0174c3b, one run, three cases at a time on 8 or 16 cores each.
 
-| Case | Backfill, s | Lag p50, maximum, s | Backlog per CPU-second | Drain, share of the ceiling |
+| Case | Backfill, s | Lag p50, maximum, s | Backlog per CPU-second | Drain, share of `pg_recvlogical` |
 |---|---|---|---|---|
-| Freight, 14M rows | 14.9 | | 246,000 | 229%; MongoDB 113% |
+| Freight, 14M rows | 14.9 | | 246,000 | 229% |
 | Chain, 11M rows | 10.4 | 0.27, 0.43 | 192,000 | 245% |
 | Text keys, 2.8M rows | 8.4 | 0.26, 0.36 | 199,000 | 246% |
 | One-row transactions, 2.2M rows | 4.2 | 0.20, 0.33 | 214,000 | 223% |

@@ -37,6 +37,11 @@ times as fast with small versions, and 10 to 14 times with large ones. The coord
 version, which is about 1.1M of these changes. Large versions also gain because more changes to one row
 cancel. The initial load took 8 to 11 CPU-seconds, against 87 to 140.
 
+Three more rounds ran commit `3d39722`, which also splits hot keys, beside other benchmarks on the remaining cores. Flink did
+54.6, 46.7 and 65.9, and versions of 100,000 changes did 318, 391 and 414. Round by round that is 5.8, 8.4 and 6.3 times Flink.
+Against Flink's best run it is 4.8, 5.9 and 6.3, so one run in three misses the target of 5 by 4%. During that one the machine
+waited for its host's cores.
+
 At a fixed 50,000 changes/s the workers do only 80,000 to 110,000 changes per CPU-second (see below).
 
 ## Roofline
