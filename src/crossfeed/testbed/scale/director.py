@@ -16,7 +16,13 @@ from crossfeed.testbed.progress import ProgressPrinter
 from crossfeed.testbed.scale.analysts import QueryLog, RemoteGateway, run_clients
 from crossfeed.testbed.scale.context import HostContext, Phase, sleep_until
 from crossfeed.testbed.scale.nodes import Commit
-from crossfeed.testbed.scale.report import CheckedSample, Measurements, format_checks, format_measurements
+from crossfeed.testbed.scale.report import (
+    CheckedSample,
+    Measurements,
+    format_checks,
+    format_measurements,
+    format_usage,
+)
 from crossfeed.testbed.scale.results import fetch_result
 from crossfeed.testbed.scale.scenario import Member
 from crossfeed.testbed.scale.shard import ShardLag, ShardLoad
@@ -67,6 +73,7 @@ class Director:
                 time.sleep(1)
             loads = self._fetch_values(self._shards, "load", ShardLoad)
             self._wait_for_last_commits(poller, loads)
+        self._print_progress("Collecting the lags")
         measurements = Measurements(
             backfill_time - self._created_at,
             backfill_seconds,
@@ -75,11 +82,15 @@ class Director:
             self._fetch_lags(poller),
             self._fetch_values(self._members["analysts"], "queries", QueryLog),
             self._fetch_values(self._members["coordinator"], "commits", list[Commit]),
-            self._fetch_usage(),
+            {},
             poller.errors + sampler.errors,
         )
-        (self._context.directory / "measurements.json").write_bytes(msgspec.json.encode(measurements))
         print(format_measurements(self._layout, measurements), flush=True)
+        # Usage waits for every host, so the lags are printed without it.
+        self._print_progress("Collecting the usage")
+        measurements.usage.update(self._fetch_usage())
+        (self._context.directory / "measurements.json").write_bytes(msgspec.json.encode(measurements))
+        print(format_usage(self._layout, measurements), flush=True)
 
         checks = list(map(self._check_sample, sampler.samples))
         with self._gateway.connect() as connection:

@@ -43,7 +43,7 @@ def format_measurements(layout: Layout, measurements: Measurements) -> str:
     size = layout.scenario.size
     errors = Counter(measurements.probe_errors)
     errors.update(error for log in measurements.query_logs.values() for error in log.errors)
-    tables = (_list_sources, _list_periods, _list_queries, _list_versions, _list_roles)
+    tables = (_list_sources, _list_periods, _list_queries, _list_versions)
     return "\n\n".join(
         [
             f"{len(layout.group_by_host())} hosts, {size.orders:,} orders, {size.shipments:,} shipments. "
@@ -54,6 +54,10 @@ def format_measurements(layout: Layout, measurements: Measurements) -> str:
             *(f"{count} x {message}" for message, count in errors.most_common(5)),
         ]
     )
+
+
+def format_usage(layout: Layout, measurements: Measurements) -> str:
+    return f"\n{_format_table(_list_roles(layout, measurements))}\n"
 
 
 def format_checks(
