@@ -14,6 +14,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.schema import Column
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.compaction import Compaction
+from crossfeed.serving.maintenance import Maintenance
 from crossfeed.serving.sharding.snapshots import SnapshotPool
 from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT, StoredTable, Writer
 from tests.serving.gateway import apply_delta, build_status, replace_view, wait_until
@@ -178,3 +179,17 @@ def test_held_version_never_begins_between_the_two_commits_of_a_merge(gateway, c
     with pool.borrow_cursor("numbers", status.snapshot_id, Cancellation()) as cursor:
         [(row_count,)] = cursor.connection.execute("SELECT count(*) FROM numbers").fetchall()
     assert row_count == SMALL_TABLE_ROW_COUNT + 1
+
+
+def test_writer_merges_only_while_scans_are_frequent(gateway, connection, monkeypatch):
+    monkeypatch.setattr(Maintenance, "_flush_changes", lambda self: self.checkpoint_due.clear())
+    view = TieredView(gateway, connection, SMALL_TABLE_ROW_COUNT + ACTIVE_KEY_COUNT)
+
+    def apply_version_after_scan():
+        gateway.database.query_queue.scan_seconds += 1
+        view.table.merge_timer.duration = 0.0
+        view.apply_version()
+        return view.table.state.pending_count
+
+    pending_counts = [apply_version_after_scan() for _ in range(10)]
+    assert all(pending_counts[:3]) and not pending_counts[-1]

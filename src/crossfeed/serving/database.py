@@ -122,6 +122,7 @@ class QueryDatabase:
             return table
 
         with self._lock_for_deltas(get_table, deltas) as (table, deltas, is_deferred):
+            table.merge_timer.record_version()
             compaction = self._maintenance.compaction
             changed_keys: list[pa.Table] | None = [] if compaction and compaction.source is table else None
             with self._writer.write_view(status.name, table, status):

@@ -100,7 +100,7 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
 
 
 def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
-    return duckdb.connect(
+    instance = duckdb.connect(
         config={
             "autoinstall_known_extensions": False,
             "autoload_known_extensions": False,
@@ -114,6 +114,9 @@ def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.Duc
             **({"threads": config.threads} if config.threads else {}),
         }
     )
+    if not config.threads:  # DuckDB's default follows a cgroup's limit, but not the CPU affinity.
+        instance.execute(f"SET threads = least(current_setting('threads'), {len(os.sched_getaffinity(0))})")
+    return instance
 
 
 def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:

@@ -25,6 +25,8 @@ class MaintenancePolicy(NamedTuple):
 # Tombstones make a scan three times as slow, and an overlay about twice. Folding one in copies the table.
 MERGE_POLICY = MaintenancePolicy(0.03, 2.0, 1.0)
 FOLD_POLICY = MaintenancePolicy(0.01, 0.5, 0.25)
+_FREQUENT_SCAN_SHARE = 0.4  # Of the recent versions, those during which a scan ended.
+_AVERAGED_VERSION_COUNT = 10
 
 
 class MaintenanceTimer:
@@ -36,6 +38,16 @@ class MaintenanceTimer:
         self._policy = policy
         self._started_at = time.monotonic()
         self._scan_seconds_at_start = 0.0
+        self._scan_seconds_at_version = 0.0
+        self._scanned_share = 0.0
+
+    def record_version(self) -> None:
+        is_scanned = self._queue.scan_seconds > self._scan_seconds_at_version
+        self._scan_seconds_at_version = self._queue.scan_seconds
+        self._scanned_share += (is_scanned - self._scanned_share) / _AVERAGED_VERSION_COUNT
+
+    def has_frequent_scans(self) -> bool:
+        return self._scanned_share >= _FREQUENT_SCAN_SHARE
 
     def is_allowed(self) -> bool:
         return (time.monotonic() - self._started_at) * self._policy.max_share >= self.duration

@@ -175,11 +175,12 @@ class StoredTable:
     def prefers_merge(self, delta: TableDelta) -> bool:
         """Return whether the writer should merge `delta` at once, if the base table is not locked.
 
-        Only that leaves no tombstone, which is worth a short delay while queries are frequent.
+        Only that leaves no tombstone, which is worth a delay if a scan is likely before the next version.
         """
         pending_count = self.state.pending_count
         needs_scan = self.state.row_count >= SMALL_TABLE_ROW_COUNT and (delta.deleted_keys or pending_count)
-        return not needs_scan or (pending_count <= _MAX_FOREGROUND_MERGE_COUNT and self.merge_timer.is_due())
+        is_due = self.merge_timer.has_frequent_scans() and self.merge_timer.is_due()
+        return not needs_scan or (is_due and pending_count <= _MAX_FOREGROUND_MERGE_COUNT)
 
     def needs_merge(self) -> bool:
         state = self.state
