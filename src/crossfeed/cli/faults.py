@@ -43,6 +43,9 @@ def run_fault_test(
         int, typer.Option(min=0, help="Shards of a view, with two query nodes each.")
     ] = 0,
     export: Annotated[bool, typer.Option(help="Also export the view to Delta Lake, and check that.")] = False,
+    one_minio_node: Annotated[
+        bool, typer.Option(help="Also in runs with partitions. Four nodes take about a core more.")
+    ] = False,
     sources: Annotated[
         str | None,
         typer.Option(metavar="HOST:PORT", help="Use the sources and load of `fault-test-sources` there."),
@@ -83,6 +86,7 @@ def run_fault_test(
                 worker_count=workers,
                 query_shard_count=query_shards,
                 has_export=export,
+                has_one_minio_node=one_minio_node,
                 source_host=parse_address(sources) if sources else None,
                 access=access.value,
                 seed=seed + index,

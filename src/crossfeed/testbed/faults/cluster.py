@@ -51,7 +51,8 @@ interval_seconds = 5
 class LocalCluster:
     """A context manager that starts etcd and MinIO on entry, and kills every process on exit.
 
-    With a `packet_filter`, MinIO has four nodes and every host can be partitioned. Without, it has one.
+    With a `packet_filter`, every host can be partitioned, and MinIO has four nodes unless
+    `has_one_minio_node`.
 
     Attributes:
         nodes: By group: `coordinator`, `worker`, `compactor`, `gateway`, `query`, `exporter` and
@@ -68,10 +69,13 @@ class LocalCluster:
         query_shard_count: int = 0,
         has_export: bool = False,
         gateway_memory_limit: str = "6GB",
+        has_one_minio_node: bool = False,
     ) -> None:
         self.packet_filter = packet_filter
         self.etcd = EtcdCluster(directory / "etcd", member_count=3)
-        self.object_stores = _build_object_stores(directory, is_distributed=packet_filter is not None)
+        self.object_stores = _build_object_stores(
+            directory, is_distributed=packet_filter is not None and not has_one_minio_node
+        )
         config_text = self._build_config_text(environment, query_shard_count, gateway_memory_limit)
         self.export_url = f"{self.object_stores[0].url}/export"
         if has_export:

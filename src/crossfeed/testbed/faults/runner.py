@@ -62,6 +62,7 @@ class FaultTestSettings(msgspec.Struct, frozen=True):
     worker_count: int = 3
     query_shard_count: int = 0
     has_export: bool = False
+    has_one_minio_node: bool = False
     source_host: Address | None = None
     access: str = "auto"
     seed: int = 1
@@ -145,6 +146,7 @@ def run_fault_test(
             EVICTABLE_MEMORY_LIMIT
             if any(spec.kind == "corrupt-cache" for spec in settings.faults)
             else "6GB",
+            settings.has_one_minio_node,
         )
         return _FaultTestRun(settings, environment, cluster, report_progress).run_and_check()
 
@@ -155,6 +157,8 @@ def _check_targets(settings: FaultTestSettings) -> None:
             raise ConfigError("The target query needs --query-shards.")
         if target == "exporter" and not settings.has_export:
             raise ConfigError("The target exporter needs --export.")
+        if target in ("minio", "one-of-each") and settings.has_one_minio_node:
+            raise ConfigError(f"The target {target} cannot be used with --one-minio-node.")
         if kind == "corrupt-cache" and (target != "gateway" or settings.query_shard_count):
             raise ConfigError("The kind corrupt-cache needs the target gateway, and no --query-shards.")
 
