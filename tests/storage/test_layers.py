@@ -157,3 +157,16 @@ def test_merge_of_many_small_pieces_reads_each_object_once(tmp_path):
     merged = merge_layers(store, layers, PartitionRange(), "merged", has_older_layers=False)
     assert sorted(read_names) == [f"step{index}-0" for index in range(5)]
     assert read_rows(store, [merged], PartitionRange()) == [(index,) * 5 for index in range(5)]
+
+
+@pytest.mark.parametrize(
+    ("live_count", "dead_limit"), [(10**6, 500_000), (6 * 10**7, 2 * 10**7), (4 * 10**8, 10**8)]
+)
+def test_large_view_keeps_a_smaller_share_of_dead_rows(live_count, dead_limit):
+    def choose_layers(dead_count):
+        counts = {PieceKind.INSERTED: live_count + dead_count, PieceKind.DELETED: dead_count}
+        return choose_layers_to_merge(
+            [(Piece("view", kind, None, count, None),) for kind, count in counts.items()]
+        )
+
+    assert (choose_layers(dead_limit - 1), choose_layers(dead_limit)) == (None, (0, 2))

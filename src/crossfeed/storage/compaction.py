@@ -10,6 +10,7 @@ from crossfeed.storage.object_store import ObjectStore
 _MAX_LAYER_COUNT = 96
 _MIN_MERGED_LAYER_COUNT = 16
 _MIN_DEAD_ROW_COUNT = 10_000
+_LARGE_DEAD_ROW_COUNT = 20_000_000
 
 
 def count_inserted_and_deleted(layers: Sequence[Layer]) -> list[int]:
@@ -23,13 +24,15 @@ def choose_layers_to_merge(layers: Sequence[Layer], has_older_layers: bool = Fal
     """Return the bounds of the slice of `layers` to merge next, or None.
 
     All layers are merged once there is a dead row for every two live ones, which bounds both disk use and
-    write amplification. Otherwise the layer count is bounded by the merge that rewrites the fewest rows per
+    write amplification. From `_LARGE_DEAD_ROW_COUNT` on, where dead rows also slow every reload, one for
+    every four is enough. Otherwise the layer count is bounded by the merge that rewrites the fewest rows per
     layer removed.
     """
     row_counts = [sum(piece.row_count for piece in layer) for layer in layers]
     inserted_count, dead_count = count_inserted_and_deleted(layers)
     live_count = inserted_count - dead_count
-    if not has_older_layers and dead_count >= max(live_count // 2, _MIN_DEAD_ROW_COUNT):
+    dead_limit = min(live_count // 2, max(live_count // 4, _LARGE_DEAD_ROW_COUNT))
+    if not has_older_layers and dead_count >= max(dead_limit, _MIN_DEAD_ROW_COUNT):
         return 0, len(layers)
     if len(layers) <= _MAX_LAYER_COUNT:
         return None
