@@ -1,5 +1,8 @@
 """The benchmark's measurements, on inputs whose answer is known."""
 
+import subprocess
+import sys
+
 import pyarrow as pa
 import pytest
 import typer
@@ -98,3 +101,16 @@ def test_each_kind_of_failure_fails_the_run(failure):
     }
     assert Verdict(**passed).is_passed
     assert not Verdict(**passed | failure).is_passed
+
+
+def test_reserved_cpu_is_used_only_by_its_process():
+    script = """
+import os, subprocess
+from crossfeed.testbed.benchmark.resources import reserve_cpus
+owner, other = (subprocess.Popen("cat", stdin=subprocess.PIPE) for _ in range(2))
+first, *rest = os.sched_getaffinity(0)
+reserve_cpus({owner.pid}, {first})
+assert os.sched_getaffinity(owner.pid) == {first}
+assert os.sched_getaffinity(other.pid) == os.sched_getaffinity(0) == set(rest or [first])
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

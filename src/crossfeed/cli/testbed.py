@@ -95,6 +95,7 @@ def run_benchmark(
         str | None,
         typer.Option(help="CPUs reserved for capture, workers, compactor and coordinator, such as 0-7,12."),
     ] = None,
+    mongodb_cpus: Annotated[str | None, typer.Option(help="CPUs reserved for MongoDB.")] = None,
     backfill_timeout: Annotated[float, typer.Option(min=1, help="Seconds to wait for the backfill.")] = 3600,
     catch_up_timeout: Annotated[
         float, typer.Option(min=1, help="Seconds to wait after the load until its last commit is served.")
@@ -146,6 +147,7 @@ def run_benchmark(
         config_settings=parse_assignments(assignments or []),
         mongo_history_seconds=mongodb_history,
         has_order_id_index=index_shipments,
+        mongo_cpus=None if mongodb_cpus is None else parse_cpu_list(mongodb_cpus),
         mongo_directory=mongodb_directory,
     )
     with create_command_directory() as directory:

@@ -36,6 +36,7 @@ class BenchmarkSettings(msgspec.Struct, frozen=True):
     config_settings: dict[str, dict[str, Any]] = {}
     mongo_history_seconds: int | None = None
     has_order_id_index: bool = False
+    mongo_cpus: frozenset[int] | None = None
     mongo_directory: str | None = None
 
 

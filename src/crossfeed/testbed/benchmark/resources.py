@@ -5,6 +5,7 @@ import os
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Set
 from pathlib import Path
 from typing import NamedTuple
 
@@ -95,11 +96,24 @@ class ResourceMonitor:
                         self._cpu_seconds[role][process] = cpu_times.user + cpu_times.system
                         memory_bytes += process.memory_info().rss
                         if self._pinned_cpus and role in MAINTENANCE_ROLES:
-                            for thread in process.threads():
-                                os.sched_setaffinity(thread.id, self._pinned_cpus)
+                            pin_process(process, self._pinned_cpus)
                 self._memory_bytes[role] = memory_bytes
                 self.peak_memory_bytes[role] = max(self.peak_memory_bytes[role], memory_bytes)
             return {role: sum(seconds.values()) for role, seconds in self._cpu_seconds.items()}
+
+
+def pin_process(process: psutil.Process, cpus: Set[int]) -> None:
+    for thread in process.threads():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread.id, cpus)
+
+
+def reserve_cpus(pids: Set[int], cpus: Set[int]) -> None:
+    """Move the descendants with `pids` to `cpus`, and this process and its other descendants off them."""
+    current, available_cpus = psutil.Process(), os.sched_getaffinity(0)
+    for process in (current, *current.children(recursive=True)):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            pin_process(process, cpus if process.pid in pids else available_cpus - cpus or available_cpus)
 
 
 def _list_pieces(storage: PipelineStorage) -> Layer:

@@ -17,7 +17,12 @@ from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.benchmark.clients import Analyst, PositionPoller, VersionSampler
 from crossfeed.testbed.benchmark.lag import compute_lags, summarize_latencies
 from crossfeed.testbed.benchmark.report import BenchmarkReport, BenchmarkSettings, Usage, Verdict
-from crossfeed.testbed.benchmark.resources import MAINTENANCE_ROLES, ResourceMonitor, measure_directory_bytes
+from crossfeed.testbed.benchmark.resources import (
+    MAINTENANCE_ROLES,
+    ResourceMonitor,
+    measure_directory_bytes,
+    reserve_cpus,
+)
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.freight.tables import TABLES
 from crossfeed.testbed.load.generator import TableLoad
@@ -33,9 +38,13 @@ def measure_pipeline(
 ) -> BenchmarkReport:
     """Run the benchmark. With `pipeline_cpus`, this process and all else move to the remaining CPUs."""
     available_cpus = os.sched_getaffinity(0)
+    for option, cpus in (
+        ("--pipeline-cpus", settings.pipeline_cpus),
+        ("--mongodb-cpus", settings.mongo_cpus),
+    ):
+        if cpus and not cpus <= available_cpus:
+            raise ConfigError(f"{option} may name only the available CPUs {sorted(available_cpus)}.")
     if settings.pipeline_cpus:
-        if not settings.pipeline_cpus <= available_cpus:
-            raise ConfigError(f"--pipeline-cpus may name only the available CPUs {sorted(available_cpus)}.")
         os.sched_setaffinity(0, available_cpus - settings.pipeline_cpus or available_cpus)
     with FreightEnvironment(
         settings.size,
@@ -58,6 +67,8 @@ def measure_pipeline(
                 if section not in environment.source_settings
             )
         )
+        if settings.mongo_cpus:
+            reserve_cpus({server.pid for server in environment.servers["tms"]}, settings.mongo_cpus)
         return BenchmarkRun(settings, environment, report_progress).measure_phases(len(available_cpus))
 
 
