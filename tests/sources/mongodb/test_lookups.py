@@ -2,6 +2,7 @@
 
 import math
 import uuid
+from contextlib import closing
 from datetime import datetime
 
 import pyarrow as pa
@@ -12,7 +13,9 @@ from bson import Binary, Decimal128, Int64, MaxKey, MinKey, ObjectId, Timestamp
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.positions import Position
 from crossfeed.model.predicates import Comparison
+from crossfeed.sources.base import SessionRequest
 from crossfeed.testbed.servers import MongoServer
+from tests.pipeline.checks import wait_until
 from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.mongodb.helpers import FAST_JOURNAL, build_replica, build_source, get_url
 from tests.sources.predicates import assert_predicates_keep_passing_rows, with_predicate
@@ -82,6 +85,8 @@ def check_lookups(replica, table, name):
     """Look up each value of column `name` alone, and then all of them."""
     rows = replica.read_pages(table)
     values = rows[name].drop_null().unique()
+    replica.session.look_up_rows(table, pa.table({name: values[:1]}), replica.checkpoint.position)
+    replica.catch_up()  # The column has a bound from here on.
     for value in values:
         found = replica.session.look_up_rows(table, pa.table({name: [value]}), replica.checkpoint.position)
         expected = rows.filter(pa.compute.is_in(rows[name], pa.array([value])))
@@ -119,6 +124,45 @@ def test_lookup_finds_every_type_of_id(database, open_replica):
     ]
     found = replica.session.look_up_rows(table, pa.table({"_id": operators}), replica.checkpoint.position)
     assert found.num_rows == 0
+
+
+@pytest.mark.parametrize("sql_type", ["BIGINT", "VARCHAR"])
+def test_keys_above_the_maximum_at_the_position_are_not_sent(database, open_replica, sql_type):
+    encode = int if sql_type == "BIGINT" else lambda number: ObjectId(f"a{number:023x}")
+    insert_values(database, map(encode, [1, 5]))
+    database.shipments.create_index("a.b")
+    replica, table = open_replica(database, {"value": {"path": "a.b", "type": sql_type}})
+
+    def count_rows_and_queries(number, position):
+        keys = pa.table({"value": [str(encode(number))]}).cast(pa.schema([table.arrow_schema.field("value")]))
+        with replica.source.context.meter.attribute_to("lookup") as counts:
+            row_count = replica.session.look_up_rows(table, keys, position).num_rows
+        return row_count, counts["query_count"]
+
+    count_rows_and_queries(1, replica.checkpoint.position)
+    positions = {}
+    for old, new in [(5, 9), (9, 6), (6, 8), (8, 7)]:
+        database.shipments.update_one({"a.b": encode(old)}, {"$set": {"a.b": encode(new)}})
+        replica.catch_up()
+        positions[new] = replica.checkpoint.position
+    assert [count_rows_and_queries(number, positions[number])[0] for number in (6, 7, 8, 9)] == [1] * 4
+    database.shipments.insert_one({"a": {"b": encode(10)}})
+    replica.catch_up()
+    assert count_rows_and_queries(10, positions[7]) == (0, 0)
+    assert count_rows_and_queries(10, replica.checkpoint.position) == (1, 1)
+
+
+@pytest.mark.parametrize("last_document", [{"a": {"b": 7.5}}, {"a": [{"b": 9}]}])
+def test_index_that_ends_in_no_value_of_the_column_gives_no_bound(database, open_replica, last_document):
+    insert_values(database, [5])
+    database.shipments.insert_one(dict(last_document))
+    source = build_source(get_url(database), {"value": {"path": "a.b", "type": "BIGINT"}})
+    table = source.describe_table(["shipments"]).schema
+    with closing(source.open_session(SessionRequest([table]))) as session:
+        for _ in range(3):
+            database.shipments.insert_one({"a": {"b": 1}})
+            position = wait_until(lambda: session.read_log(0.1).checkpoint).position
+            assert session.look_up_rows(table, pa.table({"value": [5]}), position).num_rows == 1
 
 
 def test_lookup_by_array_element_and_by_several_columns(database, open_replica):

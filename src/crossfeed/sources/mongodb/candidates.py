@@ -24,7 +24,7 @@ from crossfeed.sources.mongodb import raw_bson
 from crossfeed.sources.mongodb.scalars import MILLISECONDS_PER_DAY, ConversionError, parse_json
 
 _SCHEMA = pa.schema({"index": pa.int64(), "type": pa.uint8(), "value": pa.large_binary()})
-_OBJECT_ID_PATTERN = "^[0-9a-f]{24}$"
+OBJECT_ID_PATTERN = "^[0-9a-f]{24}$"
 _UUID_PATTERN = "^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$"
 _INTEGER_PATTERN = "^-?[0-9]{1,18}$"
 _OTHER_NUMBER_PATTERN = r"(?i)^-?([0-9]{19,}|[0-9]+\.[0-9]+|[0-9]+(\.[0-9]+)?e[-+][0-9]+|s?nan|inf|infinity)$"
@@ -84,7 +84,7 @@ def _encode_parts(values: pa.Array, sql_type: str) -> Iterator[pa.Table]:
 def _encode_texts(texts: pa.Array) -> Iterator[pa.Table]:
     lengths = pack_values((get_lengths(texts) + 1).astype("<i4"))
     yield _build_part(np.arange(len(texts)), raw_bson.STRING, join_bytes([lengths, texts, b"\0"]))
-    indexes, digits = _select_matches(texts, _OBJECT_ID_PATTERN)
+    indexes, digits = _select_matches(texts, OBJECT_ID_PATTERN)
     yield _build_part(indexes, raw_bson.OBJECT_ID, _decode_hex(digits))
     yield _encode_uuids(texts)
     yield _encode_integers(*_select_matches(texts, _INTEGER_PATTERN))

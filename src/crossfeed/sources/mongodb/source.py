@@ -26,6 +26,7 @@ from crossfeed.sources.mongodb.backfill import estimate_document_count, plan_chu
 from crossfeed.sources.mongodb.checksums import MongoChecksums
 from crossfeed.sources.mongodb.client import Client, Cursor
 from crossfeed.sources.mongodb.history import History
+from crossfeed.sources.mongodb.key_bounds import KeyBounds
 from crossfeed.sources.mongodb.layout import CollectionLayout, build_schema
 from crossfeed.sources.mongodb.log import LogReader
 from crossfeed.sources.mongodb.lookups import look_up_rows, read_page
@@ -118,6 +119,7 @@ class MongoSession(SourceSession):
         self._history_checked_at = 0
         self._derived_layouts: dict[TableSchema, CollectionLayout] = {}
         self._layouts = layouts = _build_layouts(context, client, request.tables)
+        self._key_bounds = KeyBounds(client, layouts)
         self._generation, start_time = (
             checkpoint.position.log_offset if checkpoint else (request.first_generation, self._opened_at)
         )
@@ -140,7 +142,9 @@ class MongoSession(SourceSession):
         )
 
     def read_log(self, duration: float) -> LogBatch:
-        return self._log.read_batch(duration)
+        batch = self._log.read_batch(duration)
+        self._key_bounds.add_batch(batch)
+        return batch
 
     def fetch_head(self) -> LogOffset:
         return (self._generation, self._client.fetch_head())
@@ -165,9 +169,9 @@ class MongoSession(SourceSession):
         return (self._generation, max(head_seconds - self._history_seconds + 1, 0) << 32)
 
     def look_up_rows(self, table: TableSchema, keys: pa.Table, position: Position) -> pa.Table:
-        return look_up_rows(
-            self._client, self._build_layout(table), keys, self._get_cluster_time(table, position)
-        )
+        cluster_time = self._get_cluster_time(table, position)
+        keys = self._key_bounds.remove_absent_keys(table.name, keys, cluster_time)
+        return look_up_rows(self._client, self._build_layout(table), keys, cluster_time)
 
     def read_page(self, table: TableSchema, token: bytes, position: Position) -> Page:
         cluster_time = self._get_cluster_time(table, position)
