@@ -54,4 +54,20 @@ lag stayed under 2.1 s.
 It failed at size. I doubled the workers four times under 400,000 changes/s, and paused the coordinator to build
 backlogs. The first resize took under 20 s. Then each long pause ended the coordinator's term, which discards the
 ranges that are loading. In the end 64 workers each read pieces eight times as wide as their range, and captures'
-writes timed out for a minute. A limit on the loads that run at once is the likely cure, and is not built.
+writes timed out for a minute. The lag reached 169 s.
+
+Now a quarter as many loads as ranges run at once, and at least two. That alone would leave a second cost: a loaded
+range reads every layer of the wider range until it takes over. So one resize at most quadruples the ranges. Pieces
+split by partition would remove both costs, but would enlarge every manifest for a rare event. A limit that adapts to
+the lag could stop the resize that an overloaded cluster needs. I built neither.
+
+The scenario `resize`, alternately without and with both limits, on 16 cores at a load average of 70 to 140:
+
+| | Maximum lag (s) | Time until 64 ranges run (s) |
+|---|---|---|
+| No limits | 10.0, 8.8, 6.6 | 12, 10, 10 |
+| **Limits** | 6.3, 5.2, 4.5 | 44, 31, 31 |
+
+All samples were exact. The writers of orders fell up to 4 s behind their schedule, and others up to 14 s. The two
+limits were not measured apart. The price is a slower resize, and a longer time without standbys. This run is too small
+to reproduce the 169 s, and the large one was not repeated.

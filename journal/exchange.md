@@ -38,7 +38,25 @@ CPU was not measured for each change. With 340 ranges and 403 shards, four worke
 
 On separate machines, throughput per worker fell to 62% from 4 to 16 workers, and to 52% at 64, against a goal of
 70%. Most of the loss comes where the second hop begins, but a version also waits for the slowest of more machines,
-and the two were not separated. The next experiment is one hop for large steps, up to about 64 ranges.
+and the two were not separated.
+
+I guessed that one hop would be cheaper for large steps. A script that played the coordinator repeated one step of
+63,000 changes a worker, alternating the variants, eight times each. The machine was overloaded, so only CPU time
+counts. These are milliseconds of the median worker:
+
+| Workers | Two hops above 12 | One hop for the changes, two for the join's rows | Always one hop |
+|---|---|---|---|
+| 4 | 70, and 82 in another run | | |
+| 16 | 89, and 76 | 74, and 82 | 81, and 75 |
+| 64 | 104 | 102 | 116 |
+
+At 64 workers, 63 messages cost as much as moving the rows again, and at 16 the difference is within the noise. So
+`_MAX_DIRECT_RANGE_COUNT` stays at 12. With 4 workers on a quieter machine, a version of 109 ms had 9 ms of segment
+reads, 54 of computing, 14 of exchange, 14 for the layer's write and 8 for the manifest's.
+
+CPU time alone thus allows 67% to 79% at 64 workers. On separate machines a version took 0.63 s against 0.33 s, and
+the rest of that is presumably the wait for the slowest machine at each hop, and for the slowest write. A run that
+was to show this failed on a fault in my set-up. The goal is missed by 18 points.
 
 One range still reads all of a shard's changes in a step, and a failed worker still costs the whole attempt.
 Losing 17 of 340 workers cost one retry, and did not raise the maximum lag, so partial retries were not built.
