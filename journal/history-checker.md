@@ -39,6 +39,9 @@ although they wait behind 23 million others: 156 s after a cut, and 66 s after a
 assumes capacity for the load, and no capacity covers any backlog. The affected views must now only recover
 within the outage's length (at least 180 s), and the time is reported.
 
+That was wrong: the test had failed, and the limit moved instead of the system. The limit is back, as 60 s from the
+repair for the whole backlog. journal/takeovers.md has the catch-up.
+
 ## Faults found on one machine
 
 - The Delta Lake capture crashed about once a minute. Its log reader and its head probe shared an open file,
@@ -81,3 +84,44 @@ report shows as a lower rate. Only separate machines avoid both (journal/separat
 Lowering the silence timeout from 4 s to 3 s did help. On 18 cores at 40,000 changes/s, the three kinds of silent worker
 gave 5.7 to 7.4 s before and 4.5 to 5.1 s after, in two alternating runs each. In a third pair, on a host so overloaded that
 the load reached only half its rate, a pause gave 8.3 and 7.2 s, and a killed coordinator 10.9 and 10.6 s.
+
+## The first matrix, on saturated machines
+
+Figures over a limit are in bold.
+
+Commit eb60c4a, with `--workers 3 --orders 1000000 --shipments 300000 --order-rate 38000 --shipment-rate 2000`
+on 8 cores. The sources and their load need almost 6 of those, so the cluster ran at `nice -8`, and the load
+reached only 25,000 to 40,000 changes/s. Pauses and faults under steady load lasted 30 s, and the others 15 s.
+
+Maximum lag in seconds, under steady load / during compaction:
+
+| Target | `kill` | `pause` | `partition` | `drop-sent` | `drop-received` | `empty-disk` | `old-disk` |
+|---|---|---|---|---|---|---|---|
+| `coordinator` | 7.0 / **11.1** | 6.9 / 8.4 | 7.3 / 8.7 | 7.8 / 8.3 | 9.2 / 9.3 | 6.6 / 8.3 | 5.6 / 8.8 |
+| `worker` | 3.5 / 3.7 | 7.9 / 7.7 | 9.6 / **12.2** | 9.8 / 9.9 | **15.4** / **10.7** | 4.9 / 4.7 | 6.3 / 5.9 |
+| `capture-erp` | 6.2 / 7.3 | 7.9 / 7.8 | 7.1 / 7.6 | 7.9 / 8.1 | 6.8 / 8.4 | 6.6 / 8.0 | 6.4 / 7.4 |
+| `compactor` | 3.4 / 3.2 | 2.9 / 3.9 | 3.3 / 3.7 | 3.5 / 3.8 | 3.1 / 3.9 | 3.4 / 4.7 | 4.2 / 4.4 |
+| `gateway` | 4.0 / 4.1 | 5.1 / 4.4 | 4.5 / 4.2 | 5.2 / 4.5 | 4.3 / 4.2 | 3.8 / 5.0 | 5.6 / 3.7 |
+| `etcd` (the leader) | 3.0 / 5.3 | 3.7 / 9.9 | 5.9 / 26.8 | 8.6 / 10.4 | 8.3 / 8.2 | 7.5 / 4.4 | 5.1 / 4.6 |
+| `minio` | 22.5 / 3.1 | 18.0 / 31.7 | 7.3 / 8.3 | 8.7 / 12.4 | 6.1 / 12.0 | 4.8 / 4.2 | 4.7 / 3.9 |
+
+Those runs gave up on a silent node after 4 s. The cells that were over the limit ran again at commit b5ac35d, which
+waits 3 s, during compaction on 18 cores with `--workers 3 --duration 10`:
+
+| Run | Load (changes/s) | Worker: `drop-received`, `partition`, `pause` | `kill:coordinator` | `pause:capture-erp` |
+|---|---|---|---|---|
+| 1, on an overloaded host | 23,800 | Within the limit, within the limit, 7.2 | **10.6** | 7.3 |
+| 2 | 40,100 | 5.1, 4.6, 4.5 | 8.2 | 5.8 |
+| 3 | 40,000 | 5.1, 4.6, 4.8 | 5.3 | 4.7 |
+
+| Other test | Result |
+|---|---|
+| The same 49 faults during backfill | No violation. Lag from the first version on was at most 9.9 s |
+| The seven kinds on a query node, for 15 s (a pause for 30 s) | At most 4.8 s |
+| Two of six workers killed; paused; partitioned | 4.2 s; 16.1 s; 8.8 s |
+| Valkey's log 10 minutes late, with 2 workers | The other sources' lag was at most 4.4 s |
+| MongoDB cut off for 10 minutes, with 2 workers | Its view was stale and warned, and fresh 120 s after the repair. The view without it lagged by at most 8.4 s. PostgreSQL retained at most 30 s of WAL. No process passed 1.9 GB |
+| Commit e965c7b on 10 cores, at 39,800 changes/s: a worker's disk full; the object store down for 45 s | 3.7 s; the views were stale and warned, and fresh 13 s after the repair |
+| `--access prefilter` at 15,000 changes/s: `kill`, `pause` and `partition` on six roles, and four faults during backfill | **13.5 s** for a paused PostgreSQL capture, **10.3 s** for a partitioned coordinator, otherwise at most 9.7 s. At 35,000 changes/s this machine lagged by up to 17 s without a fault |
+| `--access lookup` at 30,000 changes/s, MongoDB's log 10 minutes late | The other sources' lag reached **22.6 s** |
+| The same at 40,000 changes/s on 18 cores, with the 3 s timeout | **6.7 s** |

@@ -48,7 +48,7 @@ The pipeline needs about 25 s longer than MinIO to resume. Three causes showed i
 - Captures give up a write after 16 s and hand over. The successor then reads its state from the degraded store.
 - A worker that waits for the store counts as a straggler. Its ranges move away and back, which adds two loads.
 
-The last two remain.
+The last two were fixed later (journal/takeovers.md).
 
 ## The transient 404
 

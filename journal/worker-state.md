@@ -100,6 +100,26 @@ Ten times the data costs 1.14 to 1.31 times as much per change.
   800 MB of anonymous memory in each, probably because every worker gets all chunks of a replicated table. They are now 16 MB.
   At 17M rows, halving the steps also took backfill from 32 to 26 CPU-seconds.
 
+## No checksums on the files
+
+Every stored object has a checksum, and so has each block of the gateway's cache. These files have none. Of the ways in
+which a cache goes bad, only the last can reach them:
+
+| Cause | Outcome |
+|---|---|
+| A torn write, an old disk, or a file that is missing after a restart | No file outlives its process |
+| A cleaner, a restore or an operator changes a file | There is no path to it, except through `/proc` |
+| The device reports an error | SIGBUS ends the worker, and its standby takes over |
+| The device silently returns other bytes for an evicted page | Wrong rows, which are then stored with a valid checksum |
+
+The kernel evicts and reads pages without telling the process. A check would therefore have to run at every access, or
+the worker would need a buffer pool of its own. CRC-32 of a page takes 0.96 µs here, and a whole change about 3 µs, in which
+it reads several pages. A background scrub is cheap, but finds the damage after it may have been published. A buffer pool
+would put a lookup and a pin into every kernel.
+
+The block layer does see each read from the disk, so the check belongs there, where it costs nothing for cached pages.
+The decision is to build none, and to state the requirement in docs/cluster.md.
+
 ## Limits
 
 - A step's temporary arrays cannot be evicted: about 500 MB a worker in backfill. So is 1 B for each row and each index entry.
