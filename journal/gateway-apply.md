@@ -7,7 +7,7 @@ quick, and memory and disk must stay bounded for hours.
 
 Unless noted: 10M rows of 10 columns, deltas that replace 20,000 rows (95% recent, 5% uniform), DuckDB 2.0.1 with
 4 threads, on a machine shared with other jobs (load 15 to 100 on 32 cores). One run each, so differences under
-1.5x are noise.
+1.5x are noise. The writer's stalls below were later removed; see [tail-latency.md](tail-latency.md).
 
 ## Deleting by key
 

@@ -41,4 +41,5 @@ with the whole image of each changed row recorded for the oracle, and with the s
   it, which would count as the pipeline's lag.
 
 Loading takes 109 to 114 s with 8 threads, and 40 s with a tenth of the shipments. The likely limit is building
-BSON documents under the GIL. Processes would be faster, but threads need no extra clean-up after Ctrl-C.
+BSON documents under the GIL. From a million shipments on, the loader now uses processes
+([tail-latency.md](tail-latency.md)).
