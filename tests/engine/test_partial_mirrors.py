@@ -96,6 +96,20 @@ def test_row_that_a_repair_has_deleted_enters_by_a_partial_update():
     assert cluster.read_view().to_pylist() == rows[1:].to_pylist()
 
 
+def test_partial_update_after_a_truncation_does_not_read_the_stored_row():
+    table, plan = plan_filtered_view()
+    rows = pa.table({"id": [1, 1], "n": [1, 2], "note": ["old", "new"]}, table.schema.arrow_schema)
+    update = Changes(
+        rows[1:], np.array([Operation.UPSERT], np.uint8), {"note": np.array([True])}, truncate=True
+    )
+    cluster, accesses = LocalCluster(plan, worker_count=1), {"db_items": PartialAccess(False)}
+    for changes in (Changes.from_rows(rows[:1]), update):
+        cluster.run_step(
+            {("db_items", 0): changes}, True, accesses, lambda item: [(0, rows[1:]) for _ in item.keys]
+        )
+    assert cluster.read_view().to_pylist() == rows[1:].to_pylist()
+
+
 def test_only_uncovered_keys_are_looked_up():
     schema = TableSchema("db", "", (Column("id", "BIGINT"), Column("n", "BIGINT")), ("id",))
 
@@ -143,3 +157,13 @@ def test_only_uncovered_keys_are_looked_up():
         run_uncommitted_step("db_a", Changes.from_rows(rows, operation))
     cluster.roll_back()
     assert change_left_rows({7: 1}) == [7], "a rollback uncovers the keys that its steps have cached"
+
+    requests = []
+    rows = pa.table({"id": [7], "n": [2]}, schema.arrow_schema)
+    accesses = {
+        "db_b": PartialAccess(True, cleared_shards=(0,), refetched=Slice(0, 1), refetched_shards=(0,))
+    }
+    cluster.run_step(
+        {("db_a", 0): Changes.from_rows(rows)}, False, accesses, lambda item: requests.extend(item.keys) or []
+    )
+    assert {"n": 7} in requests[0][1].to_pylist(), "a repair refetches the key of a row that its step updates"
