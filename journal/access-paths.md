@@ -55,26 +55,43 @@ python benchmarks/access_paths.py
 
 1M orders and 300,000 shipments; 2,000 and 500 changes/s for 45 s, eight times that for 15 s in a burst. MongoDB has
 20 minutes of history, and its proxy enforces 2,000 queries/s. The figures are MB in both directions at the proxies,
-backfill included: PostgreSQL + MongoDB. One run each, on a busy machine, at commits f5d0710 and 16e1f08. No request
-was refused. Except per row, every sampled version was exact and the lag was at most 5.9 s.
+backfill included: PostgreSQL + MongoDB. One run each, on a busy machine, at commit 80b5f9c. No request was refused,
+and every sampled version was exact. Except per row, the lag was at most 5.6 s.
 
 | Scenario | `auto` | `mirror` | `lookup` | `prefilter` | Per row | `auto` over the best |
 |---|---|---|---|---|---|---|
-| Full view | 70.0 + 5.3 | 70.0 + 5.3 | 70.0 + 7.8 | 70.0 + 7.7 | Stopped unfinished | 0% |
-| Full view, 8 MongoDB shards | 70.0 + 9.1 | 70.0 + 9.1 | 70.0 + **30.0** | 70.0 + **30.3** | Not run | 0% |
-| 2% of orders | 24.1 + 1.2 | **78.0** + 5.3 | **78.0** + 1.3 | 24.1 + 1.2 | 78.1 + 13.2 | 0% |
-| 30%, with a budget of 12 MB | 39.5 + 3.2 | 78.0 + 5.3, **22.8 MB mirror** | **78.0** + 3.2 | 39.5 + 3.2 | Not run | 0% |
-| Hot keys that enter and leave | 23.0 + 1.1 | **80.0** + 5.3 | **80.0** + 1.1 | 23.1 + 1.1 | Not run | 0% |
-| 2%, with a burst | 76.9 + 2.0 | **130.7** + 6.1 | **130.8** + 2.1 | 76.8 + 2.1 | Not run | 0% |
-| 2%, then every new order, with a burst | 76.9 + 2.2 | **130.8** + 6.1 | **130.8** + 2.3 | 76.9 + 2.2 | 131.0 + 42.3 | 0% |
-| 83%; a burst outgrows a budget of 23.2 MB | 130.8 + 6.3 | 130.8 + 6.2, **23.7 MB mirror** | 130.8 + 7.6 | 121.4 + 7.5 | Not run | 6.4% |
+| Full view | 70.0 + 5.2 | 70.0 + 5.2 | 70.0 + 7.5 | 70.0 + 7.6 | Timeout | 0% |
+| Full view, 8 MongoDB shards | 70.0 + 7.9 | 70.0 + 7.7 | 70.0 + **28.4** | 70.0 + **28.4** | Timeout | 0.3% |
+| 2% of orders | 24.1 + 1.1 | **78.0** + 5.2 | **78.0** + 1.1 | 24.1 + 1.1 | Timeout | 0% |
+| 30%, with a budget of 12 MB | 39.5 + 3.0 | 78.0 + 5.2, **22.8 MB mirror** | **78.0** + 3.1 | 39.5 + 3.1 | Timeout | 0% |
+| Hot keys that enter and leave | 23.0 + 0.9 | **80.0** + 5.1 | **80.0** + 1.0 | 23.1 + 1.0 | 80.0 + 3.6 | 0% |
+| 2%, with a burst | 76.9 + 1.9 | **130.8** + 6.0 | **130.9** + 1.8 | 77.0 + 2.0 | 130.9 + 14.3 | 0% |
+| 2%, then every new order, with a burst | 76.9 + 2.1 | **130.8** + 6.1 | **130.9** + 2.1 | 77.0 + 2.2 | Timeout | 0% |
+| 83%; a burst outgrows a budget of 23.2 MB | 130.8 + 6.0 | 130.8 + 6.1, **23.7 MB mirror** | 130.8 + 7.5 | 121.5 + 7.6 | Timeout | 6.1% |
 
-Per row is `lookup` with one key a query. The 2% view took 23,957 queries and 152 s to load, against 1,257 and 9 s. In
-the shifting scenario it was still behind 300 s after the load had ended. A shorter repeat was as far behind, and exact. It reached only about 160 queries/s on that
-machine, so its own overhead stopped it before the cap did.
+Per row is `lookup` with one key a query. Five of its backfills exceeded the timeout of 120 s, where the other modes
+took at most 19 s. The 2% view is at that limit: it loaded in 112 and 117 s in two scenarios, and not in the third.
+After the shift it was still behind 120 s after the load had ended. It reached under 200 queries/s on that machine, so
+its own overhead stopped it before the cap did.
 
-In the last scenario `auto` began with a full mirror and ended on `lookup` with 19.6 MB. No run is long enough for
+In the last scenario `auto` began with a full mirror and ended on `lookup` with 19.5 MB. No run is long enough for
 lookups to cost a scan, so only the tests exercise the move in the other direction.
+
+## The 2% view with default settings
+
+It reads 11.2% of what mirroring everything reads, and the target is a tenth. Two thirds of that is the scan of the
+shipments, because MongoDB's 5 minutes of history do not cover a log that is 10 minutes late. The scan would have to
+fall from 14.8 to 12.4 B a document.
+
+| Option | Outcome |
+|---|---|
+| Flat projections with one-letter names | 14.2 to 15.0 B |
+| Replies of 700 documents, the best size tried | 13.6 B, with 360 times the requests |
+| Columns built by `$group` | 16.7 B, and six times the server's CPU |
+| Mirror only the keys | 6.8 B, but the other fields would still need the history |
+| Look up, and scan once the log is late | Not built. After an outage of over 5 minutes, no page can be read at the position |
+
+The default stays. With `max_log_delay = 300` and no change to the server, the view reads 4.0%.
 
 ## Wrong guesses
 
@@ -92,3 +109,14 @@ and the end-to-end tests had passed. Among them: lookups before a table's replay
 `BETWEEN`, slices that shifted while a repair ran, and padded rows that made a fallible expression fail for good.
 The randomized test caught none of five planted faults, probably because nearly every key of its tiny tables is
 referenced. A variant with sparse references catches two, and a directed test the other three.
+
+The test then got sparse and overflowing keys, restarts from stored deltas, failed lookups, staged fan-outs, and a
+check that every covered key is complete. That alone still missed two of the first three planted faults. They needed
+a workload in which most changes are partial updates of rows that are not stored. Of 14 planted faults it now catches
+10, and directed tests the other 4. 900 random cases found no fault in the engine.
+
+A second randomized test changes paths and views, kills processes, drops slots and truncates tables in a running
+pipeline. 13 runs of 8 such events found none either.
+
+Reading the code found that a mirror above its budget evicted again only after it had grown. If the view shrank
+instead, the mirror stayed too large for good. The pass is now also repeated after a delay.

@@ -37,6 +37,29 @@ A changed predicate resets the last captured event in the resume token, as a bac
 then read writes that had no event. So a server restart before the next captured event counts as a gap. Without
 a restart, a changed predicate costs nothing.
 
+## Keys that are newer than the snapshot
+
+With the log 10 minutes late, the other sources lagged by 6.7 s, and by 22.6 s on a saturated machine. The first
+guess was the cost of reading old document versions. But a probe that looked up existing keys read fewer bytes at an
+old position than at the present.
+
+A pipeline's run at 40,000 scheduled changes/s showed lookups growing from 0.08 s to 3 s within three minutes of
+delay. The server's slow query log had 1.4 s of CPU for 320 examined keys, nearly all between two yields. New orders
+have the highest keys. By inference, the seek for one finds no visible entry, and steps over every later insert:
+about 400,000 by then.
+
+| Option | Outcome |
+|---|---|
+| Read the column's maximum at each position | Not built. A reverse scan steps over the same entries (reasoning) |
+| Read the present maximum | Not built. It bounds nothing useful, and a delete makes it too low (reasoning) |
+| Read the maximum once, and raise it from the log at each checkpoint | Chosen |
+
+A lookup then averaged 0.08 to 0.19 s in every minute of the delay, and no query took a second of CPU. The other
+sources' maximum lag was 4.5 s, on a machine that lost up to 39% of its time to other virtual machines.
+
+The bound covers only the end of the index. A key with a very high value, or inserts that cluster elsewhere, would
+bring the cost back.
+
 ## Pages
 
 A page is a range of the `_id` index whose end comes from a covered `skip`. Reasoning: `limit` on the filtered

@@ -53,6 +53,28 @@ its snapshot and collapsed changes.
 No snapshot may outlive `max_log_delay`, and a holder exports for a sixth of it. So lookups are uninterrupted only
 up to a delay of 750 s, not 900 s. Covering all of it would take snapshots older than the setting.
 
+## A new session while the log is late
+
+Snapshots end with their session, and a late log reaches the next session's only after its delay. So a capture
+restart or a new view stopped every source of a view that needed a lookup.
+
+| Option | Outcome |
+|---|---|
+| Keep the holders across sessions, or in the standby | Not built. Neither survives a restart of the server or a lost network |
+| `auto` never needs a lookup in PostgreSQL | Not built. Any text column can be out of line, so nearly no table could be pre-filtered |
+| `auto` needs lookups only for the source's own changes, and the view holds back just that source | Chosen |
+
+Keys from another source cannot be answered at a position that has no snapshot. `auto` therefore allows them only
+with a `max_log_delay` of at most 60 s, the promised lag. The price is that such a table is mirrored by default.
+
+Two costs remain. The held source's backlog is one version, since no position within it has a snapshot. Its effect on
+the other sources was not measured at a high rate. And after `max_log_delay` the hold ends, so that a snapshot which
+never comes stops the view with its cause.
+
+A session used to take its first snapshot at its first checkpoint, which a new table delays until the log has reached
+the head. That would have doubled the wait. The test bed hid all of this: its proxy also delayed the reply to
+`START_REPLICATION`, so no session could start during a delay.
+
 ## Measured
 
 `python benchmarks/capture.py lookups`: PostgreSQL 18 on loopback, 1M rows, 6 columns, 40,000 updates/s, on 10
