@@ -9,8 +9,8 @@ from crossfeed.model.errors import CrossfeedError
 
 LOOPBACK_HOST = "127.0.0.1"
 
-# Below the ephemeral range, so the kernel never assigns one of these ports to another socket.
-_PORT_RANGE = range(12000, 27000)
+# Below the ephemeral range, which starts at 16384 on some hosts, so the kernel never assigns these ports.
+_PORT_RANGE = range(12000, 16384)
 _ATTEMPT_COUNT = 1000
 
 
