@@ -105,9 +105,15 @@ Garbage was never the cause of the rising directory: objects outside the newest 
 |---|---|---|---|---|
 | a75bb2f, 30 minutes | 12 | 4.2, 7.9 s | 4.1, 8.8 s | 5,600 |
 | 16141f8, 28 minutes, 4 pipeline cores, tier changes of 15M rows, MongoDB tuned during the run | 12, saturated | 1.7, 3.0 s | 1.9, 9.3 s | 10,000 |
+| e4fac3d, 30 minutes, tier changes of 3M rows | 18, of which MongoDB had 4 | 0.64, 1.4 s | 0.74, 1.7 s | 10,000 |
 
 The 9.3 s is the stall of MongoDB above. In that run a tier change raised the orders' maximum lag by up to 0.7 s, and the
 shipments' by up to 2.0 s.
+
+In the last run, the gateway's longest apply was 0.39 s, beside checkpoints and merges of up to 1.4 s. The longest wait
+on the lag's path was 1.0 s, to store and register a segment. The merge of all layers took 57 s, and cut them from 16.3
+to 11.9 bytes per live row. A count of the rows in every message between workers found no row of the view: at most 183
+tier rows in any second, and about 13,500 rate rows for a new card.
 
 ## Wrong guesses
 
