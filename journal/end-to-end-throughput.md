@@ -69,3 +69,23 @@ each view reads its delta before it queues for that, so more versions only made 
 worker then read while three waited. A third of capture's time went to the kernel's zeroing of new pages.
 
 **Imports.** Setting `sys.modules["pandas"] = None` crashed PyArrow, whose compiled import returns that `None`. An import hook works.
+
+## Misses at commit e4fac3d
+
+The profiles are from earlier commits, on busy cores.
+
+| Target | Result | What the profile shows |
+|---|---|---|
+| 100,000 changes per CPU-second | Wide rows: 31,000 to 55,000 | A change has about ten times the bytes. Compression is 25% of capture's samples and 29% of a worker's, which stores each row in the mirror and in the view. A third of a worker's time is in the kernel. The compactor added 1.6 to 6.5 of 9 to 16 CPU-seconds. |
+| The same | 20 views: 26,000 to 38,000 | Each view resolves and stores every change for itself. For one view that is 520,000 to 750,000. |
+| 80% of the source's ceiling | Wide rows: 44% to 69%, where the baseline had 75% to 82% | The gateway took 13 to 17 CPU-seconds against 9 to 10. Checkpoints are its largest item, and in a backfill FSST compression of strings is. Commit 3d39722 drained 71,000 to 99,000 changes/s and this one 40,000 to 64,000, but with a longer steady load before. I did not bisect it. |
+| The same | 20 views: 45% to 52% | The workers and the gateway's one writer apply 1.3M to 2.1M view changes a second. |
+| The same | Freight orders: 73% in one run, 125% and 134% in the others | Not profiled. All roles used about 40% more CPU time in that run than in the one before, which suggests its neighbors. At 50M orders, alone, 3d39722 drained 196,000/s at 273,000 per CPU-second. |
+| 50 B of memory a source row | One run in three had a worker killed | Its backfill took 14 s longer, so it probably died there. In another run the workers' anonymous memory reached 2.4 GB in backfill, dirty pages reached 1.6 GB, and the steady load needed 1.0 GB. |
+
+For the last one, two remedies are untried: counting a replicated table's chunk once for each range when a step is sized, and
+trimming the allocator after every large step instead of every 10 s.
+
+One Valkey with 1M keys takes 7.5 to 10.7 s to its first served version, against 17 to 22 s in the baseline. Its scan is still
+the longest part of the freight backfill. At a steady 50,000 changes/s the pipeline does 54,000 to 73,000 changes per CPU-second,
+and a small step's profile is as flat as before, with 46% of it in the interpreter.
