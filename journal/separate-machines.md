@@ -3,7 +3,7 @@
 ## Problem
 
 One machine cannot lose power or skew a clock, and its object store shares idle cores with everything else.
-The set-up and the final figures are in docs/fault-tests.md. This is the 20-minute run before it, on commit
+The set-up is in docs/fault-tests.md, and later runs are in journal/audit.md. This is the first 20-minute run, on commit
 37a7302, at 40,000 changes/s with four one-core MinIO nodes. All 33 samples were exact, also through two power
 losses of the whole pipeline. The faults below cost only time.
 
@@ -61,5 +61,5 @@ needs three. A false 404 costs a reload, never a wrong answer.
 
 The sources' proxies count bytes. Before the first fault a change costs a steady number of bytes, so the excess
 between two faults is what was read twice. It is accurate to about 3 MB, against 8.5 MB of log a second. A period
-that ends behind passes its bytes to the next: -230 MB and then +249 MB in the first run. In the final run only three
+that ends behind passes its bytes to the next: -230 MB and then +249 MB in the first run. In the second run only three
 faults exceeded 3.3 MB, and each hit a capture: 3.5, 11.5 and 37 MB. The last two are 1.4 and 4.4 s of log.

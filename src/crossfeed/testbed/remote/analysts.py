@@ -49,14 +49,20 @@ class Wait(msgspec.Struct, frozen=True):
 
 
 class GatewayRotation:
-    """Each connection goes to the next of `urls`. It fails after 10 s without a packet from that host."""
+    """Each connection goes to the next of `urls`. It fails after 10 s without a packet from that host.
+
+    Attributes:
+        verified_at: The last Unix time at which the current connection is known to have worked.
+    """
 
     def __init__(self, urls: Sequence[str], first_index: int) -> None:
         self._urls = urls
         self.index = first_index - 1
+        self.verified_at = 0.0
 
     def connect(self) -> psycopg.Connection:
         self.index = (self.index + 1) % len(self._urls)
+        self.verified_at = time.time()
         return psycopg.connect(
             self._urls[self.index],
             autocommit=True,
@@ -88,7 +94,10 @@ class RecordingAnalyst(Analyst):
                 for row in connection.execute(QUERIES[kind], parameters):
                     rows.append(tuple(None if value is None else str(value) for value in row))
                 positions = read_positions(connection)
+            self._gateways.verified_at = time.time()
         except psycopg.Error as error:
+            if connection.broken:  # It may have broken at any time while it was idle.
+                invoked_at = self._gateways.verified_at
             message = str(error)
             raise
         finally:
