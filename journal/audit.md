@@ -19,7 +19,7 @@ proves the promise at a small size.
 | Positions never go back; a transaction has one version | `monotonic_reads`, `one_version` | Held: 80,800 reads |
 | The same with query nodes, and across an edit | serving/test_query_nodes, rebuild/test_view_changes | |
 | At most 60 s of lag | `freshness` | **Missed once**, after a source's outage |
-| At most 10 s when one node is lost | `freshness` | **Missed in 4 of 25 faults**, by up to 2.1 s |
+| At most 10 s when one node is lost | `freshness` | **Missed in 4 of 24 such faults**, by up to 2.1 s |
 | A late source holds back no other; a fan-out stalls nothing | `freshness` | Held: 1.8 s; shown within 0.9 s |
 | The views of an unreachable source stop, answer and warn | `staleness` | Held, from 10.8 s after the cut |
 | Other views go on meanwhile | pipeline/test_sharded_views | |
@@ -89,8 +89,8 @@ Nine violations, none of them a wrong answer. The run was not repeated, for lack
 | 76.5 s after a 65 s cut of PostgreSQL | Its WAL sender needs half a core for 40,000 changes/s there. It never waited for capture, which used 13% of a core | **Open**, and stated in the guarantees. Only several slots could decode faster |
 | Three failed queries, 63 to 67 s after the last restart | Idle connections that the power loss had broken. 99 of the 100 analysts' connections gave that error | The check was wrong. A broken connection now counts from its last answer |
 
-A gateway also answered 75 queries with "still backfilling: cannot read the object" while a MinIO node was paused. It was
-loading its copy again. That is an error and not a wrong answer, but the message misleads.
+A gateway also answered 75 queries with "still backfilling: cannot read the object" while a MinIO node was paused. It could
+not read a version that the other gateway might have served, so the error is as documented. Only "backfilling" misleads.
 
 ## Corrections to the manual
 
