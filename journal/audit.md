@@ -85,7 +85,7 @@ Nine violations, none of them a wrong answer. The run was not repeated, for lack
 | Violation | Cause | State |
 |---|---|---|
 | 10.1 s in three faults, four violations | MinIO's stalls, before the change of the segment size | The same kinds of fault cost at most 5.2 s afterwards |
-| 12.1 s for a partitioned capture host | Only the Delta Lake source was over 10 s. Its next takeover took about 6 s | **Open**: the cause is not known |
+| 12.1 s for a partitioned capture host | Only the Delta Lake source was over 10 s. Its next takeover took about 6 s | **Open**: a [repeated log replay](takeovers.md#a-delta-lake-captures-takeover), removed afterwards, may be part of the cause |
 | 76.5 s after a 65 s cut of PostgreSQL | Its WAL sender needs half a core for 40,000 changes/s there. It never waited for capture, which used 13% of a core | **Open**, and stated in the guarantees. Only several slots could decode faster |
 | Three failed queries, 63 to 67 s after the last restart | Idle connections that the power loss had broken. 99 of the 100 analysts' connections gave that error | The check was wrong. A broken connection now counts from its last answer |
 

@@ -75,6 +75,16 @@ A session used to take its first snapshot at its first checkpoint, which a new t
 the head. That would have doubled the wait. The test bed hid all of this: its proxy also delayed the reply to
 `START_REPLICATION`, so no session could start during a delay.
 
+## Catching up after a late log
+
+`delay-log:erp:600` took 91 and 111 s to catch up on a saturated machine, so the guess was that more cores would meet the 60 s. A run
+with `--access prefilter` on 20 cores, at 38,000 scheduled order changes/s, showed otherwise. The WAL sender used 94 to 99% of a core in every reading
+for over three minutes, while workers and gateways used at most 70%. Five and a half minutes after the delay it was still 23 GB behind.
+
+That server had `max_wal_size = 3200MB`, so it ran 49 checkpoints in 18 minutes. Its 86 GB of WAL held 9.8M full-page images, and the
+sender read about 310 MB/s against 170 MB/s of new WAL. The table also had 23M dead rows, since held snapshots delay vacuum. Their
+share of the WAL was not measured. The run was stopped at a time limit before its check, so it says nothing on exactness.
+
 ## Measured
 
 `python benchmarks/capture.py lookups`: PostgreSQL 18 on loopback, 1M rows, 6 columns, 40,000 updates/s, on 10

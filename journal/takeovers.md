@@ -76,6 +76,20 @@ a restart takes 19.4 s: about 6 s to start the processes, 3 s for the old lease,
   until the client's timeout of 120 s. Other writers go on under a new name, but a Delta commit cannot. Small writes now time
   out after 20 s. The one repetition gave 4.4 s, so it probably did not meet the hang.
 
+## A Delta Lake capture's takeover
+
+The audit's partitioned capture host cost that source 12.1 s once, and about 6 s the next time. A new session replays the commits since
+the table's last checkpoint, of which there are up to 99. With a backlog it did so twice, for the cursor's version and for the head.
+It now applies the backlog to the first result. One run each, behind the warehouse's limits, with a backlog of three commits:
+
+| Commits since the checkpoint | Before | After |
+|---|---|---|
+| 5 | 0.96 s, 52 requests | 0.68 s, 32 requests |
+| 92 | 3.85 s, 400 requests | 2.21 s, 206 requests |
+
+That can explain 3 s of the 6 s between the two takeovers, and the rest is unknown. The fault was not repeated on separate machines.
+A standby that follows the table's log would remove the replay altogether, for twice the idle requests. It is not built.
+
 ## The test bed's own faults
 
 - `corrupt-cache` had always passed, because DuckDB never read the damaged file: all its blocks were in memory. A spilling query now

@@ -75,3 +75,20 @@ def test_statistics_that_are_only_a_struct_are_used(lake):
     properties = {"delta.checkpoint.writeStatsAsJson": "false", "delta.checkpoint.writeStatsAsStruct": "true"}
     create_checkpointed_table(lake, properties)
     assert lake.create_source().describe_table(["rates"]).estimated_row_count == 8
+
+
+def test_resume_with_a_backlog_replays_the_log_once(lake):
+    def count_requests():
+        return sum(total.query_count for total in replica.source.context.meter.get_totals())
+
+    commit_count = 40
+    lake.create(build_rates([0]))
+    for key in range(1, commit_count):
+        lake.write(build_rates([key]))
+    with lake.follow() as replica:
+        lake.write(build_rates([commit_count]))
+        earlier_count = count_requests()
+        replica.reopen()
+        lake.assert_replicated(replica)
+        # A commit file takes two requests.
+        assert commit_count < count_requests() - earlier_count < 3 * commit_count

@@ -68,17 +68,18 @@ class TableLog:
         if self._snapshot and self._snapshot.version == version:
             return
         with self.directory.translate_errors():
-            snapshot = self._snapshot or self._find_snapshot(version)
             if self.cursor is None or self.cursor.primary_key != self.table.primary_key:
+                snapshot = self._find_snapshot(version)
                 check_snapshot_keys(snapshot, self.table)
             else:
+                base = self._snapshot
+                if base is None and self.cursor.version < version:
+                    with suppress(FileNotFoundError):  # Log cleanup may have kept only the later commits.
+                        base = load_snapshot(self.directory, self.cursor.version)
+                snapshot = base or self._find_snapshot(version)
                 commits = self.commit_files.read_commits(self.cursor.version, version)
                 if snapshot.version < version:
                     snapshot = self._check_snapshot(Snapshot(self.directory, commits, snapshot))
-                base = self._snapshot
-                if commits and base is None:
-                    with suppress(FileNotFoundError):  # Log cleanup may have kept only the later commits.
-                        base = load_snapshot(self.directory, self.cursor.version)
                 yield from read_net_changes(base, snapshot, self.table, commits)
             # The table may have been replaced while its files were read.
             self._confirm_commit(version, fingerprint)
