@@ -35,7 +35,7 @@ proves the promise at a small size.
 | What does not fit stops the view; a gap is repaired | rebuild/test_source_changes, rebuild/test_repair_under_load | |
 | Unsupported SQL is refused by name | planner/test_refusals | |
 | Passwords, access per view, no writes, no files | Tried; serving/test_lockdown | Held |
-| With a certificate, other machines must use TLS | Tried from a second machine. No test has it | Held |
+| With a certificate, other machines must use TLS | Tried from a second machine. serving/test_lockdown has it since | Held |
 | Nodes authenticate; nothing from the network is unpickled | cluster/test_network. Only the supervisor's pipe uses pickle | |
 | No secret in a log, status or object | monitoring/test_secrets; a search of all nodes' logs | Held |
 | `verify` finds differences; `init` and `drop` destroy nothing else | pipeline/test_verify, cli/test_init, cli/test_drop | |

@@ -164,6 +164,14 @@ def test_password_login(secured_gateway, options):
         assert connection.pgconn.ssl_in_use == (options["sslmode"] != "disable")
 
 
+def test_client_on_another_machine_must_use_tls(secured_gateway, monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.startup.is_loopback_address", lambda address: False)
+    with pytest.raises(psycopg.OperationalError, match="TLS is required"):
+        secured_gateway.connect(user="mo", **USERS["mo"], sslmode="disable")
+    with secured_gateway.connect(user="mo", **USERS["mo"], sslmode="require") as connection:
+        assert connection.pgconn.ssl_in_use
+
+
 @pytest.mark.parametrize("user", ["mo", "crossfeed", "nobody"])
 def test_wrong_password_and_unknown_user_fail_alike(secured_gateway, user):
     with pytest.raises(psycopg.OperationalError, match=f'password authentication failed for user "{user}"'):
