@@ -8,6 +8,7 @@ from crossfeed.cli.main import main
 
 def plant_early_acknowledgement():
     """Capture releases the source's log before the batch is stored, and does not notice the gap later."""
+    from crossfeed.cluster.capture.role import _ActiveCapture
     from crossfeed.cluster.capture.session import CaptureSession
     from crossfeed.sources.postgres import slot
 
@@ -19,6 +20,8 @@ def plant_early_acknowledgement():
         return store_batch(self, batch, *arguments)
 
     CaptureSession._store_batch = acknowledge_then_store
+    # Otherwise an outage fails only one batch, whose early acknowledgement may lose nothing.
+    _ActiveCapture._wait_for_store = lambda self: None
     slot.check_slot = lambda connection, lsn: lsn
 
 
