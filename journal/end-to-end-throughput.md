@@ -70,6 +70,29 @@ worker then read while three waited. A third of capture's time went to the kerne
 
 **Imports.** Setting `sys.modules["pandas"] = None` crashed PyArrow, whose compiled import returns that `None`. An import hook works.
 
+## Backfill at 50M orders
+
+The first comparison with the baseline, df94038, in thousands of rows a second over three alternating runs:
+
+| View | Baseline | 3d39722 |
+|---|---|---|
+| 50M orders in one PostgreSQL | 1,941 to 3,014 | 3,979 to 4,222 |
+| 15M shipments in one MongoDB | 408 to 524 | 497 to 651 |
+| Freight, 70M rows, one run | 621 | 1,579 |
+
+It was repeated at 49b4966, which has the product code of e4fac3d. The runs alternated on one data set, and all 12 views were exact.
+
+| View | Measure | Baseline | e4fac3d |
+|---|---|---|---|
+| Orders | Seconds | 39.6, 25.7, 26.5 | 19.9, 16.9, 18.3 |
+| Orders | CPU-seconds of all roles | 180, 116, 111 | 100, 76, 75 |
+| Shipments | Seconds | 39.4, 27.9, 25.8 | 23.7, 20.7, 21.9 |
+| Shipments | CPU-seconds of all roles | 94, 66, 59 | 55, 49, 53 |
+
+Pair by pair, orders are 1.5 to 2.0 times as fast as in the baseline, and shipments 1.2 to 1.7 times. Orders were about a third slower
+than in the first comparison, in the baseline too. The probable cause is the host: the virtual cores waited 1,700 s for it, beside
+4,500 CPU-seconds of work. The freight view came last, and the benchmark's timeout of 880 s expired before it had a result.
+
 ## Misses at commit e4fac3d
 
 The profiles are from earlier commits, on busy cores.

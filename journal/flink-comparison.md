@@ -17,10 +17,27 @@ Without a directory, it generates data of the same shape.
 - Flink 2.4.0: SQL, parallelism 4, heap state, object reuse, a 20 GB heap, no checkpoints and a checksum sink.
   Its time includes parsing the CSV files, about 7%.
 
-The other 24 virtual cores were busy with unrelated work, and both systems varied with that.
-
 ## Results
 
+Commit `49b4966`, which has the product code of `e4fac3d`, on an otherwise idle machine. Flink ran without mini-batches.
+Thousands of changes per CPU-second:
+
+| Round | Flink | Versions of 100,000 changes | Ratio | Versions of 1M | Ratio |
+|---|---|---|---|---|---|
+| 1 | 36.5 | 305 | 8.4 | 791 | 22 |
+| 2 | 34.1 | 187 | 5.5 | 1,183 | 35 |
+| 3 | 48.4 | 212 | 4.4 | 466 | 9.6 |
+
+Against the best of these Flink runs, small versions are 6.3, 3.9 and 4.4 times as fast, so two runs in three miss the target of 5.
+Large versions are 9.6 to 24 times as fast. The initial load took 7 to 17 CPU-seconds, against 115 to 122.
+
+Flink and the small versions were both about 30% to 40% slower than in the rounds of `3d39722` below, although the machine did not wait
+for its host's cores. The workers' identical initial load varied by a factor of 2.5. Neither was profiled, and `3d39722` did not run on this
+machine, so these rounds do not rule out a regression since that commit.
+
+## Earlier commits
+
+The other 24 virtual cores were busy with unrelated work, and both systems varied with that. The later sections use these rounds.
 Thousands of changes per CPU-second:
 
 | Round | Flink | Versions of 100,000 changes (0.1 s) | Ratio | Versions of 1M (0.4 s) | Ratio |
