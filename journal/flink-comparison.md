@@ -35,6 +35,9 @@ Flink and the small versions were both about 30% to 40% slower than in the round
 for its host's cores. The workers' identical initial load varied by a factor of 2.5. Neither was profiled, and `3d39722` did not run on this
 machine, so these rounds do not rule out a regression since that commit.
 
+A further comparison on another idle machine found none. In three alternating runs with versions of 100,000 changes, `fb08f74`, which precedes
+`3d39722`, did 344,000 to 364,000 changes per CPU-second, and `8a75492` 349,000 to 380,000. Flink did not run there.
+
 ## Earlier commits
 
 The other 24 virtual cores were busy with unrelated work, and both systems varied with that. The later sections use these rounds.
