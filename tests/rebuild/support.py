@@ -92,6 +92,9 @@ def drop_slot(url):
             return connection.execute(f"SELECT pg_drop_replication_slot(slot_name) {condition}").fetchall()
         except psycopg.errors.ObjectInUse:
             return None
+        except psycopg.errors.AdminShutdown:
+            # A reconnecting capture ends the slot's holder, which this session is only during the drop.
+            return True
 
     with psycopg.connect(url, autocommit=True) as connection:
         wait_until(try_drop_slot)
