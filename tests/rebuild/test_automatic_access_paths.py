@@ -75,9 +75,11 @@ def test_table_that_the_role_cannot_profile_is_mirrored(shop, tmp_path):
 
 
 def test_repair_pads_no_row(shop):
+    generation = shop.pipeline.read_capture("shop").first_generation
     drop_slot(shop.url)
     shop.execute("UPDATE items SET price = 0 WHERE id = 1; UPDATE parts SET price = 0 WHERE id = 1")
     shop.wait_until_exact()
+    assert shop.pipeline.read_capture("shop").first_generation > generation
 
 
 def test_dropped_index_ends_the_lookups(shop):
