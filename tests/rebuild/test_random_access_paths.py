@@ -6,8 +6,6 @@ mirror never recovers a row that it has missed, so that check also finds faults 
 
 import json
 import os
-import threading
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from random import Random
 
@@ -15,6 +13,7 @@ import psycopg
 import pytest
 
 from crossfeed.testbed.servers import PostgresServer
+from tests.background import run_repeatedly
 from tests.pipeline.checks import wait_until
 from tests.rebuild.support import Shop, drop_slot
 
@@ -122,20 +121,11 @@ def _format_write(random):
 
 @contextmanager
 def _write_continuously(url, random):
-    is_stopped = threading.Event()
-
-    def write_until_stopped():
-        with psycopg.connect(url, autocommit=True) as connection:
-            while not is_stopped.wait(0.02):
-                connection.execute(_format_write(random))
-
-    with ThreadPoolExecutor(1) as executor:
-        writer = executor.submit(write_until_stopped)
-        try:
-            yield
-        finally:
-            is_stopped.set()
-        writer.result()
+    with (
+        psycopg.connect(url, autocommit=True) as connection,
+        run_repeatedly(lambda: connection.execute(_format_write(random)), 0.02),
+    ):
+        yield
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "1"))))
