@@ -55,8 +55,8 @@ def plant_no_fencing():
 
 def plant_stale_gateway():
     """A gateway that applies versions slowly answers without confirming that it has the committed one."""
-    from crossfeed.serving.build_follower import BuildFollower
-    from crossfeed.serving.follower import Follower
+    from crossfeed.serving.store.build_follower import BuildFollower
+    from crossfeed.serving.store.follower import Follower
 
     update_table = BuildFollower.update_served_table
 

@@ -16,9 +16,9 @@ from crossfeed.model.schema import Column
 from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.database import QueryDatabase
-from crossfeed.serving.server import serve_clients
-from crossfeed.serving.tables import TableDelta, TableLayout
+from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.tables import TableDelta, TableLayout
+from crossfeed.serving.wire.server import serve_clients
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.testbed.servers.ports import PortReservation
 

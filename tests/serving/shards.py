@@ -8,10 +8,10 @@ from crossfeed.cluster.messages import CancelFragment, RunFragment
 from crossfeed.cluster.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
-from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.fragment_server import FragmentServer
 from crossfeed.serving.sharding.snapshots import SnapshotPool
+from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.storage.serving_records import QueryNodeEntry, QueryShard
 from tests.serving.gateway import Gateway, build_status, compute_view_rows, replace_view
 

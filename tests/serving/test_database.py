@@ -15,7 +15,7 @@ import pytest
 from crossfeed.model.errors import ConfigError, DataError, TransientError
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_arrow_type
-from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT, TableDelta
+from crossfeed.serving.store.tables import SMALL_TABLE_ROW_COUNT, TableDelta
 from tests.serving.gateway import (
     apply_delta,
     build_keys,
@@ -227,7 +227,7 @@ def test_compaction_under_writes_keeps_new_rows_and_old_snapshots(gateway):
 
 
 def test_open_transaction_does_not_keep_new_rows_from_being_checkpointed(gateway, monkeypatch):
-    monkeypatch.setattr("crossfeed.serving.maintenance._CHECKPOINT_BYTES", 1)
+    monkeypatch.setattr("crossfeed.serving.store.maintenance._CHECKPOINT_BYTES", 1)
     database, keys = gateway.database, np.arange(SMALL_TABLE_ROW_COUNT)
     replace_view(database, build_status("numbers"), VALUE_COLUMNS, 2, [build_rows(keys, keys, keys)])
     table = database.get_latest_views()["numbers"].table

@@ -9,8 +9,8 @@ import pytest
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import Column
-from crossfeed.serving import build_follower
-from crossfeed.serving.follower import Follower
+from crossfeed.serving.store import build_follower
+from crossfeed.serving.store.follower import Follower
 from crossfeed.storage.layers import LayerWriter, PieceKind
 from crossfeed.storage.manifest import Manifest, ManifestRef
 from crossfeed.storage.metadata_store import SqliteMetadataStore

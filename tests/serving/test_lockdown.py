@@ -7,8 +7,8 @@ import trustme
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError
-from crossfeed.serving.egress import EgressRow
-from crossfeed.serving.server import check_listen_address
+from crossfeed.serving.sql.egress import EgressRow
+from crossfeed.serving.wire.server import check_listen_address
 from tests.serving.gateway import FREIGHT_SQL, Gateway, load_view
 
 USERS = {"mo": {"password": "pässword ½"}, "intern": {"password": "other", "views": ["freight"]}}
@@ -165,7 +165,7 @@ def test_password_login(secured_gateway, options):
 
 
 def test_client_on_another_machine_must_use_tls(secured_gateway, monkeypatch):
-    monkeypatch.setattr("crossfeed.serving.startup.is_loopback_address", lambda address: False)
+    monkeypatch.setattr("crossfeed.serving.wire.startup.is_loopback_address", lambda address: False)
     with pytest.raises(psycopg.OperationalError, match="TLS is required"):
         secured_gateway.connect(user="mo", **USERS["mo"], sslmode="disable")
     with secured_gateway.connect(user="mo", **USERS["mo"], sslmode="require") as connection:

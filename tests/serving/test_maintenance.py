@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from crossfeed.model.errors import TransientError
 from crossfeed.model.schema import Column
 from crossfeed.serving.admission import Cancellation
-from crossfeed.serving.compaction import Compaction
-from crossfeed.serving.maintenance import Maintenance
 from crossfeed.serving.sharding.snapshots import SnapshotPool
-from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT, StoredTable, Writer
+from crossfeed.serving.store.compaction import Compaction
+from crossfeed.serving.store.maintenance import Maintenance
+from crossfeed.serving.store.tables import SMALL_TABLE_ROW_COUNT, StoredTable, Writer
 from tests.serving.gateway import apply_delta, build_status, replace_view, wait_until
 
 ACTIVE_KEY_COUNT = 600
@@ -140,7 +140,7 @@ def test_versions_between_the_ranges_of_a_compaction_are_kept(gateway, connectio
 
     copy_rows, requests = Compaction.copy_rows, queue.SimpleQueue()
     monkeypatch.setattr(Compaction, "copy_rows", copy_rows_and_wait)
-    monkeypatch.setattr("crossfeed.serving.compaction._ROWS_PER_RANGE", 100)
+    monkeypatch.setattr("crossfeed.serving.store.compaction._ROWS_PER_RANGE", 100)
     view = TieredView(gateway, connection, ACTIVE_KEY_COUNT)
     source, version_count = view.table, 0
     view.apply_version(tier=1)

@@ -9,7 +9,7 @@ from crossfeed.model.plan import Plan
 from crossfeed.model.schema import Column
 from crossfeed.serving.sharding import served_views
 from crossfeed.serving.sharding.client import QueryNodeClient
-from crossfeed.serving.version_ceilings import CeilingWriter
+from crossfeed.serving.store.version_ceilings import CeilingWriter
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.records import (
     CATALOG_KEY,

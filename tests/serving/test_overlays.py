@@ -2,7 +2,7 @@
 
 import pyarrow as pa
 
-from crossfeed.serving.overlays import OverlayState
+from crossfeed.serving.store.overlays import OverlayState
 
 
 def test_entries_are_rebuilt_only_if_an_inserted_row_differs():

@@ -7,8 +7,8 @@ import pyarrow as pa
 from crossfeed.model.fan_outs import FanOut
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.schema import Column
-from crossfeed.serving.compaction import Compaction
-from crossfeed.serving.tables import TableDelta, TableLayout
+from crossfeed.serving.store.compaction import Compaction
+from crossfeed.serving.store.tables import TableDelta, TableLayout
 from tests.engine.rated_orders import RatedOrders
 from tests.serving.gateway import build_status, wait_until
 

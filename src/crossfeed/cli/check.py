@@ -23,7 +23,7 @@ from crossfeed.model.errors import (
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.planner.references import find_references
-from crossfeed.serving.startup import Authenticator
+from crossfeed.serving.wire.startup import Authenticator
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import (
     PipelineStorage,

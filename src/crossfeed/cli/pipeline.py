@@ -79,7 +79,7 @@ def _prepare_storage(config: "Config", address: Address) -> None:
         from crossfeed.cluster.catalog import store_catalog
         from crossfeed.cluster.network import describe_bind_error
         from crossfeed.monitoring.server import bind_server
-        from crossfeed.serving.server import check_listen_address
+        from crossfeed.serving.wire.server import check_listen_address
         from crossfeed.storage.file_lock import acquire_file_lock
         from crossfeed.storage.pipeline_storage import open_storage
 

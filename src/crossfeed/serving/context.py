@@ -6,10 +6,10 @@ from dataclasses import dataclass, field
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving.admission import AdmissionQueue
-from crossfeed.serving.database import QueryDatabase, ViewStates
-from crossfeed.serving.egress import EgressRow
-from crossfeed.serving.result_cache import ResultCache
 from crossfeed.serving.sharding.client import QueryNodeClient
+from crossfeed.serving.sql.egress import EgressRow
+from crossfeed.serving.sql.result_cache import ResultCache
+from crossfeed.serving.store.database import QueryDatabase, ViewStates
 
 _METADATA_SLOT_COUNT = 4
 

@@ -11,7 +11,7 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.model.errors import CrossfeedError, TransientError
-from crossfeed.serving.cache_errors import exit_if_unusable
+from crossfeed.serving.store.cache_errors import exit_if_unusable
 
 
 class SqlState(StrEnum):

@@ -15,14 +15,14 @@ from crossfeed.config.pipeline import Config
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import ConfigError
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
-from crossfeed.serving.database import QueryDatabase
-from crossfeed.serving.egress import read_egress
-from crossfeed.serving.follower import Follower
-from crossfeed.serving.server import check_listen_address, serve_clients
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.query_node import QueryNode
 from crossfeed.serving.sharding.served_views import ServedViews
-from crossfeed.serving.version_ceilings import CeilingWriter
+from crossfeed.serving.sql.egress import read_egress
+from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.follower import Follower
+from crossfeed.serving.store.version_ceilings import CeilingWriter
+from crossfeed.serving.wire.server import check_listen_address, serve_clients
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.records import read_view_snapshot
 

@@ -5,9 +5,9 @@ import time
 from collections.abc import Callable, Sequence
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
-from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.errors import build_sql_error
-from crossfeed.serving.instance import has_exceeded_memory
+from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.instance import has_exceeded_memory
 
 
 async def watch_queries(

@@ -8,14 +8,14 @@ import pyarrow as pa
 
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import Done, FragmentDone, FragmentRows, RunFragment
-from crossfeed.serving.access import check_query
 from crossfeed.serving.admission import Cancellation
-from crossfeed.serving.chunks import VECTOR_ROW_COUNT, read_chunk
-from crossfeed.serving.database import QueryDatabase
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
-from crossfeed.serving.instance import QUERY_NICENESS
 from crossfeed.serving.sharding.snapshots import QueryCursor, SnapshotMissingError, SnapshotPool
+from crossfeed.serving.sql.access import check_query
+from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.instance import QUERY_NICENESS
 from crossfeed.serving.watchdog import watch_queries
+from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, read_chunk
 from crossfeed.storage.encoding import compress_table
 
 # Each waiting fragment has a thread, so that the admission queue decides their order.

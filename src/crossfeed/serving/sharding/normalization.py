@@ -5,12 +5,12 @@ import itertools
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
-from crossfeed.serving.access import Node
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.sharding import syntax
 from crossfeed.serving.sharding.scans import ScanFinder
-from crossfeed.serving.tables import VIEW_SCHEMA
+from crossfeed.serving.sql.access import Node
+from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.store.tables import VIEW_SCHEMA
 
 _MODIFIER_TYPES = ("DISTINCT_MODIFIER", "ORDER_MODIFIER", "LIMIT_MODIFIER")
 

@@ -19,10 +19,10 @@ from typing import Any
 
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
-from crossfeed.serving.access import Node
-from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.sharding import syntax
 from crossfeed.serving.sharding.scans import Scan, ScanFinder, is_grouped, is_grouped_by_all
+from crossfeed.serving.sql.access import Node
+from crossfeed.serving.sql.lexer import fold_case
 
 _MAX_PUSHED_LIMIT = 10**9
 _ROW_AGGREGATES = ("arbitrary", "first", "last")

@@ -9,7 +9,6 @@ import duckdb
 
 from crossfeed.cluster.messages import RunFragment
 from crossfeed.model.schema import Column
-from crossfeed.serving.access import QueryReferences
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.sharding import syntax
@@ -17,7 +16,8 @@ from crossfeed.serving.sharding.normalization import build_split_error
 from crossfeed.serving.sharding.splitter import Fragment, QuerySplitter, get_gathered_name
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
 from crossfeed.serving.sharding.templates import run_template
-from crossfeed.serving.view_writer import ViewStates
+from crossfeed.serving.sql.access import QueryReferences
+from crossfeed.serving.store.view_writer import ViewStates
 
 
 @dataclass

@@ -21,10 +21,10 @@ from crossfeed.cluster.node import CoordinatorLink, Node
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import split_partitions
-from crossfeed.serving.database import QueryDatabase
-from crossfeed.serving.follower import Follower
 from crossfeed.serving.sharding.fragment_server import FragmentServer
 from crossfeed.serving.sharding.snapshots import SnapshotPool
+from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.follower import Follower
 from crossfeed.storage.serving_records import QueryShard
 
 _REPORT_INTERVAL = 1.0

@@ -8,11 +8,11 @@ from typing import Any
 
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_carried_type
-from crossfeed.serving.access import Node
-from crossfeed.serving.functions import CLOCK_FUNCTIONS, CLOCK_KEYWORDS, VALUE_KEYWORDS, FunctionClasses
-from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.sharding import syntax
-from crossfeed.serving.tables import VIEW_SCHEMA
+from crossfeed.serving.sql.access import Node
+from crossfeed.serving.sql.functions import CLOCK_FUNCTIONS, CLOCK_KEYWORDS, VALUE_KEYWORDS, FunctionClasses
+from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.store.tables import VIEW_SCHEMA
 
 STATE_TYPE = "AGGREGATE_STATE"
 # A cast to text and back does not restore these.

@@ -15,11 +15,11 @@ import msgspec
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.model.errors import TransientError
 from crossfeed.model.status import ViewStatus
-from crossfeed.serving.build_reports import BuildReports, get_layout
 from crossfeed.serving.context import SnapshotConfirmation
-from crossfeed.serving.database import QueryDatabase, ViewState, ViewStates, list_snapshot_ids
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
-from crossfeed.serving.version_ceilings import NO_RANK, get_committed_ranks, get_published_ranks
+from crossfeed.serving.store.build_reports import BuildReports, get_layout
+from crossfeed.serving.store.database import QueryDatabase, ViewState, ViewStates, list_snapshot_ids
+from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_ranks, get_published_ranks
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
 from crossfeed.storage.serving_records import (

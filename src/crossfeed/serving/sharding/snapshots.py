@@ -16,8 +16,8 @@ import duckdb
 
 from crossfeed.model.status import SnapshotId
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
-from crossfeed.serving.database import QueryDatabase
-from crossfeed.serving.view_writer import ViewStates
+from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.view_writer import ViewStates
 
 _TRANSACTION_COUNT = 6
 _INITIAL_LEASE_DURATION = 4.0

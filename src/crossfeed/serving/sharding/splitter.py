@@ -13,10 +13,7 @@ from typing import Any, NamedTuple, Protocol
 
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier, quote_literal
-from crossfeed.serving.access import Node
 from crossfeed.serving.errors import SqlError
-from crossfeed.serving.functions import FunctionClasses
-from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.sharding import syntax
 from crossfeed.serving.sharding.normalization import QueryNormalizer, build_split_error
 from crossfeed.serving.sharding.pushdown import Pushdown, PushdownPlanner
@@ -28,6 +25,9 @@ from crossfeed.serving.sharding.scans import (
     build_restored_value,
     is_carried,
 )
+from crossfeed.serving.sql.access import Node
+from crossfeed.serving.sql.functions import FunctionClasses
+from crossfeed.serving.sql.lexer import fold_case
 
 MAX_INLINED_ROW_COUNT = 10_000
 _MAX_INLINED_BYTES = 2**20

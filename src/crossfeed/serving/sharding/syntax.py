@@ -8,8 +8,8 @@ from typing import Any
 import duckdb
 
 from crossfeed.model.private_database import open_private_database
-from crossfeed.serving.access import Node
-from crossfeed.serving.lexer import fold_case
+from crossfeed.serving.sql.access import Node
+from crossfeed.serving.sql.lexer import fold_case
 
 
 class NodeSet:

@@ -13,9 +13,6 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from crossfeed.model.schema import Column
-from crossfeed.serving.access import Node
-from crossfeed.serving.functions import FunctionClasses
-from crossfeed.serving.lexer import fold_case
 from crossfeed.serving.sharding import syntax
 from crossfeed.serving.sharding.scans import Scan, ScanFinder
 from crossfeed.serving.sharding.splitter import (
@@ -25,6 +22,9 @@ from crossfeed.serving.sharding.splitter import (
     freeze_clock,
     get_gathered_name,
 )
+from crossfeed.serving.sql.access import Node
+from crossfeed.serving.sql.functions import FunctionClasses
+from crossfeed.serving.sql.lexer import fold_case
 
 _MAX_TEMPLATE_COUNT = 256
 _MAX_SHAPE_LENGTH = 100_000

@@ -11,7 +11,7 @@ from scramp import ScramException, ScramMechanism
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.serving.errors import FatalSqlError, SqlState
-from crossfeed.serving.protocol import (
+from crossfeed.serving.wire.protocol import (
     MAX_STARTUP_MESSAGE_BYTES,
     ClientSocket,
     MessageBody,

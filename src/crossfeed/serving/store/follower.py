@@ -20,8 +20,8 @@ from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.status import ViewStatus
-from crossfeed.serving.build_follower import BuildFollower
-from crossfeed.serving.database import QueryDatabase
+from crossfeed.serving.store.build_follower import BuildFollower
+from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot

@@ -21,10 +21,10 @@ from crossfeed.model.errors import ConfigError
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
-from crossfeed.serving.protocol import ClientSocket
-from crossfeed.serving.session import Session
-from crossfeed.serving.startup import Authenticator, CancelRequest, is_loopback_address
 from crossfeed.serving.watchdog import watch_queries
+from crossfeed.serving.wire.protocol import ClientSocket
+from crossfeed.serving.wire.session import Session
+from crossfeed.serving.wire.startup import Authenticator, CancelRequest, is_loopback_address
 
 _STARTUP_TIMEOUT_SECONDS = 10.0
 # Connections beyond max_connections that may be in start-up, so that cancel requests still get through.

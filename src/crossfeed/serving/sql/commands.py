@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from crossfeed.serving.encoding import CopyFormat
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.lexer import Token, TokenKind, TokenStream, join_tokens, tokenize_sql
+from crossfeed.serving.sql.lexer import Token, TokenKind, TokenStream, join_tokens, tokenize_sql
+from crossfeed.serving.wire.encoding import CopyFormat
 
 _QUERY_KEYWORDS = {
     "select",

@@ -5,7 +5,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Hashable
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
-from crossfeed.serving.results import QueryResult
+from crossfeed.serving.wire.results import QueryResult
 
 _MAX_TOTAL_BYTES = 64 * 2**20
 _ENTRY_OVERHEAD_BYTES = 4096

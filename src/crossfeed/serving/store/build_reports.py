@@ -4,7 +4,7 @@ import time
 
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus
-from crossfeed.serving.tables import TableLayout
+from crossfeed.serving.store.tables import TableLayout
 from crossfeed.storage.records import ViewRecord
 
 _COORDINATOR_SILENCE_TIMEOUT = 10.0

@@ -18,30 +18,31 @@ import duckdb
 import msgspec
 
 from crossfeed.model.types import quote_literal
-from crossfeed.serving import pg_types, status
-from crossfeed.serving.access import (
+from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
+from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
+from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors, translate_transient_errors
+from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
+from crossfeed.serving.sharding.query import ShardedQuery
+from crossfeed.serving.sql import status
+from crossfeed.serving.sql.access import (
     QueryReferences,
     build_undefined_table_error,
     check_column_count,
     check_query,
 )
-from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
-from crossfeed.serving.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
-from crossfeed.serving.commands import Query
-from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
-from crossfeed.serving.database import list_snapshot_ids
-from crossfeed.serving.dialect import translate_query
-from crossfeed.serving.egress import encode_egress_variable
-from crossfeed.serving.encoding import build_value_expression
-from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors, translate_transient_errors
-from crossfeed.serving.parameters import build_inference_probe, read_inferred_types
-from crossfeed.serving.pg_types import PgType, ResultColumn, describe_column
-from crossfeed.serving.results import MessageChunks, QueryResult, RowStream
-from crossfeed.serving.settings import SessionSettings
-from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
-from crossfeed.serving.sharding.query import ShardedQuery
-from crossfeed.serving.startup import Login
-from crossfeed.serving.view_writer import ViewStates
+from crossfeed.serving.sql.commands import Query
+from crossfeed.serving.sql.dialect import translate_query
+from crossfeed.serving.sql.egress import encode_egress_variable
+from crossfeed.serving.sql.parameters import build_inference_probe, read_inferred_types
+from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.store.database import list_snapshot_ids
+from crossfeed.serving.store.view_writer import ViewStates
+from crossfeed.serving.wire import pg_types
+from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
+from crossfeed.serving.wire.encoding import build_value_expression
+from crossfeed.serving.wire.pg_types import PgType, ResultColumn, describe_column
+from crossfeed.serving.wire.results import MessageChunks, QueryResult, RowStream
+from crossfeed.serving.wire.startup import Login
 
 _PLAN_COLUMN = ResultColumn("QUERY PLAN", pg_types.TEXT)
 

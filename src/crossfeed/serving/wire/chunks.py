@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
-from crossfeed.serving.encoding import encode_values
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.pg_types import ResultColumn
+from crossfeed.serving.wire.encoding import encode_values
+from crossfeed.serving.wire.pg_types import ResultColumn
 
 VECTOR_ROW_COUNT = 2048
 _CHUNK_BYTES = 2 * 2**20

@@ -9,7 +9,7 @@ it.
 
 import threading
 
-from crossfeed.serving.database import ViewStates
+from crossfeed.serving.store.database import ViewStates
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import ViewSnapshot

@@ -19,9 +19,9 @@ import duckdb
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
-from crossfeed.serving.functions import FunctionClasses, read_function_classes
-from crossfeed.serving.pg_types import build_type_table
-from crossfeed.serving.tables import FILE_SCHEMA, MEMORY_SCHEMA, VIEW_SCHEMA
+from crossfeed.serving.sql.functions import FunctionClasses, read_function_classes
+from crossfeed.serving.store.tables import FILE_SCHEMA, MEMORY_SCHEMA, VIEW_SCHEMA
+from crossfeed.serving.wire.pg_types import build_type_table
 
 CATALOG_SCHEMA = "postgres_catalog"
 INFORMATION_SCHEMA = "postgres_information_schema"

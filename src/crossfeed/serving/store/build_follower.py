@@ -16,9 +16,9 @@ from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.model.partitions import ALL_PARTITIONS, PARTITION_COLUMN, PartitionRange
 from crossfeed.model.status import ViewStatus
-from crossfeed.serving.build_reports import BuildReports, get_layout, get_rank
-from crossfeed.serving.database import QueryDatabase
-from crossfeed.serving.tables import StoredTable, TableDelta
+from crossfeed.serving.store.build_reports import BuildReports, get_layout, get_rank
+from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.tables import StoredTable, TableDelta
 from crossfeed.storage.layers import Layer, LayerFold
 from crossfeed.storage.manifest import read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore

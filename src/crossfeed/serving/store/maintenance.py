@@ -10,11 +10,11 @@ import duckdb
 
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.admission import AdmissionQueue
-from crossfeed.serving.cache_errors import translate_write_errors
-from crossfeed.serving.compaction import Compaction, needs_compaction
-from crossfeed.serving.maintenance_timer import FOLD_POLICY, MaintenanceTimer
-from crossfeed.serving.tables import SMALL_TABLE_ROW_COUNT, StoredTable
-from crossfeed.serving.view_writer import ViewWriter, roll_back_on_error
+from crossfeed.serving.store.cache_errors import translate_write_errors
+from crossfeed.serving.store.compaction import Compaction, needs_compaction
+from crossfeed.serving.store.maintenance_timer import FOLD_POLICY, MaintenanceTimer
+from crossfeed.serving.store.tables import SMALL_TABLE_ROW_COUNT, StoredTable
+from crossfeed.serving.store.view_writer import ViewWriter, roll_back_on_error
 
 _CHECKPOINT_BYTES = 128 * 2**20
 _CHECK_INTERVAL = 1.0

@@ -24,8 +24,8 @@ from dataclasses import replace
 import duckdb
 import pyarrow as pa
 
-from crossfeed.serving.overlays import find_differing_entries
-from crossfeed.serving.tables import StoredTable, TableState
+from crossfeed.serving.store.overlays import find_differing_entries
+from crossfeed.serving.store.tables import StoredTable, TableState
 
 _MIN_DEAD_ROW_COUNT = 500_000
 _ROWS_PER_RANGE = 1_000_000

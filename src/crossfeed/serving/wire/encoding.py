@@ -13,8 +13,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.serving import pg_types
-from crossfeed.serving.pg_types import PgType
+from crossfeed.serving.wire import pg_types
+from crossfeed.serving.wire.pg_types import PgType
 
 # PostgreSQL counts from 2000-01-01.
 EPOCH_DAYS = 10_957

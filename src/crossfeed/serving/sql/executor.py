@@ -7,10 +7,9 @@ from functools import partial
 
 import pyarrow as pa
 
-from crossfeed.serving import pg_types
 from crossfeed.serving.admission import Cancellation
-from crossfeed.serving.chunks import RowFormat, expand_format_flags
-from crossfeed.serving.commands import (
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.commands import (
     Command,
     Control,
     CopyOut,
@@ -21,14 +20,15 @@ from crossfeed.serving.commands import (
     Set,
     Show,
 )
-from crossfeed.serving.encoding import encode_copy_rows, encode_data_rows, get_contiguous_bytes
-from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.lexer import Token
-from crossfeed.serving.pg_types import PgType, ResultColumn
-from crossfeed.serving.protocol import ClientSocket, encode_string
-from crossfeed.serving.reader import SnapshotReader
-from crossfeed.serving.results import RowStream
-from crossfeed.serving.settings import REPORTED_NAMES, SessionSettings, SettingsState
+from crossfeed.serving.sql.lexer import Token
+from crossfeed.serving.sql.reader import SnapshotReader
+from crossfeed.serving.sql.settings import REPORTED_NAMES, SessionSettings, SettingsState
+from crossfeed.serving.wire import pg_types
+from crossfeed.serving.wire.chunks import RowFormat, expand_format_flags
+from crossfeed.serving.wire.encoding import encode_copy_rows, encode_data_rows, get_contiguous_bytes
+from crossfeed.serving.wire.pg_types import PgType, ResultColumn
+from crossfeed.serving.wire.protocol import ClientSocket, encode_string
+from crossfeed.serving.wire.results import RowStream
 
 MAX_PORTAL_COUNT = 64
 MAX_SAVEPOINT_COUNT = 10_000

@@ -3,21 +3,21 @@
 import logging
 from collections.abc import Callable
 
-from crossfeed.serving import pg_types
 from crossfeed.serving.admission import Cancellation
-from crossfeed.serving.chunks import expand_format_flags
-from crossfeed.serving.commands import Command, DeclareCursor, Query, parse_command
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.dialect import substitute_client_query
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
-from crossfeed.serving.executor import Executor, Portal, PreparedStatement, TransactionStatus
-from crossfeed.serving.lexer import Token, split_statements
-from crossfeed.serving.parameters import build_literal, count_parameters, substitute_parameters
-from crossfeed.serving.pg_types import PgType
-from crossfeed.serving.protocol import ClientSocket, MessageBody, encode_string
-from crossfeed.serving.reader import SnapshotReader
-from crossfeed.serving.settings import REPORTED_NAMES, SessionSettings
-from crossfeed.serving.startup import Login
+from crossfeed.serving.sql.commands import Command, DeclareCursor, Query, parse_command
+from crossfeed.serving.sql.dialect import substitute_client_query
+from crossfeed.serving.sql.executor import Executor, Portal, PreparedStatement, TransactionStatus
+from crossfeed.serving.sql.lexer import Token, split_statements
+from crossfeed.serving.sql.parameters import build_literal, count_parameters, substitute_parameters
+from crossfeed.serving.sql.reader import SnapshotReader
+from crossfeed.serving.sql.settings import REPORTED_NAMES, SessionSettings
+from crossfeed.serving.wire import pg_types
+from crossfeed.serving.wire.chunks import expand_format_flags
+from crossfeed.serving.wire.pg_types import PgType
+from crossfeed.serving.wire.protocol import ClientSocket, MessageBody, encode_string
+from crossfeed.serving.wire.startup import Login
 
 MAX_PREPARED_TOKEN_COUNT = 1_000_000
 _MAX_PARAMETER_COUNT = 65_535

@@ -12,12 +12,12 @@ from typing import Any
 import numpy as np
 
 from crossfeed.model.types import quote_literal
-from crossfeed.serving import pg_types
-from crossfeed.serving.encoding import EPOCH_DAYS, EPOCH_MICROSECONDS
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.lexer import Token, TokenKind
-from crossfeed.serving.pg_types import PgType
-from crossfeed.serving.protocol import MessageBody, decode_text
+from crossfeed.serving.sql.lexer import Token, TokenKind
+from crossfeed.serving.wire import pg_types
+from crossfeed.serving.wire.encoding import EPOCH_DAYS, EPOCH_MICROSECONDS
+from crossfeed.serving.wire.pg_types import PgType
+from crossfeed.serving.wire.protocol import MessageBody, decode_text
 
 _MARKER_PREFIX = "crossfeed parameter "
 _MAX_DECIMAL_PRECISION = 38

@@ -3,9 +3,9 @@
 from collections.abc import Iterator
 
 from crossfeed.model.types import quote_literal
-from crossfeed.serving.instance import CATALOG_SCHEMA, INFORMATION_SCHEMA, SystemCatalog
-from crossfeed.serving.lexer import Token, TokenKind, join_tokens
-from crossfeed.serving.parameters import parse_array_text
+from crossfeed.serving.sql.lexer import Token, TokenKind, join_tokens
+from crossfeed.serving.sql.parameters import parse_array_text
+from crossfeed.serving.store.instance import CATALOG_SCHEMA, INFORMATION_SCHEMA, SystemCatalog
 
 # In DuckDB, FLOAT has 4 bytes and NUMERIC has 3 decimal places. Both would round PostgreSQL's values.
 _WIDENED_TYPES = {"float": "DOUBLE", "numeric": "DECIMAL(38,10)", "decimal": "DECIMAL(38,10)"}

@@ -8,7 +8,7 @@ from typing import IO, NamedTuple
 import pyarrow as pa
 
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.pg_types import ResultColumn
+from crossfeed.serving.wire.pg_types import ResultColumn
 
 MAX_SPOOL_BYTES = 4 * 2**30
 

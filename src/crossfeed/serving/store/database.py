@@ -19,13 +19,13 @@ from crossfeed.model.errors import ConfigError
 from crossfeed.model.status import SnapshotId, ViewStatus
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.admission import AdmissionQueue
-from crossfeed.serving.cache_errors import translate_write_errors
-from crossfeed.serving.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
-from crossfeed.serving.lexer import fold_case
-from crossfeed.serving.maintenance import Maintenance
-from crossfeed.serving.maintenance_timer import MERGE_POLICY, MaintenanceTimer
-from crossfeed.serving.overlays import ROW_GROUP_ROW_COUNT
-from crossfeed.serving.tables import (
+from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.store.cache_errors import translate_write_errors
+from crossfeed.serving.store.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
+from crossfeed.serving.store.maintenance import Maintenance
+from crossfeed.serving.store.maintenance_timer import MERGE_POLICY, MaintenanceTimer
+from crossfeed.serving.store.overlays import ROW_GROUP_ROW_COUNT
+from crossfeed.serving.store.tables import (
     VIEW_SCHEMA,
     StoredTable,
     TableDelta,
@@ -33,7 +33,7 @@ from crossfeed.serving.tables import (
     TableState,
     Writer,
 )
-from crossfeed.serving.view_writer import ViewState, ViewStates, ViewWriter
+from crossfeed.serving.store.view_writer import ViewState, ViewStates, ViewWriter
 
 _BYTES_PER_DELETE = 64
 

@@ -14,8 +14,8 @@ from dataclasses import dataclass
 import duckdb
 
 from crossfeed.model.status import ViewStatus
-from crossfeed.serving.cache_errors import exit_if_unusable, translate_write_errors
-from crossfeed.serving.tables import StoredTable, Writer
+from crossfeed.serving.store.cache_errors import exit_if_unusable, translate_write_errors
+from crossfeed.serving.store.tables import StoredTable, Writer
 
 
 @dataclass(frozen=True)

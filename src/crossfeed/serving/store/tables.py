@@ -26,8 +26,8 @@ from crossfeed.model.deltas import OverlayColumns, get_data_name, get_reference_
 from crossfeed.model.fan_outs import TAG_COLUMN
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.types import quote_identifier
-from crossfeed.serving.maintenance_timer import MaintenanceTimer
-from crossfeed.serving.overlays import Overlay, OverlayState, execute_with_input
+from crossfeed.serving.store.maintenance_timer import MaintenanceTimer
+from crossfeed.serving.store.overlays import Overlay, OverlayState, execute_with_input
 
 FILE_SCHEMA = "cache.storage"
 MEMORY_SCHEMA = "memory.storage"

@@ -12,10 +12,10 @@ from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.instance import STATUS_SCHEMA, SystemCatalog
-from crossfeed.serving.pg_types import describe_column
-from crossfeed.serving.tables import VIEW_SCHEMA
-from crossfeed.serving.view_writer import ViewState, ViewStates
+from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
+from crossfeed.serving.store.tables import VIEW_SCHEMA
+from crossfeed.serving.store.view_writer import ViewState, ViewStates
+from crossfeed.serving.wire.pg_types import describe_column
 
 _FIRST_USER_OID = 16384
 

@@ -7,7 +7,7 @@ import time
 from collections.abc import Sequence
 
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
-from crossfeed.serving.pg_types import ResultColumn
+from crossfeed.serving.wire.pg_types import ResultColumn
 
 MAX_MESSAGE_BYTES = 16 * 2**20
 MAX_STARTUP_MESSAGE_BYTES = 10_000

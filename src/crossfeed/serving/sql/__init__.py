@@ -1,0 +1,1 @@
+"""The SQL front end: from a client's statement to its result."""

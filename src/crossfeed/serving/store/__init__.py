@@ -1,0 +1,1 @@
+"""The serving store: the local copy of the views that queries read."""

@@ -1,0 +1,1 @@
+"""The PostgreSQL wire protocol: connections, sessions and the encoding of values."""
