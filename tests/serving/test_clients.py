@@ -14,7 +14,7 @@ import psycopg
 import pytest
 import sqlalchemy
 
-from crossfeed.testbed.servers.binaries import get_executable
+from crossfeed.installation.binaries import get_executable
 from tests.serving.gateway import ENDLESS_SQL, load_view
 
 JDBC_DRIVER = Path(os.environ.get("POSTGRESQL_JDBC_JAR", "/usr/share/java/postgresql.jar"))

@@ -4,11 +4,11 @@ import subprocess
 
 import pytest
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.postgres.names import get_object_name
 from crossfeed.testbed.servers import PostgresServer
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.sources.postgres.database import FAST_SETTINGS, Database, create_postgres_source
 

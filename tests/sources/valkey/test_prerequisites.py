@@ -4,8 +4,8 @@ import subprocess
 
 import pytest
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.model.errors import ConfigError, TransientError
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.ports import PortReservation
 from tests.sources.valkey.support import (
     TABLES,

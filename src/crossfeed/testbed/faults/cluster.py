@@ -9,12 +9,12 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Self
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.faults.hosts import CrossfeedNode, ErasureCodedMinioServer
 from crossfeed.testbed.faults.network import PacketFilter
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.servers import EtcdCluster, MinioServer, Server
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.etcd import EtcdMember
 
 ENTRY_POINT = (sys.executable, "-P", "-m", "crossfeed")

@@ -7,9 +7,9 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.testbed.faults.network import PRIVATE_ADDRESS
 from crossfeed.testbed.servers import MinioServer, Server
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 
 _LEASE_PATTERN = re.compile(r"acquired \S+ with epoch (\d+)")

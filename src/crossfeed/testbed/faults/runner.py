@@ -14,6 +14,7 @@ import msgspec
 import psutil
 import psycopg
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.testbed.faults.checker import CheckResult, check_history
@@ -35,7 +36,6 @@ from crossfeed.testbed.freight.environment import LOOKUP_VIEWS, FreightEnvironme
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates, TableLoad
 from crossfeed.testbed.servers import Server
-from crossfeed.testbed.servers.binaries import get_executable
 
 Phase = Literal["backfill", "steady", "compaction"]
 

@@ -1,7 +1,7 @@
 """Real database servers on loopback, installed on first use, for the demo, benchmarks and tests."""
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.testbed.servers.base import Server
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.etcd import EtcdCluster
 from crossfeed.testbed.servers.minio import MinioServer
 from crossfeed.testbed.servers.mongo import MongoServer

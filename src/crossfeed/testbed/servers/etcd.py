@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.testbed.servers.base import Server, Settings
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.ports import PortReservation, get_bind_host
 
 

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.testbed.servers.base import Server
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.ports import get_bind_host
 
 

@@ -6,8 +6,8 @@ from pathlib import Path
 import pymongo
 from pymongo.errors import PyMongoError
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.testbed.servers.base import Server, Settings
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 
 

@@ -6,8 +6,8 @@ from typing import Self
 
 import pymongo
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.testbed.servers.base import Settings
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.mongo import MongoServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 

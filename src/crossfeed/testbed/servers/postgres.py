@@ -9,9 +9,9 @@ from typing import Any
 
 import psycopg
 
+from crossfeed.installation.binaries import CACHE_DIRECTORY_VARIABLE, get_executable
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.servers.base import Server
-from crossfeed.testbed.servers.binaries import CACHE_DIRECTORY_VARIABLE, get_executable
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 
 _UNPRIVILEGED_USER = "nobody"

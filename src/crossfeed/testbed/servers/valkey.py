@@ -5,8 +5,8 @@ from pathlib import Path
 
 import valkey
 
+from crossfeed.installation.binaries import get_executable
 from crossfeed.testbed.servers.base import Server
-from crossfeed.testbed.servers.binaries import get_executable
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 
 

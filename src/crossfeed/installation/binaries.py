@@ -15,13 +15,14 @@ from crossfeed.model.errors import CrossfeedError
 
 CACHE_DIRECTORY_VARIABLE = "CROSSFEED_CACHE_DIR"
 
-# Executable name prefixes -> (conda-forge package, major version).
+# Executable name prefixes -> (conda-forge package, default version).
 _PACKAGES = {
-    ("postgres", "pg", "psql", "initdb"): ("postgresql", 18),
-    ("mongo",): ("mongodb", 8),
-    ("valkey",): ("valkey-server", 9),
-    ("etcd",): ("etcd", 3),
-    ("minio",): ("minio-server", 2025),
+    ("postgres", "pg", "psql", "initdb"): ("postgresql", "18"),
+    ("mongo",): ("mongodb", "8"),
+    ("valkey",): ("valkey-server", "9"),
+    ("redis",): ("redis-server", "8"),
+    ("etcd",): ("etcd", "3"),
+    ("minio",): ("minio-server", "2025"),
 }
 
 
@@ -35,20 +36,23 @@ def get_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "crossfeed"
 
 
-def get_executable(name: str) -> Path:
-    """Return the path of a program such as `psql` or `mongos`, installing its package if necessary."""
-    for name_prefixes, (package, major_version) in _PACKAGES.items():
+def get_executable(name: str, version: str | None = None) -> Path:
+    """Return the path of a program such as `psql` or `mongos`, installing its package if necessary.
+
+    `version` is a prefix of the package's version, such as "16" or "17.4".
+    """
+    for name_prefixes, (package, default_version) in _PACKAGES.items():
         if name.startswith(name_prefixes):
-            executable = _ensure_installed(package, major_version) / "bin" / name
+            executable = _ensure_installed(package, version or default_version) / "bin" / name
             if executable.exists():
                 return executable
     package_names = ", ".join(package for package, _ in _PACKAGES.values())
     raise CrossfeedError(f"No executable named {name!r} is in the packages {package_names}.")
 
 
-def _ensure_installed(package: str, major_version: int) -> Path:
+def _ensure_installed(package: str, version: str) -> Path:
     cache_directory = get_cache_directory()
-    prefix = cache_directory / f"{package}-{major_version}"
+    prefix = cache_directory / f"{package}-{version}"
     marker = prefix / ".installed"
     if marker.exists():
         return prefix
@@ -60,7 +64,7 @@ def _ensure_installed(package: str, major_version: int) -> Path:
         if not marker.exists():
             if prefix.exists():
                 shutil.rmtree(prefix)
-            _run_installer(f"{package} {major_version}.*", prefix, lock_file.fileno())
+            _run_installer(f"{package} {version}.*", prefix, lock_file.fileno())
             marker.touch()
     return prefix
 

@@ -1,0 +1,1 @@
+"""Installs the programs that Crossfeed and its test bed run."""
