@@ -6,17 +6,18 @@ import msgspec
 import pyarrow as pa
 
 from crossfeed.model.predicates import Predicate
-from crossfeed.model.types import get_arrow_type
+from crossfeed.model.types import SourceType, get_arrow_type
 
 HIDDEN_COLUMN_PREFIX = "__crossfeed_"
 """Starts the name of a column that a connector adds, and that view SQL does not see."""
 
 
-class Column(msgspec.Struct, frozen=True):
-    """A column whose `type` is a canonical DuckDB type."""
+class Column(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A column of a table or a view. `type` is a canonical DuckDB type, which `source_type` refines."""
 
     name: str
     type: str
+    source_type: SourceType | None = None
 
 
 def build_arrow_schema(columns: Iterable[Column]) -> pa.Schema:

@@ -7,8 +7,10 @@ casts it back wherever the value is used.
 
 import re
 from functools import cache
+from typing import Literal
 
 import duckdb
+import msgspec
 import pyarrow as pa
 
 from crossfeed.model.private_database import open_private_database
@@ -33,6 +35,33 @@ _FLAT_TYPES = {
     "BLOB": pa.large_binary(),
 }
 _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
+
+
+class SourceType(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The PostgreSQL type of a column whose DuckDB type alone would lose its equality, order or digits.
+
+    | `kind` | DuckDB type | Meaning |
+    |---|---|---|
+    | `citext` | `VARCHAR` | Values keep their letter case, and compare as `lower(value)` |
+    | `enum` | `VARCHAR` | Values are labels, and sort by their index in `labels` |
+    | `char` | `VARCHAR` | `char(n)` without its padding. Comparisons ignore trailing spaces |
+    | `numeric` | `VARCHAR` | A number with no fixed scale, as PostgreSQL prints it, such as `19.90` |
+    | `collated` | `VARCHAR` | Text in the nondeterministic collation `name` |
+    | `other` | `VARCHAR` | The text of a value of the type `name`, such as `inet` |
+
+    Attributes:
+        name: The name in the source, for messages. Types of different sources may have the same one.
+        labels: In sort order. They gain entries, at any index, when the source's enum does.
+        case_mapping: How the source's `lower` treats a `citext`: only `ascii` letters, each character by
+            itself (`simple`), or with Unicode's rules for context (`full`).
+        is_turkic: Whether that `lower` maps `I` to a dotless `i`.
+    """
+
+    kind: Literal["citext", "enum", "char", "numeric", "collated", "other"]
+    name: str = ""
+    labels: tuple[str, ...] = ()
+    case_mapping: Literal["ascii", "simple", "full"] = "simple"
+    is_turkic: bool = False
 
 
 @cache
