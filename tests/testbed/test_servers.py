@@ -14,6 +14,7 @@ import pymongo
 import pytest
 import valkey
 
+from crossfeed.installation import binaries
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.servers import (
     EtcdCluster,
@@ -21,7 +22,6 @@ from crossfeed.testbed.servers import (
     MongoServer,
     PostgresServer,
     ValkeyServer,
-    binaries,
     get_executable,
     ports,
 )
