@@ -1,0 +1,59 @@
+"""What a query asks of a scan: deterministic scalar expressions over stored columns, and aggregates."""
+
+from typing import Literal, Union
+
+import msgspec
+
+from crossfeed.model.plan import InputColumn
+
+Operator = Literal[
+    "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
+    "CAST", "HOURLY",
+]  # fmt: skip
+
+Value = Union[InputColumn, "Call"]
+"""A column of one of `StoredView.relations`, in its carried type, or an expression."""
+
+
+class Call(msgspec.Struct, frozen=True, cache_hash=True):
+    """The DuckDB expression `template.format(*arguments)`. A constant has no arguments.
+
+    Attributes:
+        operator: What `template` computes, if the kernel may implement it. `IF` has three arguments, `NOT`,
+            `IS NULL`, `CAST` and `HOURLY` have one, and the others have two. `HOURLY` is any function that
+            depends only on the date and the hour of a timestamp, in some time zone.
+        time_zone: The setting under which `template` is evaluated.
+    """
+
+    template: str
+    arguments: tuple[Value, ...] = ()
+    operator: Operator = ""
+    time_zone: str = "UTC"
+
+
+class Aggregate(msgspec.Struct, frozen=True):
+    """An aggregate that ignores NULLs. Only `count` may lack an `argument`.
+
+    | `function` | Arrow type of the result |
+    |---|---|
+    | `count`, `count_distinct` | int64 |
+    | `sum` | decimal128(38, the argument's scale) for integers and decimals, or float64 |
+    | `min`, `max` | The argument's |
+    | `quantile` | A struct of `count`, `lower`, `upper` and `next` |
+
+    `lower` and `upper` are the values at the floor and the ceiling of the index `(count - 1) * fraction` in
+    ascending order, and `next` follows `lower`, or equals it at the end.
+    """
+
+    function: Literal["count", "count_distinct", "sum", "min", "max", "quantile"]
+    argument: Value | None = None
+    fraction: float = 0.5
+
+
+class TopRows(msgspec.Struct, frozen=True):
+    """Only the first `row_count` rows by `value` are needed, with their ties. Others may be returned too."""
+
+    value: Value
+    is_descending: bool
+    has_nulls_first: bool
+    row_count: int
