@@ -1,0 +1,1 @@
+"""Converts the tree of a query that PostgreSQL has analyzed to the small typed tree of `tree`."""

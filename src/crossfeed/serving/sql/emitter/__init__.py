@@ -1,0 +1,1 @@
+"""Emits DuckDB SQL that has PostgreSQL's meaning. The entry point is in `translation`."""

@@ -1,0 +1,1 @@
+"""How values of PostgreSQL's types are represented in DuckDB SQL."""

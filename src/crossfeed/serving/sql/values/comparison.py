@@ -1,0 +1,100 @@
+"""Keys whose equality and order in DuckDB are those of the values in PostgreSQL."""
+
+from collections.abc import Callable, Sequence
+
+from crossfeed.model.types import quote_literal
+from crossfeed.serving.sql.analysis.catalog import EnumType
+from crossfeed.serving.sql.values.expression import (
+    MAX_PRECISION,
+    NATIVE_TYPES,
+    Expression,
+    bind_once,
+    raise_unsupported,
+)
+from crossfeed.serving.sql.values.text_format import format_text
+from crossfeed.serving.wire.pg_types import NUMERIC
+
+_TYPES_WITHOUT_KEY = {*NATIVE_TYPES, "text", "varchar", "name", "unknown"}
+_JSON_TRAILING_ZEROS = r"""'("(?:[^"\\]|\\.)*")|(\.\d*[1-9])0*|\.0+', '\1\2', 'g'"""
+
+
+def unify_representations(values: Sequence[Expression]) -> list[Expression]:
+    """Return `values`, which have one PostgreSQL type, in one DuckDB type.
+
+    No digit is lost: a value that the common `DECIMAL` cannot hold is an error.
+    """
+    if values[0].type is not NUMERIC:
+        return list(values)
+    known = [value for value in values if not value.is_null] or values
+    if not all(value.precision for value in known):
+        return [convert_to_text_numeric(value) for value in values]
+    scale = max(value.scale for value in known)
+    precision = min(max((value.precision or 0) - value.scale for value in known) + scale, MAX_PRECISION)
+    return [widen_decimal(value, precision, scale) for value in values]
+
+
+def widen_decimal(value: Expression, precision: int, scale: int) -> Expression:
+    """Return the same number, with the same display scale, as a `DECIMAL` whose `scale` is no smaller."""
+    if (value.precision, value.scale) == (precision, scale):
+        return value
+    operand = value.sql if not value.is_constant else "NULL" if value.is_null else f"'{value.constant}'"
+    scale_sql = value.scale_sql if value.scale == scale or value.is_null else value.display_scale_sql
+    sql = f"CAST({operand} AS DECIMAL({precision},{scale}))"
+    return Expression(sql, NUMERIC, precision, scale, scale_sql, value.is_constant, value.constant)
+
+
+def convert_to_text_numeric(value: Expression) -> Expression:
+    """Return `value` in the DuckDB type that `get_duckdb_type` gives. Only a `DECIMAL` changes."""
+    if not value.precision:
+        return value
+    return Expression(format_text(value), NUMERIC, is_constant=value.is_constant, constant=value.constant)
+
+
+def build_equality_key(value: Expression) -> str:
+    """Return SQL that is NULL where `value` is, and equal for equal values of one representation."""
+    if value.type is NUMERIC and not value.precision:
+        return rf"regexp_replace({value.sql}, '(\.\d*[1-9])0+$|\.0+$', '\1')"
+    if value.type.name == "jsonb":
+        return f"regexp_replace({value.sql}, {_JSON_TRAILING_ZEROS})"
+    if isinstance(value.type, EnumType):
+        return value.sql
+    return _build_key(value, build_equality_key)
+
+
+def build_sort_key(value: Expression) -> str:
+    """Like `build_equality_key`, and the keys also have the order of the values."""
+    if value.type is NUMERIC and not value.precision:
+        return bind_once(value.sql, _build_numeric_sort_key)
+    if isinstance(value.type, EnumType):
+        return f"list_position([{', '.join(map(quote_literal, value.type.labels))}], {value.sql})"
+    return _build_key(value, build_sort_key)
+
+
+def _build_key(value: Expression, build_part_key: Callable[[Expression], str]) -> str:
+    name = value.type.name
+    if name in _TYPES_WITHOUT_KEY or value.precision:
+        return value.sql
+    if name == "bpchar":
+        return f"rtrim({value.sql}, ' ')"
+    if name == "citext":
+        return f"lower({value.sql})"
+    if value.type.element:
+        key = build_part_key(Expression("element", value.type.element))
+        return value.sql if key == "element" else f"list_transform({value.sql}, lambda element: {key})"
+    if value.fields:
+        return f"row({', '.join(build_part_key(field) for _, field in value.fields)})"
+    return raise_unsupported(f"sorting or grouping by type {value.type.sql_name}")
+
+
+def _build_numeric_sort_key(text: str) -> str:
+    """The key is the class of the value, the length of its integer part, and its digits."""
+    magnitude = (
+        f"lpad(CAST(length(split_part(ltrim({text}, '-'), '.', 1)) AS VARCHAR), 6, '0') "
+        f"|| rtrim(replace(ltrim({text}, '-'), '.', ''), '0')"
+    )
+    return (
+        f"CASE WHEN {text} = 'NaN' THEN '4' WHEN {text} = 'Infinity' THEN '3' "
+        f"WHEN {text} = '-Infinity' THEN '0' "
+        f"WHEN prefix({text}, '-') THEN '1' || translate({magnitude}, '0123456789', '9876543210') || ':' "
+        f"ELSE '2' || {magnitude} END"
+    )
