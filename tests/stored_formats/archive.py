@@ -8,6 +8,7 @@ from pathlib import Path
 import duckdb
 from deltalake import DeltaTable, write_deltalake
 
+from crossfeed.config.loader import load_config
 from crossfeed.storage.records import FORMAT_VERSION
 from tests.rebuild.support import ObservedPipeline
 
@@ -34,11 +35,17 @@ ROW_SQL = {
 }
 
 
-def append_rows(directory, table_name, start, stop):
+def append_rows(directory, table_name, start, stop, partition_by=None):
     """Append the rows with keys from `start` to before `stop` to the source, and return them."""
     rows = duckdb.sql(f"{ROW_SQL[table_name]} FROM range({start}, {stop}) t(i)").to_arrow_table()
     configuration = {"delta.enableChangeDataFeed": "true"}
-    write_deltalake(directory / "lake" / table_name, rows, mode="append", configuration=configuration)
+    write_deltalake(
+        directory / "lake" / table_name,
+        rows,
+        mode="append",
+        configuration=configuration,
+        partition_by=partition_by,
+    )
     return rows
 
 
@@ -49,11 +56,16 @@ def read_tables(directory):
 
 
 def wait_until_exact(pipeline, tables):
+    view_sql = load_config(pipeline.config_path).view_sql
     with duckdb.connect() as database:
         for name, rows in tables.items():
             database.register(name, rows)
-        expected = Counter(database.execute(VIEW_SQL.replace("lake.", "")).fetchall())
-    pipeline.wait_for(lambda: Counter(pipeline.query("SELECT * FROM priced")) == expected)
+        for name, sql in view_sql.items():
+            database.execute(f"CREATE VIEW {name} AS {sql.replace('lake.', '').replace('cards.', '')}")
+        expected = [Counter(database.execute(f"FROM {name}").fetchall()) for name in view_sql]
+    pipeline.wait_for(
+        lambda: [Counter(pipeline.query(f"SELECT * FROM {name}")) for name in view_sql] == expected
+    )
 
 
 def write_archive(directory):

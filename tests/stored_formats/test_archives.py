@@ -1,27 +1,39 @@
-"""What any release has stored still opens. An archive is never rewritten: a new format adds one."""
+"""What any release has stored still opens. An archive is never rewritten: a released format adds one."""
 
 import tarfile
 
 import pyarrow as pa
 import pytest
+from deltalake import DeltaTable
 
-from crossfeed.storage.records import FORMAT_VERSION
 from tests.rebuild.support import ObservedPipeline
 from tests.stored_formats.archive import ARCHIVE_DIRECTORY, append_rows, read_tables, wait_until_exact
+from tests.stored_formats.archive_states import STATES
 
 
-@pytest.mark.parametrize("format_version", range(1, FORMAT_VERSION + 1))
-def test_archived_pipeline_resumes_without_a_reload(tmp_path, format_version):
-    with tarfile.open(ARCHIVE_DIRECTORY / f"format-{format_version}.tar.xz") as archive:
+@pytest.mark.parametrize("name", ["format-1", *(f"format-1-{state}" for state in STATES)])
+def test_archived_pipeline_resumes_without_a_reload(tmp_path, name):
+    def append_to_tables():
+        """New rates join stored orders, and new orders join stored rates."""
+        for table_name, start, stop in (("rates", 8, 11), ("orders", 500, 600)):
+            old_rows, new_rows = tables[table_name], append_rows(tmp_path, table_name, start, stop)
+            tables[table_name] = pa.concat_tables([old_rows, new_rows.cast(old_rows.schema)])
+            wait_until_exact(pipeline, tables)
+
+    with tarfile.open(ARCHIVE_DIRECTORY / f"{name}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     tables = read_tables(tmp_path)
-    for path in (tmp_path / "lake").glob("*/*.parquet"):  # Only the pipeline has these rows now.
+    paths = (tmp_path / "lake").rglob("*.parquet")
+    data_files = {path: path.read_bytes() for path in paths if "_change_data" not in path.parts}
+    for path in data_files:  # Only the pipeline has these rows now.
         path.unlink()
 
     with ObservedPipeline(tmp_path / "crossfeed.toml") as pipeline:
         wait_until_exact(pipeline, tables)
-        # New rates join stored orders, and new orders join stored rates.
-        for name, start, stop in (("rates", 8, 11), ("orders", 500, 600)):
-            new_rows = append_rows(tmp_path, name, start, stop)
-            tables[name] = pa.concat_tables([tables[name], new_rows.cast(tables[name].schema)])
-            wait_until_exact(pipeline, tables)
+        append_to_tables()
+        for path, contents in data_files.items():
+            path.write_bytes(contents)
+        DeltaTable(tmp_path / "lake/orders").delete("order_id % 7 = 1")
+        DeltaTable(tmp_path / "lake/rates").update({"rate": "rate + 2"})
+        wait_until_exact(pipeline, read_tables(tmp_path))
+    assert "Traceback" not in pipeline.log_path.read_text()

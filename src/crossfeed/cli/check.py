@@ -31,6 +31,7 @@ from crossfeed.storage.pipeline_storage import (
     open_buckets,
     open_existing_storage,
     open_storage,
+    open_unmigrated_storage,
 )
 from crossfeed.storage.records import Catalog, ShardId, ViewDefinition
 
@@ -68,8 +69,11 @@ def check_pipeline(config: Config) -> list[CheckResult]:
     storage: PipelineStorage | None = None
     catalog = Catalog()
     with metadata_result.collect_error():
-        storage = open_existing_storage(config)
-        catalog = read_catalog(storage)
+        if storage := open_unmigrated_storage(config):
+            metadata_result.detail += ", to be migrated at the next start"
+        else:
+            storage = open_existing_storage(config)
+            catalog = read_catalog(storage)
         metadata_result.detail += f", pipeline {storage.pipeline_id}" if storage else ", no pipeline yet"
     _add_default_hint(metadata_result, "Check metadata.urls, and that a majority of etcd's members run.")
     pipeline_id = storage.pipeline_id if storage else create_pipeline_id()

@@ -60,10 +60,10 @@ def run_pipeline(
 
     def load_next_config(running: "Config") -> "Config":
         from crossfeed.cluster.catalog import check_config
-        from crossfeed.storage.pipeline_storage import open_storage
+        from crossfeed.migration.runner import open_migrated_storage
 
         edited = reload_config(config_path, running)
-        check_config(edited, open_storage(running))
+        check_config(edited, open_migrated_storage(running))
         return edited
 
     def list_nodes(running: "Config") -> list[list[str]]:
@@ -78,10 +78,10 @@ def _prepare_storage(config: "Config", address: Address) -> None:
     with speed_up_imports():
         from crossfeed.cluster.catalog import store_catalog
         from crossfeed.cluster.network import describe_bind_error
+        from crossfeed.migration.runner import open_migrated_storage
         from crossfeed.monitoring.server import bind_server
         from crossfeed.serving.wire.server import check_listen_address
         from crossfeed.storage.file_lock import acquire_file_lock
-        from crossfeed.storage.pipeline_storage import open_storage
 
     check_listen_address(config.gateway, address.host)
     acquire_file_lock(config.local_directory / "run.lock", "another `crossfeed run`")
@@ -90,7 +90,7 @@ def _prepare_storage(config: "Config", address: Address) -> None:
     except OSError as error:
         raise describe_bind_error(address, error) from None
     bind_server(config.monitoring).server_close()
-    store_catalog(config, open_storage(config))
+    store_catalog(config, open_migrated_storage(config))
     _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
 
 
@@ -125,7 +125,7 @@ def run_node(
         from crossfeed.cluster.node import Node, retry_transient_errors
         from crossfeed.cluster.reload import ConfigWatcher
         from crossfeed.columnar.arena import set_arena_directory
-        from crossfeed.storage.pipeline_storage import open_storage
+        from crossfeed.migration.runner import open_migrated_storage
 
     watcher = ConfigWatcher(config_path)
     config = watcher.config
@@ -142,7 +142,7 @@ def run_node(
     watcher.wait_for_start()
 
     async def start_node() -> None:
-        storage = await retry_transient_errors(lambda: asyncio.to_thread(open_storage, config))
+        storage = await retry_transient_errors(lambda: asyncio.to_thread(open_migrated_storage, config))
         network = Network(config.cluster, storage.pipeline_id)
         await run_role(Node(config, storage, network, address, advertise))
 

@@ -40,16 +40,22 @@ def open_storage(config: Config) -> PipelineStorage:
             FORMAT_VERSION, create_pipeline_id(), config.storage.url, _list_extra_bucket_urls(config)
         )
         metadata.compare_and_swap(PIPELINE_KEY, ABSENT, msgspec.msgpack.encode(new_record))
+    _check_migrated(record)
     return _open_objects(config, metadata, record)
 
 
 def open_existing_storage(config: Config) -> PipelineStorage | None:
     """Open the pipeline's storage. Return None, and create nothing, if the pipeline has never run."""
-    if config.metadata is None and not (config.local_directory / _METADATA_FILE_NAME).exists():
+    if (found := _find_pipeline(config)) is None:
         return None
-    metadata = _open_metadata(config)
-    record = read_record(metadata, PIPELINE_KEY, PipelineRecord)
-    return None if record is None else _open_objects(config, metadata, record)
+    _check_migrated(found[1])
+    return _open_objects(config, *found)
+
+
+def open_unmigrated_storage(config: Config) -> PipelineStorage | None:
+    """Open the pipeline's storage if it needs migration, and otherwise return None."""
+    found = _find_pipeline(config)
+    return _open_objects(config, *found) if found and found[1].needs_migration else None
 
 
 def open_buckets(config: StorageConfig, pipeline_id: str) -> ObjectStore:
@@ -71,8 +77,24 @@ def _open_metadata(config: Config) -> MetadataStore:
     return SqliteMetadataStore(config.local_directory / _METADATA_FILE_NAME)
 
 
+def _find_pipeline(config: Config) -> tuple[MetadataStore, PipelineRecord] | None:
+    if config.metadata is None and not (config.local_directory / _METADATA_FILE_NAME).exists():
+        return None
+    metadata = _open_metadata(config)
+    record = read_record(metadata, PIPELINE_KEY, PipelineRecord)
+    return None if record is None else (metadata, record)
+
+
+def _check_migrated(record: PipelineRecord) -> None:
+    if record.needs_migration:
+        raise ConfigError(
+            f"the storage has not been migrated to format version {FORMAT_VERSION} yet",
+            "Stop the nodes of the previous release. `crossfeed run` or `crossfeed node` then migrates it.",
+        )
+
+
 def _open_objects(config: Config, metadata: MetadataStore, record: PipelineRecord) -> PipelineStorage:
-    if record.format_version != FORMAT_VERSION:
+    if record.format_version > FORMAT_VERSION:
         raise ConfigError(
             f"the storage has format version {record.format_version}; this release reads {FORMAT_VERSION}",
             "Upgrade Crossfeed.",

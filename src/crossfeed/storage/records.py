@@ -29,7 +29,7 @@ from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.metadata_store import Entry, MetadataStore
 from crossfeed.storage.segments import Stream
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 """The version of all records and objects, including the hash of keys."""
 
 PIPELINE_KEY = "pipeline"
@@ -70,10 +70,17 @@ class LeaseRecord(msgspec.Struct, frozen=True):
 
 
 class PipelineRecord(msgspec.Struct, frozen=True):
+    """`migration_step_index` is the pending step, while the storage is migrated to `format_version`."""
+
     format_version: int
     pipeline_id: str
     storage_url: str
     extra_bucket_urls: list[str] = []
+    migration_step_index: int | None = None
+
+    @property
+    def needs_migration(self) -> bool:
+        return self.format_version < FORMAT_VERSION or self.migration_step_index is not None
 
 
 class Donor(msgspec.Struct, frozen=True):

@@ -1,0 +1,1 @@
+"""The migration of a pipeline from format 1 to format 2."""
