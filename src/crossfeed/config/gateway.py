@@ -1,11 +1,13 @@
 """The `[gateway]` section."""
 
 from pathlib import Path
-from typing import Self
+from typing import Literal, Self
 
 from pydantic import ByteSize, Field, SecretStr, model_validator
 
 from crossfeed.config.base import Section
+
+Dialect = Literal["postgres", "duckdb"]
 
 
 class UserConfig(Section):
@@ -13,12 +15,16 @@ class UserConfig(Section):
 
     password: SecretStr = Field(min_length=1)
     views: list[str] | None = None
+    dialect: Dialect | None = None
 
 
 class GatewayConfig(Section):
     """Settings of the PostgreSQL endpoint. Limits on threads, memory and queries apply to query nodes too.
 
     Attributes:
+        dialect: The default of a session's `crossfeed.dialect`, unless its user has one.
+        postgres_directory: The directory with PostgreSQL's `postgres` and `initdb`. Defaults to the system's,
+            and then to conda-forge's.
         shard_count: The number of shards that query nodes hold. With 0, each gateway holds all rows itself.
         max_gathered_bytes: The uncompressed size of the rows that one query may get from the query nodes.
         threads: DuckDB's thread count. Defaults to the number of cores.
@@ -31,6 +37,8 @@ class GatewayConfig(Section):
     """
 
     users: dict[str, UserConfig] = {}
+    dialect: Dialect = "postgres"
+    postgres_directory: Path | None = None
     tls_certificate_file: Path | None = None
     tls_key_file: Path | None = None
     shard_count: int = Field(default=0, ge=0, le=4096)

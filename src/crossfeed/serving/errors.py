@@ -65,9 +65,11 @@ class SqlState(StrEnum):
 
 
 class SqlError(CrossfeedError):
-    """Fails the current statement."""
+    """Fails the current statement. `state` is a SqlState, or any SQLSTATE that PostgreSQL has raised."""
 
-    def __init__(self, state: SqlState, message: str, hint: str | None = None) -> None:
+    detail = ""
+
+    def __init__(self, state: str, message: str, hint: str | None = None) -> None:
         super().__init__(message, hint)
         self.state = state
 

@@ -192,7 +192,7 @@ class QueryNodeClient:
             raise attempt.error
         if reply.error:
             state, message, hint = reply.error
-            raise SqlError(SqlState(state), message, hint)
+            raise SqlError(state, message, hint)
         if reply.last_rows:
             attempt.add_rows(reply.last_rows)
         return reply.outcome

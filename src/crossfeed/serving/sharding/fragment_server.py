@@ -75,7 +75,7 @@ class FragmentServer:
         except SnapshotMissingError as error:
             return FragmentDone("lost" if error.is_lost else "unavailable")
         except SqlError as error:
-            return FragmentDone("failed", error=(error.state.value, error.message, error.hint))
+            return FragmentDone("failed", error=(str(error.state), error.message, error.hint))
 
     def _send_rows(
         self, connection: Connection, request: RunFragment, cursor: QueryCursor, cancellation: Cancellation

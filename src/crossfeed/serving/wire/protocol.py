@@ -122,7 +122,8 @@ class ClientSocket:
                 raise ConnectionAbortedError("the client stopped reading in mid-message") from None
 
     def _write_report(self, message_type: bytes, severity: str, error: SqlError) -> None:
-        fields = {"S": severity, "V": severity, "C": error.state.value, "M": error.message, "H": error.hint}
+        fields = {"S": severity, "V": severity, "C": error.state, "M": error.message}
+        fields |= {"D": error.detail, "H": error.hint or ""}
         body = b"".join(encode_string(code + text) for code, text in fields.items() if text)
         self.write_message(message_type, body + b"\0")
 

@@ -1,0 +1,158 @@
+"""A libpq connection to the private PostgreSQL, whose errors are raised as SqlError."""
+
+import os
+import re
+import select
+import signal
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+
+import psycopg
+from psycopg.pq import ConnStatus, DiagnosticField, ExecStatus, TransactionStatus
+from psycopg.pq.abc import PGresult
+
+from crossfeed.model.types import quote_identifier, quote_literal
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.lexer import fold_case
+
+
+class ConnectionLostError(SqlError):
+    """The server or one of its processes has ended. The next use restarts it."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            SqlState.CANNOT_CONNECT_NOW, "the gateway's PostgreSQL process has ended", "repeat the statement"
+        )
+
+
+class Connection:
+    """Used by one thread at a time, except for `interrupt`.
+
+    Attributes:
+        notices: The SQLSTATE and text of each message that the latest statement has sent.
+    """
+
+    def __init__(self, connection: psycopg.Connection, user_name: str) -> None:
+        self.user_name = user_name
+        self.settings: Mapping[str, str] | None = {}
+        self.notices: list[tuple[str, str]] = []
+        self._connection = connection
+        self._libpq = connection.pgconn
+        self._process_id = self._libpq.backend_pid
+        self._libpq.nonblocking = 0
+        notices = self.notices
+        self._libpq.notice_handler = lambda notice: notices.append(
+            (
+                _get_field(notice, DiagnosticField.SQLSTATE),
+                _get_field(notice, DiagnosticField.MESSAGE_PRIMARY),
+            )
+        )
+        self._was_interrupted = False
+
+    @property
+    def is_reusable(self) -> bool:
+        """A late interrupt would cancel the next statement, so an interrupted connection is not reused."""
+        return not self._was_interrupted and self._libpq.transaction_status == TransactionStatus.IDLE
+
+    @property
+    def is_terminated(self) -> bool:
+        """Whether the server has closed this idle connection."""
+        return self._wait_for_input(timeout_milliseconds=0)
+
+    def apply_settings(self, settings: Mapping[str, str]) -> None:
+        """Make `settings` the only ones that differ from the server's."""
+        if settings != self.settings:
+            statements = [
+                f"SET {'.'.join(map(quote_identifier, name.split('.')))} = {_quote_setting(name, value)}"
+                for name, value in settings.items()
+            ]
+            self.settings = None
+            self.run_script("; ".join(["RESET ALL", *statements]))
+            self.settings = settings
+
+    def run_script(self, sql: str) -> PGresult:
+        """Run the gateway's own statements, and return the last one's result."""
+        self.notices.clear()
+        return self._check_result(self._libpq.exec_(sql.encode()))
+
+    def run_statement(
+        self,
+        sql: str,
+        values: Sequence[bytes | None] = (),
+        type_oids: Sequence[int] | None = None,
+        binary_flags: Sequence[bool] | None = None,
+        is_binary_result: bool = False,
+    ) -> PGresult:
+        self.notices.clear()
+        return self._check_result(
+            self._libpq.exec_params(sql.encode(), list(values), type_oids, binary_flags, is_binary_result)
+        )
+
+    def fetch_rows(self, sql: str) -> list[list[str | None]]:
+        rows = list_rows(self.run_statement(sql))
+        return [[None if value is None else value.decode() for value in row] for row in rows]
+
+    def describe_statement(self, sql: str, type_oids: Sequence[int] = ()) -> PGresult:
+        """Analyze `sql` without running it. An OID of 0 leaves the parameter's type to PostgreSQL."""
+        self.notices.clear()
+        self._check_result(self._libpq.prepare(b"", sql.encode(), type_oids))
+        return self._check_result(self._libpq.describe_prepared(b""))
+
+    def stream_rows(self, sql: str, is_binary: bool) -> Iterator[list[bytes | None]]:
+        """Run a client's query in a read-only transaction, and yield its rows as they arrive."""
+        self.run_script("BEGIN READ ONLY")
+        self._libpq.send_query_params(sql.encode(), None, result_format=is_binary)
+        self._libpq.set_single_row_mode()  # A chunk of rows would have no bound in bytes.
+        while True:
+            while self._libpq.is_busy():  # `get_result` would wait with the interpreter locked.
+                self._wait_for_input()
+                self._libpq.consume_input()
+            if (result := self._libpq.get_result()) is None:
+                break
+            yield from list_rows(self._check_result(result))
+        self._check_result(self._libpq.exec_(b"ROLLBACK"))
+
+    def interrupt(self) -> None:
+        """Cancel the running statement. Unlike a cancel request, the signal never blocks."""
+        self._was_interrupted = True
+        with suppress(ProcessLookupError):
+            os.kill(self._process_id, signal.SIGINT)
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def _wait_for_input(self, timeout_milliseconds: int | None = None) -> bool:
+        poller = select.poll()
+        poller.register(self._libpq.socket, select.POLLIN)
+        return bool(poller.poll(timeout_milliseconds))
+
+    def _check_result(self, result: PGresult) -> PGresult:
+        if result.status != ExecStatus.FATAL_ERROR:
+            return result
+        state = _get_field(result, DiagnosticField.SQLSTATE)
+        if not state or self._libpq.status == ConnStatus.BAD:
+            raise ConnectionLostError
+        error = SqlError(
+            state,
+            _get_field(result, DiagnosticField.MESSAGE_PRIMARY),
+            _get_field(result, DiagnosticField.MESSAGE_HINT) or None,
+        )
+        error.detail = _get_field(result, DiagnosticField.MESSAGE_DETAIL)
+        raise error
+
+
+def list_rows(result: PGresult) -> list[list[bytes | None]]:
+    columns = range(result.nfields)
+    return [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
+
+
+def _get_field(result: PGresult, field: DiagnosticField) -> str:
+    return (result.error_field(field) or b"").decode(errors="replace")
+
+
+def _quote_setting(name: str, value: str) -> str:
+    if name != "search_path":
+        return quote_literal(value)
+    items = re.findall(r'"((?:[^"]|"")*)"|([^\s,]+)', value)
+    schemas = [quoted.replace('""', '"') or fold_case(plain) for quoted, plain in items]
+    return ", ".join(map(quote_literal, schemas or [""]))

@@ -1,0 +1,70 @@
+"""Creates the server's data directory. `initdb` runs once per process, and later directories are copies."""
+
+import os
+import shutil
+import subprocess
+import threading
+from importlib import resources
+from pathlib import Path
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.serving.sql.postgres.programs import INSTALLATION_HINT, get_owner, spawn_program
+
+OWNER_ROLE = "crossfeed_owner"
+# A program enters its directory before it drops privileges, and this link needs no access to the ancestors.
+WORKING_DIRECTORY = "/proc/self/cwd"
+
+_lock = threading.Lock()
+# By program directory: each file's content, or None for a directory. Parents come first.
+_images: dict[Path, dict[Path, bytes | None]] = {}
+
+
+def create_data_directory(directory: Path, programs: Path) -> None:
+    """Replace `directory` with a database that has the objects of setup.sql, and no views."""
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir(0o700, parents=True)
+    owner = get_owner()
+    os.chown(directory, *owner)
+    with _lock:
+        if programs not in _images:
+            _initialize_database(directory, programs)
+            _images[programs] = {
+                path.relative_to(directory): None if path.is_dir() else path.read_bytes()
+                for path in sorted(directory.rglob("*"))
+            }
+            return
+    for relative_path, content in _images[programs].items():
+        path = directory / relative_path
+        if content is None:
+            path.mkdir()
+        else:
+            path.write_bytes(content)
+        os.lchown(path, *owner)
+
+
+def _initialize_database(directory: Path, programs: Path) -> None:
+    _run_program(
+        [
+            *(programs / "initdb", "-D", WORKING_DIRECTORY, f"--username={OWNER_ROLE}", "--auth=trust"),
+            *("--encoding=UTF8", "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"),
+            *("--no-sync", "--no-data-checksums", "--wal-segsize=1", "--text-search-config=english"),
+            *("--set=wal_recycle=off", "--set=fsync=off", "--set=dynamic_shared_memory_type=mmap"),
+        ],
+        directory,
+    )
+    _run_program(
+        [programs / "postgres", "--single", "-D", WORKING_DIRECTORY, "-j", "--exit_on_error=on", "postgres"],
+        directory,
+        resources.files(__package__).joinpath("setup.sql").read_bytes(),
+    )
+
+
+def _run_program(command: list[str | Path], directory: Path, input_data: bytes = b"") -> None:
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE}
+    process = spawn_program(command, directory, **pipes)
+    _, error_output = process.communicate(input_data)
+    if process.returncode:
+        raise ConfigError(
+            f"{command[0]} failed in {directory}: {error_output.decode(errors='replace').strip()[-500:]}",
+            f"The user with id {get_owner()[0]} must be able to run it. {INSTALLATION_HINT}",
+        )

@@ -1,0 +1,93 @@
+"""Declares views to PostgreSQL as empty tables."""
+
+import itertools
+from collections.abc import Collection, Iterator, Mapping
+from functools import cache
+from typing import NamedTuple
+
+from crossfeed.model.private_database import open_private_database
+from crossfeed.model.schema import Column
+from crossfeed.model.types import SourceType, quote_identifier, quote_literal
+from crossfeed.serving.wire.pg_types import TYPES_BY_OID, describe_column
+
+MAX_NAME_BYTES = 63
+_SOURCE_TYPE_NAMES = {"citext": "citext", "char": "bpchar", "numeric": "numeric"}
+_SYSTEM_COLUMN_NAMES = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"}
+
+
+class Relation(NamedTuple):
+    """A view, or a table of the `crossfeed` schema. A column's `attnum` is its index plus 1."""
+
+    schema: str
+    name: str
+    columns: tuple[Column, ...]
+
+    @property
+    def sql_name(self) -> str:
+        """The qualified name, in PostgreSQL and in DuckDB."""
+        return f"{self.schema}.{quote_identifier(self.name)}"
+
+    @property
+    def enums(self) -> list[SourceType]:
+        types = [column.source_type for column in self.columns]
+        return [source_type for source_type in types if source_type and source_type.kind == "enum"]
+
+
+def assign_enum_names(relations: Collection[Relation]) -> dict[SourceType, str]:
+    """Return a qualified type name for each enum: its source's, with a number if that is taken."""
+    taken = {relation.name for relation in relations} | {pg_type.name for pg_type in TYPES_BY_OID.values()}
+    names = {}
+    enums = {enum for relation in relations for enum in relation.enums}
+    for enum in sorted(enums, key=lambda enum: (enum.name, enum.labels)):
+        stem = enum.name.rpartition(".")[2].strip('"') or "enum"
+        candidates = itertools.chain([stem], (f"{stem[:12]}_{number}" for number in itertools.count(2)))
+        taken.add(name := next(name for name in candidates if name not in taken))
+        names[enum] = f"public.{quote_identifier(name)}"
+    return names
+
+
+def build_enum_definition(enum: SourceType, name: str) -> str:
+    return f"CREATE TYPE {name} AS ENUM ({', '.join(map(quote_literal, enum.labels))})"
+
+
+def build_relation_definition(relation: Relation, enum_names: Mapping[SourceType, str]) -> str:
+    """Return the statements that create `relation`, which every role may read."""
+    grant = f"GRANT SELECT ON {relation.sql_name} TO PUBLIC"
+    return "; ".join([*_list_create_statements(relation, enum_names), grant])
+
+
+def get_relation_kind(relation: Relation) -> str:
+    return "TABLE" if relation.schema == "public" else "VIEW"
+
+
+def _list_create_statements(relation: Relation, enum_names: Mapping[SourceType, str]) -> Iterator[str]:
+    types = {column.name: _get_declared_type(column, enum_names) for column in relation.columns}
+    if get_relation_kind(relation) == "VIEW":
+        outputs = [f"NULL::{type_name} AS {quote_identifier(name)}" for name, type_name in types.items()]
+        yield f"CREATE VIEW {relation.sql_name} AS SELECT {', '.join(outputs)} WHERE false"
+        return
+    # A column can have the name of a system column once the table has lost those.
+    aliases = {name: f"renamed {name}" for name in types if name in _SYSTEM_COLUMN_NAMES}
+    columns = [
+        f"{quote_identifier(aliases.get(name, name))} {type_name}" for name, type_name in types.items()
+    ]
+    yield f"CREATE TABLE {relation.sql_name} ({', '.join(columns)})"
+    table_oid = f"{quote_literal(relation.sql_name)}::regclass"
+    yield f"DELETE FROM pg_attribute WHERE attrelid = {table_oid} AND attnum < 0"
+    for name, alias in aliases.items():
+        yield f"ALTER TABLE {relation.sql_name} RENAME {quote_identifier(alias)} TO {name}"
+
+
+def _get_declared_type(column: Column, enum_names: Mapping[SourceType, str]) -> str:
+    if source_type := column.source_type:
+        return enum_names.get(source_type) or _SOURCE_TYPE_NAMES.get(source_type.kind, "text")
+    return _convert_duckdb_type(column.type)
+
+
+@cache
+def _convert_duckdb_type(duckdb_type: str) -> str:
+    with open_private_database() as connection:
+        _, pg_type, modifier = describe_column("", connection.sqltype(duckdb_type))
+    if modifier < 0:
+        return pg_type.sql_name
+    return pg_type.sql_name.replace("numeric", "numeric({},{})".format(*divmod(modifier - 4, 2**16)))

@@ -1,0 +1,215 @@
+"""Runs a private PostgreSQL server, and pools connections to it.
+
+The server listens only on a socket inside its data directory, which no other user can enter. It holds nothing
+that must survive, so after a crash it starts again from a new data directory.
+"""
+
+import logging
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections import deque
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+
+import psycopg
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.types import quote_literal
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.postgres.connection import Connection, ConnectionLostError
+from crossfeed.serving.sql.postgres.data_directory import OWNER_ROLE, WORKING_DIRECTORY, create_data_directory
+from crossfeed.serving.sql.postgres.programs import locate_programs, read_version, spawn_program
+
+_MAX_IDLE_CONNECTION_COUNT = 16
+_POLL_INTERVAL_SECONDS = 0.005
+_SETTINGS = {
+    "listen_addresses": "",
+    "unix_socket_directories": WORKING_DIRECTORY,
+    "port": 5432,
+    "max_connections": 200,
+    "restart_after_crash": "off",
+    "default_transaction_read_only": "on",
+    "default_transaction_isolation": "repeatable read",
+    # Ends a statement whose connection the gateway has closed.
+    "client_connection_check_interval": "1s",
+    "temp_file_limit": "1GB",
+    "shared_buffers": "16MB",
+    "timezone": "UTC",
+    "jit": "off",
+    # Neither the log nor `pg_stat_activity` shows clients' queries.
+    "log_min_messages": "fatal",
+    "log_min_error_statement": "panic",
+    "track_activities": "off",
+    # These save background processes.
+    "autovacuum": "off",
+    "io_method": "sync",
+    "max_worker_processes": 0,
+    "max_logical_replication_workers": 0,
+    "max_wal_senders": 0,
+    "wal_level": "minimal",
+}
+
+_logger = logging.getLogger(__name__)
+
+
+class PostgresServer:
+    """Starts on first use, and again on the first use after a crash. Thread-safe.
+
+    `program_directory` is `gateway.postgres_directory`.
+    """
+
+    def __init__(self, directory: Path, program_directory: Path | None = None) -> None:
+        self.directory = directory
+        self.program_directory = program_directory
+        self._lock = threading.RLock()
+        self._process: subprocess.Popen[bytes] | None = None
+        self._start_count = 0
+        self._directory_descriptor = -1
+        self._role_names: set[str] = set()
+        self._idle_connections: deque[Connection] = deque()
+
+    @property
+    def version(self) -> str:
+        return read_version(locate_programs(self.program_directory))
+
+    def ensure_running(self) -> int:
+        """Return how many times the server has started. Raises ConfigError if it cannot start."""
+        with self._lock:
+            if self._process and self._process.poll() is not None:
+                _logger.warning("restarting the PostgreSQL server in %s, which has ended", self.directory)
+                self.stop()
+            if self._process is None:
+                self._start_process()
+            return self._start_count
+
+    def stop(self) -> None:
+        with self._lock:
+            while self._idle_connections:
+                self._idle_connections.pop().close()
+            if process := self._process:
+                self._process = None
+                process.send_signal(signal.SIGQUIT)
+                process.wait()
+                os.close(self._directory_descriptor)
+                shutil.rmtree(self.directory, ignore_errors=True)
+
+    def connect(self, user_name: str) -> psycopg.Connection:
+        """Return a new connection of an unprivileged role, which is created if necessary."""
+        with self._lock:
+            self.ensure_running()
+            if user_name not in self._role_names:
+                with self.connect_as_owner() as owner:
+                    # CREATE ROLE refuses names such as `public`. The name of an existing role is an error.
+                    owner.run_script(
+                        'CREATE ROLE "new role" LOGIN; UPDATE pg_authid '
+                        f"SET rolname = {quote_literal(user_name)} WHERE rolname = 'new role'"
+                    )
+                self._role_names.add(user_name)
+        return self._open_connection(user_name)
+
+    @contextmanager
+    def connect_as_owner(self) -> Iterator[Connection]:
+        """Yield a superuser's connection, which must never get a client's SQL."""
+        with _translate_server_errors():
+            self.ensure_running()
+            options = "-c default_transaction_read_only=off"
+            with self._open_connection(OWNER_ROLE, options) as connection:
+                yield Connection(connection, OWNER_ROLE)
+
+    @contextmanager
+    def borrow_connection(self, user_name: str, settings: Mapping[str, str]) -> Iterator[Connection]:
+        """Yield a pooled connection of the unprivileged role `user_name`, with `settings` applied."""
+        with _translate_server_errors():
+            start_count = self.ensure_running()
+            connection = self._take_idle_connection(user_name, settings)
+            connection = connection or Connection(self.connect(user_name), user_name)
+            try:
+                connection.apply_settings(settings)
+                yield connection
+            finally:
+                self._return_connection(connection, start_count)
+
+    def _take_idle_connection(self, user_name: str, settings: Mapping[str, str]) -> Connection | None:
+        while True:
+            with self._lock:
+                candidates = [item for item in self._idle_connections if item.user_name == user_name]
+                if not candidates:
+                    return None
+                connection = max(candidates, key=lambda item: item.settings == settings)
+                self._idle_connections.remove(connection)
+            if not connection.is_terminated:
+                return connection
+            connection.close()
+
+    def _return_connection(self, connection: Connection, start_count: int) -> None:
+        connection.notices.clear()
+        with self._lock:
+            if not (connection.is_reusable and self._process and start_count == self._start_count):
+                connection.close()
+                return
+            self._idle_connections.appendleft(connection)
+            if len(self._idle_connections) > _MAX_IDLE_CONNECTION_COUNT:
+                self._idle_connections.pop().close()
+
+    def _build_connection_string(self, user_name: str, options: str = "") -> str:
+        """Every parameter that matters is explicit, since libpq's defaults come from the environment."""
+        return psycopg.conninfo.make_conninfo(
+            # A socket's path has at most 107 bytes, which the directory's own path may exceed.
+            host=f"/proc/self/fd/{self._directory_descriptor}",
+            hostaddr="",
+            port=5432,
+            dbname="crossfeed",
+            user=user_name,
+            options=options,
+            client_encoding="UTF8",
+            channel_binding="disable",
+            gssencmode="disable",
+            require_auth="none",
+            target_session_attrs="any",
+        )
+
+    def _open_connection(self, user_name: str, options: str = "") -> psycopg.Connection:
+        return psycopg.connect(self._build_connection_string(user_name, options), autocommit=True)
+
+    def _start_process(self) -> None:
+        programs = locate_programs(self.program_directory)
+        create_data_directory(self.directory, programs)
+        options = [f"--{name}={value}" for name, value in _SETTINGS.items()]
+        log_path = self.directory / "server.log"
+        with log_path.open("wb") as log:
+            self._process = spawn_program(
+                [programs / "postgres", "-D", WORKING_DIRECTORY, *options],
+                self.directory,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+        self._directory_descriptor = os.open(self.directory, os.O_PATH)
+        self._start_count += 1
+        self._role_names.clear()
+        while (
+            psycopg.pq.PGconn.ping(self._build_connection_string(OWNER_ROLE).encode()) != psycopg.pq.Ping.OK
+        ):
+            if self._process.poll() is not None:
+                output = log_path.read_text(errors="replace").strip()
+                self.stop()
+                raise ConfigError(f"{programs / 'postgres'} did not start: {output[-500:]}")
+            time.sleep(_POLL_INTERVAL_SECONDS)
+
+
+@contextmanager
+def _translate_server_errors() -> Iterator[None]:
+    try:
+        yield
+    except psycopg.OperationalError as error:
+        if "too many clients" in str(error) or "connection slots" in str(error):
+            message = "too many statements are running in the gateway's PostgreSQL"
+            raise SqlError(SqlState.TOO_MANY_CONNECTIONS, message, "close half-read cursors") from None
+        raise ConnectionLostError from error
+    except ConfigError as error:
+        raise SqlError(SqlState.CANNOT_CONNECT_NOW, error.message, error.hint) from None

@@ -1,0 +1,67 @@
+-- Runs once after initdb, in single-user mode, where an empty line after a semicolon ends a transaction.
+
+UPDATE pg_database SET datistemplate = false;
+
+DROP DATABASE template0;
+
+DROP DATABASE template1;
+
+-- In pg_catalog, its operators apply under every search_path.
+CREATE EXTENSION citext SCHEMA pg_catalog;
+CREATE SCHEMA crossfeed;
+GRANT USAGE ON SCHEMA crossfeed TO PUBLIC;
+REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC;
+
+-- Connections are pooled, so no function may leave state behind. PostgreSQL marks every function with a side
+-- effect as volatile. Functions that read a table by name are revoked too, since they would find it empty.
+DO $$ BEGIN EXECUTE (
+    SELECT format('REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC', string_agg(oid::regprocedure::text, ', '))
+    FROM pg_proc
+    WHERE proname ~ '_to_xml' OR provolatile = 'v' AND proname NOT IN (
+        'array_sample', 'array_shuffle', 'clock_timestamp', 'gen_random_uuid', 'pg_advisory_unlock_all',
+        'pg_database_size', 'pg_indexes_size', 'pg_is_in_recovery', 'pg_is_wal_replay_paused', 'pg_jit_available',
+        'pg_partition_ancestors', 'pg_partition_tree', 'pg_relation_size', 'pg_sequence_last_value', 'pg_sleep',
+        'pg_sleep_for', 'pg_sleep_until', 'pg_table_size', 'pg_total_relation_size', 'random', 'random_normal',
+        'timeofday', 'uuidv4', 'uuidv7'
+    )
+); END $$;
+
+-- These functions concern the client's session, which is in the gateway. The built-in ones make way for them.
+ALTER FUNCTION set_config RENAME TO backend_set_config;
+ALTER FUNCTION pg_backend_pid RENAME TO backend_pid;
+ALTER FUNCTION version RENAME TO backend_version;
+CREATE FUNCTION pg_catalog.pg_backend_pid() RETURNS integer STABLE
+    RETURN current_setting('crossfeed.backend_pid')::integer;
+CREATE FUNCTION pg_catalog.version() RETURNS text STABLE
+    RETURN regexp_replace(backend_version(), '^\S+ \S+', '\& (Crossfeed)');
+
+-- The gateway carries out a request that arrives as a message with one of these SQLSTATEs.
+CREATE FUNCTION pg_catalog.set_config(name text, value text, is_local boolean) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE INFO SQLSTATE 'CF001' USING MESSAGE = json_build_array(coalesce(name, ''), value, is_local IS TRUE);
+    RETURN value;
+END $$;
+CREATE FUNCTION crossfeed.wait_for(
+    source text, "position" text = NULL, shard bigint = NULL, view_name text = NULL
+) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE INFO SQLSTATE 'CF002' USING MESSAGE = json_build_array(source, "position", shard, view_name);
+    RETURN true;
+END $$;
+CREATE FUNCTION crossfeed.wait_for(source text, "position" pg_lsn, shard bigint = NULL, view_name text = NULL)
+    RETURNS boolean RETURN crossfeed.wait_for(source, "position"::text, shard, view_name);
+CREATE FUNCTION crossfeed.wait_for(source text, "position" numeric, shard bigint = NULL, view_name text = NULL)
+    RETURNS boolean RETURN crossfeed.wait_for(source, "position"::text, shard, view_name);
+
+-- The start of the client's transaction. clock.py substitutes these for the built-in functions.
+CREATE FUNCTION information_schema.now() RETURNS timestamptz STABLE
+    RETURN current_setting('crossfeed.transaction_time')::timestamptz;
+CREATE FUNCTION information_schema.transaction_timestamp() RETURNS timestamptz STABLE RETURN information_schema.now();
+CREATE FUNCTION information_schema.current_timestamp() RETURNS timestamptz STABLE RETURN information_schema.now();
+CREATE FUNCTION information_schema.localtimestamp() RETURNS timestamp STABLE RETURN information_schema.now();
+CREATE FUNCTION information_schema.current_date() RETURNS date STABLE RETURN information_schema.now();
+CREATE FUNCTION information_schema.current_time() RETURNS timetz STABLE RETURN information_schema.now();
+CREATE FUNCTION information_schema.localtime() RETURNS time STABLE RETURN information_schema.now();
+
+UPDATE pg_database SET datname = 'crossfeed';
+
