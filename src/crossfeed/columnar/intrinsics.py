@@ -37,6 +37,14 @@ def load_word(typing_context: Any, address: Any) -> Any:
 
 
 @intrinsic
+def load_byte(typing_context: Any, address: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.zext(builder.load(builder.inttoptr(arguments[0], cgutils.voidptr_t)), _WORD)
+
+    return types.int64(types.int64), generate
+
+
+@intrinsic
 def store_word(typing_context: Any, address: Any, word: Any) -> Any:
     """Write 8 bytes at `address`, which need not be aligned."""
 
@@ -52,6 +60,18 @@ def swap_bytes(typing_context: Any, word: Any) -> Any:
         return builder.bswap(arguments[0])
 
     return types.uint64(types.int64), generate
+
+
+@intrinsic
+def multiply_folded(typing_context: Any, left: Any, right: Any) -> Any:
+    """Return the XOR of the two halves of the unsigned 128-bit product."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        wide = ir.IntType(128)
+        product = builder.mul(*(builder.zext(argument, wide) for argument in arguments))
+        return builder.trunc(builder.xor(product, builder.lshr(product, wide(64))), _WORD)
+
+    return types.int64(types.int64, types.int64), generate
 
 
 @intrinsic

@@ -41,6 +41,10 @@ class LocalDiskError(TransientError):
     """This node cannot write to its own disk. Another node may be able to do the work."""
 
 
+class CacheCorruptionError(TransientError):
+    """A local file does not hold what this node wrote. Its owner must discard it, and load the data again."""
+
+
 class FencedError(CrossfeedError):
     """Another process has taken over this process's role."""
 
