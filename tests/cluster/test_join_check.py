@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pyarrow as pa
 import pytest
 
-from crossfeed.cluster.verification.database import open_database
+from crossfeed.cluster.verification.database import open_scratch_database
 from crossfeed.cluster.verification.join_check import compare_with_join
 from crossfeed.model.schema import Column, TableDescription, TableSchema, build_arrow_schema
 from crossfeed.planner.planner import plan_view
@@ -37,7 +37,7 @@ def count_differences(directory, view_sql, stored_rows):
             build_table(ROWS[mirror.table.name], COLUMNS).select(mirror.table.arrow_schema.names)
         ],
     )
-    with open_database(directory) as database:
+    with open_scratch_database(directory) as database:
         definition = ViewDefinition("actual", 1, "", (), plan)
         differences = compare_with_join(database, definition, version, view_sql, describe_table)
     return {difference.description: difference.row_count for difference in differences}

@@ -2,16 +2,14 @@
 
 from collections import Counter
 
-import duckdb
-
+from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_carried_type, quote_identifier
 
 
 class ReferenceDatabase:
     def __init__(self):
-        self._connection = duckdb.connect(config={"threads": 1})
-        self._connection.execute("SET TimeZone = 'UTC'")
+        self._connection = open_database(Optimizer.JOINS, threads=1, async_threads=0)
 
     def store_table(self, schema, rows):
         """Replace the source table of `schema` by `rows`, which have carried types."""

@@ -1,10 +1,71 @@
-"""In-memory DuckDB databases for parsing SQL, casting values and evaluating expressions."""
+"""Opens every DuckDB database, with settings under which no known fault of DuckDB 2.0.1 is reachable.
+
+Views are evaluated with no optimizer pass, and the results that check them with only the passes that joins
+need. So a fault in a pass cannot make both wrong in the same way. journal/duckdb-faults.md has each fault and
+the cost of avoiding it. Enable a pass again when tests/serving/test_duckdb_faults.py passes with it.
+"""
+
+from enum import Enum, auto
+from pathlib import Path
 
 import duckdb
 
+_FAULTY_PASSES = frozenset(
+    {
+        "common_subexpressions",  # Merges expressions that differ in the sign of a zero.
+        "expression_rewriter",  # Comparisons of date_trunc, TRY_CAST and UHUGEINT; empty regex groups.
+        "partial_aggregate_pushdown",  # Scales a decimal sum twice.
+        "statistics_propagation",  # Assumes that date_sub is monotonic.
+        "top_n_window_elimination",  # Returns another column's values.
+    }
+)
+_JOIN_PASSES = frozenset(
+    {"filter_pushdown", "join_order", "build_side_probe_side", "unused_columns", "column_lifetime"}
+)
+# This replaces the IEJoin operator, which loses the NULLs of a semi join that has a further condition.
+_NESTED_LOOP_JOIN_THRESHOLD = 1 << 62
+# A table scan skips row groups by a filter's bounds, for which it also assumes that date_sub is monotonic.
+# Bounds do not propagate through text.
+_DATE_SUB_MACRO = "(part, first, last) AS system.main.date_sub(part, first, last)::VARCHAR::BIGINT"
 
-def open_private_database(**settings: bool | int) -> duckdb.DuckDBPyConnection:
-    """Open an empty database that works in UTC and, unless `settings` has `threads`, starts no thread."""
-    # By default, every database starts four I/O threads per core (journal/end-to-end-throughput.md).
-    connection = duckdb.connect(config={"threads": 1, "async_threads": 0, **settings})
+
+class Optimizer(Enum):
+    """Which of DuckDB's optimizer passes a database runs."""
+
+    NONE = auto()
+    JOINS = auto()
+    """Those without which a join can take quadratic time. None rewrites a scalar expression."""
+    SAFE = auto()
+    """All that have no known fault."""
+
+
+def open_database(
+    optimizer: Optimizer, path: Path | str = ":memory:", **settings: bool | int | str
+) -> duckdb.DuckDBPyConnection:
+    """Open a database that works in UTC and loads no extension."""
+    connection = duckdb.connect(
+        path,
+        config={
+            "autoinstall_known_extensions": False,
+            "autoload_known_extensions": False,
+            "nested_loop_join_threshold": _NESTED_LOOP_JOIN_THRESHOLD,
+            **settings,
+        },
+    )
+    passes = frozenset(name for (name,) in connection.execute("FROM duckdb_optimizers()").fetchall())
+    disabled_passes = {
+        Optimizer.NONE: passes,
+        Optimizer.JOINS: passes - _JOIN_PASSES,
+        Optimizer.SAFE: _FAULTY_PASSES,
+    }[optimizer]
+    connection.execute(f"SET disabled_optimizers = '{','.join(disabled_passes)}'")
+    if optimizer is not Optimizer.NONE:
+        for name in ("date_sub", "datesub"):
+            connection.execute(f"CREATE MACRO {name}{_DATE_SUB_MACRO}")
     return connection.execute("SET GLOBAL TimeZone = 'UTC'")
+
+
+def open_private_database(**settings: bool | int | str) -> duckdb.DuckDBPyConnection:
+    """Open an empty database for parsing SQL and evaluating expressions. It starts no thread."""
+    # By default, every database starts four I/O threads per core (journal/end-to-end-throughput.md).
+    return open_database(Optimizer.NONE, ":memory:", **{"threads": 1, "async_threads": 0, **settings})

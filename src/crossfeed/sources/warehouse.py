@@ -15,7 +15,7 @@ import pyarrow as pa
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError
 from crossfeed.model.names import match_name
-from crossfeed.model.private_database import open_private_database
+from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.base import LogBatch, ShardContext, SourceSession
@@ -65,7 +65,7 @@ def check_column_types(
 
 def connect_duckdb() -> duckdb.DuckDBPyConnection:
     """Open a private in-memory database whose text forms do not depend on the machine's time zone."""
-    return open_private_database(threads=2)
+    return open_database(Optimizer.SAFE, threads=2, async_threads=0)
 
 
 _get_shared_database = cache(connect_duckdb)

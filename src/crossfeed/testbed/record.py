@@ -19,6 +19,7 @@ import pyarrow.parquet as pq
 from numpy.typing import ArrayLike
 
 from crossfeed.model.errors import DataError
+from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.testbed.freight.tables import ORDERS, TABLES, FreightTable
 
 METADATA_COLUMNS = ("_shard", "_sequence", "_is_deleted", "_is_fanout", "_committed_at", "_position")
@@ -78,8 +79,8 @@ class CommitRecord:
 
     def connect(self) -> duckdb.DuckDBPyConnection:
         """Return a database with a view `history.TABLE` per table, which has `METADATA_COLUMNS`."""
-        connection = duckdb.connect(config={"temp_directory": str(self.directory / "spill")})
-        connection.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false; CREATE SCHEMA history")
+        connection = open_database(Optimizer.JOINS, temp_directory=str(self.directory / "spill"))
+        connection.execute("SET enable_progress_bar = false; CREATE SCHEMA history")
         table_names = [table.name for table in self.list_tables()]
         for name in (*table_names, "commit_lsns"):
             paths = [str(path) for path in (self.directory / name).glob("*.parquet")]

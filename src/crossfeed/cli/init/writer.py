@@ -11,13 +11,13 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-import duckdb
 from pydantic import TypeAdapter
 
 from crossfeed.cli.init.arguments import SourceArgument, parse_arguments
 from crossfeed.cli.init.discovery import MAX_TABLE_COUNT, DiscoveredTable, discover_tables
 from crossfeed.config.sources import SourceConfig
 from crossfeed.model.errors import ConfigError, DataError
+from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import TableDescription
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.base import Source
@@ -167,7 +167,7 @@ def _format_table_name(argument: SourceArgument, name_parts: Sequence[str]) -> s
 
 @cache
 def _list_keywords() -> set[str]:
-    with duckdb.connect() as connection:
+    with open_private_database() as connection:
         sql = "SELECT keyword_name FROM duckdb_keywords() WHERE keyword_category <> 'unreserved'"
         return {name for (name,) in connection.execute(sql).fetchall()}
 

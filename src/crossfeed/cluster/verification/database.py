@@ -10,6 +10,7 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.model.errors import CrossfeedError
+from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_carried_type
 
@@ -18,18 +19,17 @@ _SETTINGS: dict[str, Any] = {
     "threads": 4,
     "memory_limit": "2GB",
     "preserve_insertion_order": False,
-    "autoinstall_known_extensions": False,
-    "autoload_known_extensions": False,
 }
 
 
 @contextmanager
-def open_database(parent_directory: Path) -> Iterator[duckdb.DuckDBPyConnection]:
+def open_scratch_database(parent_directory: Path) -> Iterator[duckdb.DuckDBPyConnection]:
     """Yield an empty database, and delete it afterwards."""
     with TemporaryDirectory(dir=parent_directory) as directory:
         try:
-            with duckdb.connect(Path(directory) / f"{CATALOG_NAME}.duckdb", config=_SETTINGS) as connection:
-                connection.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
+            path = Path(directory) / f"{CATALOG_NAME}.duckdb"
+            with open_database(Optimizer.JOINS, path, **_SETTINGS) as connection:
+                connection.execute("SET enable_progress_bar = false")
                 yield connection
         except duckdb.Error as error:
             raise CrossfeedError(f"DuckDB failed during verification: {error}") from None

@@ -9,7 +9,7 @@ from tempfile import TemporaryDirectory
 
 from crossfeed.cluster.catalog import compute_sql_digest, compute_table_digests
 from crossfeed.cluster.source_catalog import SourceCatalog
-from crossfeed.cluster.verification.database import open_database
+from crossfeed.cluster.verification.database import open_scratch_database
 from crossfeed.cluster.verification.join_check import compare_with_join
 from crossfeed.cluster.verification.log_copy import IncompleteLogError, LogCopy
 from crossfeed.cluster.verification.mirror_check import MirrorCheck
@@ -38,7 +38,7 @@ def verify_view(
     with TemporaryDirectory(prefix="crossfeed-verify-") as directory_name:
         directory = Path(directory_name)
         version = yield from _check_mirrors(storage, sources, definition, directory, stall_timeout)
-        with open_database(directory) as database:
+        with open_scratch_database(directory) as database:
             differences = compare_with_join(
                 database, definition, version, config.view_sql, sources.describe_table
             )
@@ -85,7 +85,7 @@ def _check_mirrors(
         def check_shard(mirror: Mirror, shard_id: ShardId) -> CheckResult:
             cursor = next(item for item in version.record.cursors if item.shard_id == shard_id)
             read_rows = functools.partial(version.read_mirror_rows, mirror, shard_id.shard)
-            with open_database(directory) as database:
+            with open_scratch_database(directory) as database:
                 needed_rows = define_needed_rows(database, definition.plan, mirror, version)
                 check = MirrorCheck(database, shards[shard_id], needed_rows)
                 differences = check.find_differences(read_rows, cursor, logs[shard_id], stall_timeout)

@@ -17,6 +17,7 @@ from pathlib import Path
 import duckdb
 
 from crossfeed.config.gateway import GatewayConfig
+from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.sql.functions import FunctionClasses, read_function_classes
@@ -29,9 +30,6 @@ STATUS_SCHEMA = "crossfeed"
 # One query can occupy DuckDB's whole pool, which leaves every other statement only the thread that called it.
 # At this niceness the pool yields a core to each of those.
 QUERY_NICENESS = 5
-# In DuckDB 2.0.1 these return wrong rows and wrong decimal sums. The first makes `QUALIFY row_number() = 1`
-# 2.5 times as fast. Enable them when a release passes the queries in journal/sharded-serving.md.
-_DISABLED_OPTIMIZERS = "top_n_window_elimination,partial_aggregate_pushdown"
 
 
 @dataclass(frozen=True)
@@ -73,7 +71,6 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
         SET GLOBAL python_enable_replacements = false;
         SET GLOBAL memory_limit = {quote_literal(config.memory_limit)};
         SET GLOBAL immediate_transaction_mode = true;
-        SET GLOBAL TimeZone = 'UTC';
         SET GLOBAL default_transaction_invalidation_policy = 'SYNTACTIC_ERRORS_DO_NOT_INVALIDATE';
         PRAGMA disable_checkpoint_on_shutdown;
         ATTACH {quote_literal(str(cache_directory / "views.duckdb"))} AS cache
@@ -100,19 +97,16 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
 
 
 def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
-    instance = duckdb.connect(
-        config={
-            "autoinstall_known_extensions": False,
-            "autoload_known_extensions": False,
-            "allow_community_extensions": False,
-            "temp_directory": str(cache_directory / "spill"),
-            "disabled_optimizers": _DISABLED_OPTIMIZERS,
-            "checkpoint_threshold": "1000TB",
-            "fsync_mode": "NONE",  # The file is never reopened.
-            # A checkpoint blocks merges, and merging row groups is its only unbounded part.
-            "max_vacuum_tasks": 4,
-            **({"threads": config.threads} if config.threads else {}),
-        }
+    instance = open_database(
+        Optimizer.SAFE,
+        ":memory:",
+        allow_community_extensions=False,
+        temp_directory=str(cache_directory / "spill"),
+        checkpoint_threshold="1000TB",
+        fsync_mode="NONE",  # The file is never reopened.
+        # A checkpoint blocks merges, and merging row groups is its only unbounded part.
+        max_vacuum_tasks=4,
+        **({"threads": config.threads} if config.threads else {}),
     )
     if not config.threads:  # DuckDB's default follows a cgroup's limit, but not the CPU affinity.
         instance.execute(f"SET threads = least(current_setting('threads'), {len(os.sched_getaffinity(0))})")

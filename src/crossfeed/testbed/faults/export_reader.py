@@ -13,12 +13,12 @@ import threading
 import time
 from collections.abc import Mapping
 
-import duckdb
 import msgspec
 import pyarrow as pa
 from deltalake import DeltaTable, QueryBuilder
 from msgspec.structs import replace
 
+from crossfeed.model.private_database import open_private_database
 from crossfeed.testbed.faults.history import Contents, History, PositionRow, Read
 from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT, FINAL_CLIENT
 from crossfeed.testbed.oracle import CHECKSUM_SQL, SourceShard
@@ -88,7 +88,7 @@ def _read_table(
         return rows, None
     table.load_as_version(commit["version"])
     batches = QueryBuilder().register("exported", table).execute("SELECT * FROM exported")
-    with duckdb.connect(config={"threads": 1}) as connection:
+    with open_private_database() as connection:
         connection.register("exported", pa.table(batches.read_all()))
         [(row_count, checksum)] = connection.execute(CHECKSUM_SQL.format(view="exported")).fetchall()
     return rows, Contents(*view, row_count, checksum, [])
