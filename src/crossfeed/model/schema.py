@@ -5,6 +5,12 @@ from collections.abc import Collection, Iterable
 import msgspec
 import pyarrow as pa
 
+from crossfeed.model.cell_errors import (
+    ERROR_COLUMN_TYPE,
+    get_error_column_name,
+    get_value_column_name,
+    is_error_column,
+)
 from crossfeed.model.predicates import Predicate
 from crossfeed.model.types import SourceType, get_arrow_type
 
@@ -34,6 +40,7 @@ class TableSchema(msgspec.Struct, frozen=True):
         columns: Always includes the primary key's columns.
         primary_key: Column names. The key is unique within one shard and never NULL.
         predicate: Rows that fail it are not needed. A connector may leave them out, or any of them.
+        null_on_error: The columns in which views read a value that does not fit as NULL.
     """
 
     source: str
@@ -41,6 +48,7 @@ class TableSchema(msgspec.Struct, frozen=True):
     columns: tuple[Column, ...]
     primary_key: tuple[str, ...]
     predicate: Predicate = ()
+    null_on_error: tuple[str, ...] = ()
 
     @property
     def label(self) -> str:
@@ -51,10 +59,25 @@ class TableSchema(msgspec.Struct, frozen=True):
     def arrow_schema(self) -> pa.Schema:
         return build_arrow_schema(self.columns)
 
+    @property
+    def value_columns(self) -> tuple[Column, ...]:
+        """The columns other than the error columns."""
+        return tuple(column for column in self.columns if not is_error_column(column.name))
+
     def select_columns(self, names: Collection[str]) -> "TableSchema":
-        """Return the schema with only the primary key and the columns in `names`, in table order."""
-        columns = tuple(c for c in self.columns if c.name in names or c.name in self.primary_key)
+        """Return the schema with only the primary key, `names` and their error columns, in table order."""
+        selected = {*map(get_value_column_name, names), *self.primary_key}
+        columns = tuple(c for c in self.columns if get_value_column_name(c.name) in selected)
         return msgspec.structs.replace(self, columns=columns)
+
+    def add_error_columns(self, names: Collection[str]) -> "TableSchema":
+        """Return the schema with an error column for each of its non-key columns that is in `names`."""
+        added = (
+            Column(get_error_column_name(column.name), ERROR_COLUMN_TYPE)
+            for column in self.value_columns
+            if column.name in names and column.name not in self.primary_key
+        )
+        return msgspec.structs.replace(self, columns=tuple(dict.fromkeys([*self.columns, *added])))
 
 
 class TableDescription(msgspec.Struct, frozen=True):
@@ -64,12 +87,14 @@ class TableDescription(msgspec.Struct, frozen=True):
         schema: Every column that the connector can decode.
         estimated_row_count: A cheap estimate, summed over `shard_count` shards.
         unsupported_columns: The reason why each other column cannot be read, by column name.
+        fallible_columns: The columns that can have a value which does not fit. See `cell_errors`.
     """
 
     schema: TableSchema
     estimated_row_count: int
     unsupported_columns: dict[str, str] = {}
     shard_count: int = 1
+    fallible_columns: frozenset[str] = frozenset()
 
 
 class TableProfile(msgspec.Struct, frozen=True):
