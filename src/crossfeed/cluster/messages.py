@@ -92,6 +92,7 @@ class CaptureReport(_Message, frozen=True):
         backfill_errors: By build, why its backfill or repair is suspended while the log goes on.
         history_start: The offset from which lookups are exact, if a build needs them and there is one.
         segments: By name, the headers of the log's segments since the last report.
+        wait: What capture has long been waiting for, without an error.
     """
 
     shard_id: ShardId
@@ -102,6 +103,7 @@ class CaptureReport(_Message, frozen=True):
     backfill_errors: dict[int, str] = {}
     history_start: LogOffset | None = None
     segments: dict[str, Segment] = {}
+    wait: str | None = None
 
 
 class ReadViews(_Message, frozen=True):

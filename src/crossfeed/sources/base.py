@@ -49,6 +49,7 @@ from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.checksums import TableChecksums
 from crossfeed.sources.metering import EgressMeter
 from crossfeed.sources.rate_limit import RateLimiter, ResultT, retry_throttled
+from crossfeed.sources.waits import WaitTracker
 
 ConfigT = TypeVar("ConfigT", bound=BaseSourceConfig)
 
@@ -232,6 +233,7 @@ class ShardContext(Generic[ConfigT]):
             objects created in the source.
         rate_limiter: The query budget, which `send_request` and `charge_request` keep.
         meter: Has each request and the bytes of its reply. The caller of a method sets their cause.
+        waits: Where a connector names each wait that can last, such as for a transaction or a lock.
     """
 
     source_name: str
@@ -240,6 +242,7 @@ class ShardContext(Generic[ConfigT]):
     pipeline_id: str
     rate_limiter: RateLimiter = field(default_factory=lambda: RateLimiter(None))
     meter: EgressMeter = field(default_factory=EgressMeter)
+    waits: WaitTracker = field(default_factory=WaitTracker)
 
     @property
     def url(self) -> str:

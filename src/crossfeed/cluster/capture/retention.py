@@ -148,6 +148,12 @@ def release_consumed(record: CaptureRecord, views: ViewSnapshot, shard_id: Shard
     return replace(record, backfills=backfills, log=replace(record.log, first_sequence=first_sequence))
 
 
+def has_finished_scans(record: CaptureRecord) -> bool:
+    """Return whether the current log has backfills or repairs, and all of them are exact."""
+    scans = [item for item in record.backfills if item.start.position.generation >= record.first_generation]
+    return bool(scans) and all(item.exact_from is not None for item in scans)
+
+
 def is_requested(backfill: Backfill, requests: Collection[BackfillRequest]) -> bool:
     return any(request.is_served_by(backfill) for request in requests)
 

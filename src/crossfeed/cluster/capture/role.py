@@ -18,6 +18,7 @@ from crossfeed.cluster.capture.retention import (
     abandon_log,
     find_garbage,
     find_readers,
+    has_finished_scans,
     list_backfill_requests,
 )
 from crossfeed.cluster.capture.session import CaptureSession
@@ -51,8 +52,10 @@ _PERMANENT_RETRY_DELAY = 10.0
 _HANDOVER_TIMEOUT = 10.0
 _STORE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
 _CATALOG_POLL_INTERVAL = 1.0
+_WAIT_POLL_INTERVAL = 1.0
 _GARBAGE_COLLECTION_INTERVAL = 5.0
 _GAP_BACKOFF_DELAYS = (2.0, 600.0)
+"""Between new logs whose repairs do not finish. One that finishes ends the delay."""
 _logger = logging.getLogger(__name__)
 
 
@@ -88,6 +91,9 @@ class _ActiveCapture:
         self._suspensions = Suspensions()
         self._gap_backoff = Backoff(*_GAP_BACKOFF_DELAYS)
         self._errors = RepeatedErrorLog("capture")
+        self._is_blocked = False
+        self._wait_message: str | None = None
+        self._report_lock = threading.RLock()  # Keeps the reported records in order.
         self._complete_at = 0.0
         self._last_success_at = time.monotonic()
         self._has_stopped = threading.Event()
@@ -103,6 +109,7 @@ class _ActiveCapture:
 
     def run(self) -> None:
         threading.Thread(target=self._maintain_periodically, daemon=True).start()
+        threading.Thread(target=self._report_waits, daemon=True).start()
         if self._record.value.writer == 0:  # The first batch may have to wait for the compiler.
             self._send_report(None)
         try:
@@ -180,6 +187,8 @@ class _ActiveCapture:
             while True:
                 self._lease.check()
                 session.capture_batch(interval, views)
+                if has_finished_scans(self._record.value):
+                    self._gap_backoff.reset()
                 self._suspensions.observe_changes(session.changed_at)
                 if views is not self._views:
                     views = self._views
@@ -189,8 +198,6 @@ class _ActiveCapture:
                     runnable = self._suspensions.select_runnable(requests)
                     if self._get_tables(views) != tables or not set(runnable) <= set(session.requests):
                         return
-                    if not requests and self._gap_backoff.is_due():
-                        self._gap_backoff.reset()
 
     @contextmanager
     def _open_session(
@@ -206,6 +213,7 @@ class _ActiveCapture:
         finally:
             session.close()
             self._lookups.session = None
+            self._source.context.waits.clear()
 
     def _get_tables(self, views: ViewSnapshot) -> list[TableSchema]:
         if definition := self._find_conflict(self._config, views):
@@ -260,24 +268,39 @@ class _ActiveCapture:
         self._send_report(None)
 
     def _send_report(self, error: str | None, is_blocked: bool = False) -> None:
-        self._errors.set_error(error)
-        record = self._record.value
-        record = replace(record, complete_at=self._complete_at or record.complete_at)
-        segments = {}
-        if session := self._lookups.session:
-            segments, session.unreported_segments = session.unreported_segments, {}
-        self._report(
-            CaptureReport(
-                self._shard_id,
-                record,
-                error,
-                self._totals.get_counters(),
-                is_blocked,
-                self._suspensions.list_errors(record),
-                session.history_start if session else None,
-                segments,
+        with self._report_lock:
+            self._errors.set_error(error)
+            self._is_blocked = is_blocked
+            record = self._record.value
+            record = replace(record, complete_at=self._complete_at or record.complete_at)
+            segments = {}
+            if session := self._lookups.session:
+                segments, session.unreported_segments = session.unreported_segments, {}
+            self._report(
+                CaptureReport(
+                    self._shard_id,
+                    record,
+                    error,
+                    self._totals.get_counters(),
+                    is_blocked,
+                    self._suspensions.list_errors(record),
+                    session.history_start if session else None,
+                    segments,
+                    wait=self._wait_message,
+                )
             )
-        )
+
+    def _report_waits(self) -> None:
+        """Log and report each change of the overdue waits. The threads that wait cannot do that."""
+        while not self._has_stopped.wait(_WAIT_POLL_INTERVAL):
+            context = self._source.context
+            subject = context.waits.describe_overdue()
+            message = subject and f"the capture of {context.label} is waiting for {subject}"
+            if message != self._wait_message:
+                _logger.log(logging.WARNING if message else logging.INFO, message or "the wait has ended")
+                with self._report_lock:
+                    self._wait_message = message
+                    self._send_report(self._errors.message, self._is_blocked)
 
     def _maintain_periodically(self) -> None:
         """Follow the catalog and delete garbage, without delaying the log."""

@@ -84,6 +84,7 @@ class CaptureSession:
         self._pending_write: Future[None] | None = None
         self._first_views = views
         self._source = source
+        self._waits = source.context.waits
         self._shard_id = ShardId(source.context.source_name, source.context.shard)
         self._store = MeteredObjectStore(store, totals.meter)
         self._record = record
@@ -102,27 +103,31 @@ class CaptureSession:
         self._complete_at = value.complete_at if value.checkpoint else time.time()
         self._next_sequence = value.log.next_sequence
         state_names = map(value.state.get_name, range(value.state.first_sequence, value.state.next_sequence))
-        state = list(
-            map_in_threads(lambda name: read_header(store, name, bytes)[0], state_names, _READ_THREAD_COUNT)
-        )
+        with self._waits.track("the object store to return the connector's state"):
+            state = list(
+                map_in_threads(
+                    lambda name: read_header(store, name, bytes)[0], state_names, _READ_THREAD_COUNT
+                )
+            )
         backfilling = {item.table.name for item in value.backfills if item.exact_from is None}
         backfilling |= {r.table.name for r in requests if not any(map(r.is_served_by, value.backfills))}
-        self.source_session = source.open_session(
-            SessionRequest(
-                tables,
-                value.checkpoint,
-                state,
-                frozenset(backfilling),
-                first_generation=value.first_generation,
-            )
+        request = SessionRequest(
+            tables, value.checkpoint, state, frozenset(backfilling), first_generation=value.first_generation
         )
+        with self._waits.track("the source to open its log"):
+            self.source_session = source.open_session(request)
 
     def capture_batch(self, duration: float, views: ViewSnapshot) -> None:
         """Read the log for about `duration` seconds, and begin to make that batch durable."""
         # With a slow store, longer batches keep the log flowing. One slow write is no sign of that.
-        batch = self.source_session.read_log(max(duration, min(*self._write_durations, _MAX_READ_DURATION)))
+        duration = max(duration, min(*self._write_durations, _MAX_READ_DURATION))
+        with self._waits.track("the source to return the next batch of its log"):
+            batch = self.source_session.read_log(duration)
+        is_stalled = batch.checkpoint is None and not batch.changes
+        self._waits.set_wait("checkpoint", "the log's next exact position" if is_stalled else None)
         if self._pending_write:
-            self._pending_write.result()
+            with self._waits.track("the storage to accept a segment of the log"):
+                self._pending_write.result()
         if self._background_error:
             raise self._background_error
         self.changed_at |= dict.fromkeys(batch.changes, time.monotonic())
@@ -210,14 +215,22 @@ class CaptureSession:
         self, record: CaptureRecord, offset: LogOffset, views: ViewSnapshot
     ) -> CaptureRecord:
         backfills = list(record.backfills)
+        is_blocked = bool(self._stored_objects) and self._stored_objects[0].high_offset > offset
         while self._stored_objects and self._stored_objects[0].high_offset <= offset:
             stored = self._stored_objects.popleft()
             backfills = [stored.register_in(item) for item in backfills]
+        self._waits.set_wait(
+            "chunk", "the log to reach the position of a scanned chunk" if is_blocked else None
+        )
         scanning = {item.table.name for item in backfills if not item.is_stored}
         scanning |= list_tables_being_copied(record, views, self._shard_id)
         for table in self.tables:
             is_waiting = [item.table.name == table.name and item.exact_from is None for item in backfills]
-            if any(is_waiting) and table.name not in scanning and self.source_session.try_end_backfill(table):
+            may_end = any(is_waiting) and table.name not in scanning
+            has_ended = may_end and self.source_session.try_end_backfill(table)
+            subject = "the log to cover the rows that changed during a scan"
+            self._waits.set_wait(f"backfill of {table.name}", subject if may_end and not has_ended else None)
+            if has_ended:
                 backfills = [
                     replace(item, exact_from=offset) if waits else item
                     for item, waits in zip(backfills, is_waiting, strict=True)
@@ -260,7 +273,13 @@ class CaptureSession:
         else:
             thread_count = self._source.context.config.backfill_parallelism
             objects = store_remaining_chunks(self.source_session, self._store, backfill, thread_count)
-        for stored in objects:
+        action = (
+            "compare a table with its mirror" if backfill.repair_number else "plan or read a scan's chunk"
+        )
+        while True:
+            with self._waits.track(f"the source to {action}"):
+                if (stored := next(objects, None)) is None:
+                    return
             self._stored_objects.append(stored)
             is_needed = any(item.stream.prefix == stored.prefix for item in self._record.value.backfills)
             if self._is_closed.is_set() or not is_needed:
