@@ -1,5 +1,7 @@
 from hypothesis import HealthCheck, settings
 
+from crossfeed.testbed.servers import MongoServer, ValkeyServer
+
 # The same examples on every run, and no failure that depends on the machine's speed.
 settings.register_profile(
     "crossfeed", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
@@ -8,6 +10,24 @@ settings.load_profile("crossfeed")
 
 # Their files run for minutes, so one that started last would leave the other workers idle.
 SLOW_DIRECTORIES = ["faults", "pipeline", "source_faults", "rebuild", "testbed", "export", "cli"]
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--server",
+        action="append",
+        default=[],
+        metavar="PROGRAM=VERSION",
+        help="test against this version of mongod, valkey-server or redis-server",
+    )
+
+
+def pytest_configure(config):
+    for program, _, version in (option.partition("=") for option in config.getoption("server")):
+        if program == "mongod":
+            MongoServer.version = version
+        else:
+            ValkeyServer.program, ValkeyServer.version = program, version
 
 
 def pytest_collection_modifyitems(items):

@@ -16,7 +16,7 @@ from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer, ShardedMongoCluster, ValkeyServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.pipeline.checks import wait_until
-from tests.sources.mongodb.helpers import FAST_JOURNAL, start_replica_set
+from tests.sources.mongodb.helpers import start_replica_set
 from tests.sources.postgres.database import FAST_SETTINGS, Database, create_standby
 
 _MONGO_TABLE = '[sources.{name}.tables.counters]\ncolumns = {{ id = "BIGINT", value = "BIGINT" }}'
@@ -92,7 +92,7 @@ class ShardedMongoStore(MongoStore):
     """Row 0's shard key changes in each transaction, within a shard or across shards."""
 
     def __init__(self, resources, directory):
-        self.cluster = resources.enter_context(ShardedMongoCluster(directory, settings=FAST_JOURNAL))
+        self.cluster = resources.enter_context(ShardedMongoCluster(directory))
         self.url = self.cluster.url
         with pymongo.MongoClient(self.url) as client:
             client.admin.command("enableSharding", "db", primaryShard="shard0")
@@ -112,7 +112,7 @@ class ValkeyStore:
 
     def __init__(self, resources, directory):
         self.primary = resources.enter_context(ValkeyServer(directory / "primary"))
-        self.replica = ValkeyServer(directory / "replica", {"shutdown-timeout": 0})
+        self.replica = ValkeyServer(directory / "replica")
         resources.enter_context(self.replica)
         self.client = resources.enter_context(valkey.Valkey(LOOPBACK_HOST, self.primary.port))
         self.replica_client = resources.enter_context(valkey.Valkey(LOOPBACK_HOST, self.replica.port))

@@ -121,7 +121,7 @@ def measure_valkey(row_count, directory):
             pipeline.execute()
 
     columns = {"customer_id": "BIGINT", "tier": "VARCHAR", "credit_limit": "BIGINT"}
-    with valkey.build_server(directory, {"repl-timeout": 600}) as server, valkey.connect(server) as client:
+    with valkey.build_server(directory) as server, valkey.connect(server) as client:
         write_tiers(client, np.arange(row_count), 1000)
         source = valkey.build_source(
             server.url, {"tiers": {"key_pattern": "tier:{customer_id}", "columns": columns}}

@@ -42,7 +42,7 @@ class PostgresStore:
 
 class MongoStore:
     def __init__(self, resources, directory):
-        server = resources.enter_context(MongoServer(directory, mongodb.FAST_JOURNAL))
+        server = resources.enter_context(MongoServer(directory))
         self._client = resources.enter_context(pymongo.MongoClient(server.url))
         self._items = self._client.tms.create_collection("items")
         self.source = mongodb.build_source(mongodb.get_url(self._client.tms), COLUMNS, ["items"])

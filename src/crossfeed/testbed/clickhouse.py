@@ -25,8 +25,6 @@ _TRANSPORT_PARAMETERS = {"client_protocol_version", "query_id", "session_id", "w
 class ClickHouseServer(Server):
     """`settings` are query settings that apply before those of each request, as a user's profile does."""
 
-    default_settings = {"max_threads": 2}
-
     @property
     def url(self) -> str:
         return f"http://{_USER}:{quote(_PASSWORD, safe='')}@{LOOPBACK_HOST}:{self.port}/default"

@@ -4,7 +4,6 @@ import pymongo
 import pytest
 
 from crossfeed.testbed.servers import MongoServer
-from tests.sources.mongodb.helpers import FAST_JOURNAL
 
 _database_numbers = itertools.count()
 
@@ -12,9 +11,7 @@ _database_numbers = itertools.count()
 @pytest.fixture(scope="package")
 def mongo_server(tmp_path_factory):
     # A transaction must fit in a small fraction of the cache, and one test commits 80 MB.
-    with MongoServer(
-        tmp_path_factory.mktemp("mongodb"), FAST_JOURNAL | {"wiredTigerCacheSizeGB": 4}
-    ) as server:
+    with MongoServer(tmp_path_factory.mktemp("mongodb"), {"wiredTigerCacheSizeGB": 4}) as server:
         yield server
 
 

@@ -12,15 +12,13 @@ from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.sources.replica import Replica
 
 COLUMNS = {"order_id": "BIGINT", "city": {"path": "dest.city", "type": "VARCHAR"}}
-# A heartbeat waits for the next journal flush, which is every 100 ms by default.
-FAST_JOURNAL = {"journalCommitInterval": 2}
 
 
 @contextmanager
 def start_replica_set(directory):
-    """Yield the URL of a three-member replica set with fast elections, and its servers by host."""
+    """Yield the URL of a three-member replica set, and its servers by host."""
     with ExitStack() as stack:
-        servers = [MongoServer(directory / str(index), FAST_JOURNAL, initiate=False) for index in range(3)]
+        servers = [MongoServer(directory / str(index), initiate=False) for index in range(3)]
         for server in servers:
             stack.callback(server.kill)
             server.start()
@@ -28,7 +26,6 @@ def start_replica_set(directory):
         config = {
             "_id": "rs0",
             "members": [{"_id": index, "host": host} for index, host in enumerate(servers_by_host)],
-            "settings": {"electionTimeoutMillis": 2000, "heartbeatIntervalMillis": 200},
         }
         with pymongo.MongoClient(servers[0].url) as client:
             client.admin.command("replSetInitiate", config)

@@ -17,7 +17,7 @@ from crossfeed.sources.base import SessionRequest
 from crossfeed.testbed.servers import MongoServer
 from tests.pipeline.checks import wait_until
 from tests.sources.checksum_checks import count_selected_rows
-from tests.sources.mongodb.helpers import FAST_JOURNAL, build_replica, build_source, get_url
+from tests.sources.mongodb.helpers import build_replica, build_source, get_url
 from tests.sources.predicates import assert_predicates_keep_passing_rows, with_predicate
 from tests.sources.replica import Replica
 
@@ -271,7 +271,7 @@ def test_profile_lists_only_indexes_that_answer_every_lookup(database):
 def test_lookup_without_history_names_the_setting(tmp_path):
     parameters = {"minSnapshotHistoryWindowInSeconds": 1}
     with (
-        MongoServer(tmp_path, FAST_JOURNAL, parameters=parameters) as server,
+        MongoServer(tmp_path, parameters=parameters) as server,
         pymongo.MongoClient(server.url) as client,
     ):
         client.db.shipments.insert_one({"order_id": 1})

@@ -4,7 +4,7 @@ import pytest
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.testbed.servers import MongoServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
-from tests.sources.mongodb.helpers import FAST_JOURNAL, build_replica, build_source, get_rows, get_url
+from tests.sources.mongodb.helpers import build_replica, build_source, get_rows, get_url
 
 
 def describe_shipments(url):
@@ -97,7 +97,7 @@ def test_authentication_and_privileges(tmp_path):
     key_file = tmp_path / "key"
     key_file.write_text("testonlykey")
     key_file.chmod(0o600)
-    with MongoServer(tmp_path, FAST_JOURNAL | {"keyFile": str(key_file)}, initiate=False) as server:
+    with MongoServer(tmp_path, {"keyFile": str(key_file)}, initiate=False) as server:
 
         def build_url(credentials):
             return server.url.replace("//", f"//{credentials}@") + "&authSource=admin"

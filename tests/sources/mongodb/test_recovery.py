@@ -12,7 +12,6 @@ from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import MongoServer
 from tests.sources.mongodb.helpers import (
-    FAST_JOURNAL,
     build_replica,
     build_source,
     get_rows,
@@ -83,7 +82,7 @@ def test_election_continues_with_no_gap(tmp_path):
 
 def test_quiet_collection_survives_oplog_rollover_and_a_stopped_reader_does_not(tmp_path):
     # The server truncates the oplog only up to its last checkpoint, which `syncdelay` schedules.
-    settings = FAST_JOURNAL | {"oplogSize": 1, "syncdelay": 1}
+    settings = {"oplogSize": 1, "syncdelay": 1}
     parameters = {"minSnapshotHistoryWindowInSeconds": 0}
     with (
         MongoServer(tmp_path, settings, parameters=parameters) as server,
@@ -117,7 +116,7 @@ def test_different_replica_set_is_a_gap(database, tmp_path):
         database.shipments.insert_one({"_id": 1})
         active_replica.catch_up()
         # A new replica set accepts any resume time, and its log has a drop and a create of the same name.
-        other_server = stack.enter_context(MongoServer(tmp_path, FAST_JOURNAL))
+        other_server = stack.enter_context(MongoServer(tmp_path))
         other_database = stack.enter_context(pymongo.MongoClient(other_server.url))[database.name]
         deadline = time.monotonic() + 60
         while other_database.command("insert", "other", documents=[{}])["operationTime"].time <= (
@@ -132,7 +131,7 @@ def test_different_replica_set_is_a_gap(database, tmp_path):
 
 
 def test_restored_backup_is_a_gap(tmp_path):
-    with MongoServer(tmp_path / "server", FAST_JOURNAL) as server, pymongo.MongoClient(server.url) as client:
+    with MongoServer(tmp_path / "server") as server, pymongo.MongoClient(server.url) as client:
         client.db.shipments.insert_one({"_id": 1})
         server.stop()
         shutil.copytree(server.data_directory, tmp_path / "backup")
@@ -154,7 +153,7 @@ def test_restored_backup_is_a_gap(tmp_path):
 
 @pytest.mark.parametrize("has_earlier_event", [False, True])
 def test_restored_backup_that_lacks_only_backfilled_writes_is_a_gap(tmp_path, has_earlier_event):
-    with MongoServer(tmp_path / "server", FAST_JOURNAL) as server, pymongo.MongoClient(server.url) as client:
+    with MongoServer(tmp_path / "server") as server, pymongo.MongoClient(server.url) as client:
         client.db.shipments.insert_one({"_id": 1})
         client.db.events.insert_one({"_id": 1})
         with build_replica(server.url) as earlier:
@@ -179,14 +178,14 @@ def test_restored_backup_that_lacks_only_backfilled_writes_is_a_gap(tmp_path, ha
 
 
 def test_clone_with_writes_of_its_own_is_a_gap(tmp_path):
-    with MongoServer(tmp_path / "server", FAST_JOURNAL) as server, pymongo.MongoClient(server.url) as client:
+    with MongoServer(tmp_path / "server") as server, pymongo.MongoClient(server.url) as client:
         client.db.create_collection("shipments")
         with build_replica(server.url) as replica:
             replica.backfill()
             client.db.shipments.insert_one({"_id": 1})
             replica.catch_up()
             server.stop()
-            clone = MongoServer(tmp_path / "clone", FAST_JOURNAL)
+            clone = MongoServer(tmp_path / "clone")
             shutil.copytree(server.data_directory, clone.data_directory)
             with clone, pymongo.MongoClient(clone.url) as clone_client:
                 write_time = clone_client.db.command("insert", "shipments", documents=[{}])["operationTime"]

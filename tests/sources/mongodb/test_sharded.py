@@ -22,7 +22,6 @@ from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.pipeline.checks import wait_until
 from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.mongodb.helpers import (
-    FAST_JOURNAL,
     assert_backlog_is_replayed,
     build_replica,
     build_source,
@@ -38,7 +37,7 @@ _database_numbers = itertools.count()
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """The third shard owns no chunks."""
-    settings = FAST_JOURNAL | {"setParameter": "enableTestCommands=1"}
+    settings = {"setParameter": "enableTestCommands=1"}
     with ShardedMongoCluster(tmp_path_factory.mktemp("sharded"), 3, settings) as cluster:
         yield cluster
 
@@ -358,7 +357,7 @@ def test_documented_privileges_suffice(tmp_path):
         {"resource": {"cluster": True}, "actions": ["appendOplogNote", "inprog"]},
         {"resource": {"db": "config", "collection": "collections"}, "actions": ["find"]},
     ]
-    with ShardedMongoCluster(tmp_path, 1, FAST_JOURNAL) as cluster:
+    with ShardedMongoCluster(tmp_path, 1) as cluster:
         with pymongo.MongoClient(cluster.url) as client:
             client.admin.command("shardCollection", "db.shipments", key={"region": 1})
             client.admin.command("createRole", "crossfeed", privileges=privileges, roles=[])

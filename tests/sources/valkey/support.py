@@ -3,6 +3,7 @@
 import contextlib
 import re
 
+import pytest
 import valkey
 
 from crossfeed.config.sources import ValkeyConfig
@@ -21,11 +22,18 @@ TABLES = {
         "value_column": "body",
     },
 }
-SETTINGS = {"save": "", "shutdown-timeout": 0, "enable-debug-command": "local"}
+uses_debug_command = pytest.mark.parametrize(
+    "server", [{"enable-debug-command": "local"}], indirect=True, ids=["debug"]
+)
+
+
+class DisposableServer(ValkeyServer):
+    def __exit__(self, *exception_info):
+        self.discard()  # A clean shutdown waits 10 s for a replica that acknowledges no offset.
 
 
 def build_server(directory, settings=None):
-    return ValkeyServer(directory, SETTINGS | (settings or {}))
+    return DisposableServer(directory, settings)
 
 
 def build_server_with_renamed_command(directory, name, new_name):
@@ -44,9 +52,14 @@ def connect(server, **options):
 
 
 def run_commands(client, commands):
-    """Run the semicolon-separated `commands`."""
+    """Run the semicolon-separated `commands`. Skip the test if an old server lacks one."""
     for command in commands.split(";"):
-        client.execute_command(*command.split())
+        try:
+            client.execute_command(*command.split())
+        except valkey.ResponseError as error:
+            if ValkeyServer.version and re.search("unknown command|syntax error", str(error)):
+                pytest.skip(f"version {ValkeyServer.version} lacks {command.strip()}")
+            raise
 
 
 def build_source(url, tables=TABLES):

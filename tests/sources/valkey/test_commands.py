@@ -12,6 +12,7 @@ from tests.sources.valkey.support import (
     fetch_expected_rows,
     run_commands,
     start_replica,
+    uses_debug_command,
 )
 
 INITIAL_COMMANDS = (
@@ -72,6 +73,8 @@ def shared_client(module_server):
 @pytest.fixture
 def replica(module_server, shared_client):
     with start_replica(module_server.url) as replica:
+        # Until the stream names its database, every written key is read again.
+        run_commands(shared_client, "SELECT 2; INCR counter; SELECT 0")
         yield replica
 
 
@@ -134,6 +137,7 @@ def test_expiry_removes_keys_and_fields(replica, shared_client):
         "HSETEX tier:1 KEEPTTL FIELDS 1 points 1",
     ],
 )
+@uses_debug_command
 def test_write_to_expired_field_ignores_its_old_value(server, client, command):
     run_commands(client, "DEBUG SET-ACTIVE-EXPIRE 0; HSET tier:1 tier gold points 5")
     with start_replica(server.url) as replica:
@@ -142,6 +146,7 @@ def test_write_to_expired_field_ignores_its_old_value(server, client, command):
         assert replica.rows["tiers"][(1,)]["points"] == 1
 
 
+@uses_debug_command
 def test_copy_omits_an_expired_field(server, client):
     run_commands(client, "DEBUG SET-ACTIVE-EXPIRE 0; HSET tier:1 tier gold points 5")
     with start_replica(server.url) as replica:
@@ -150,6 +155,7 @@ def test_copy_omits_an_expired_field(server, client):
         assert replica.rows["tiers"][(2,)] == {"customer_id": 2, "tier": "gold", "points": None}
 
 
+@uses_debug_command
 def test_checkpoint_includes_the_delete_that_a_reread_causes(server, client):
     run_commands(client, "DEBUG SET-ACTIVE-EXPIRE 0; CONFIG SET repl-ping-replica-period 3600")
     with start_replica(server.url) as replica:

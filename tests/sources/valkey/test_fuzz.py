@@ -64,6 +64,10 @@ class Writer:
     def __init__(self, client, seed):
         self.client = client
         self.random = random.Random(seed)
+        self.commands = [c for c in COMMANDS if client.execute_command("COMMAND", "INFO", c.split()[0])[0]]
+        if "valkey_version" not in client.info("server"):
+            # Redis stores the expired key. It is a row until the server deletes it, but no read shows it.
+            self.commands.remove("SET {k} {n} PXAT 1")
         self.offsets = []
         self.states = []
         self.record_state()
@@ -104,7 +108,7 @@ class Writer:
                 if payload := self.client.dump(choose(KEYS)):
                     return ["RESTORE", choose(KEYS), 0, payload, "REPLACE"]
         fields = ["tier", "points", "other"]
-        template = choose(RARE_COMMANDS if self.random.random() < 0.004 else COMMANDS)
+        template = choose(RARE_COMMANDS if self.random.random() < 0.004 else self.commands)
         keys = {"k": choose(KEYS), "j": choose(KEYS), "f": choose(fields), "g": choose(fields)}
         arguments = template.format(**keys, n=choose(range(-9, 99)), d=choose([0, 1])).split()
         if self.random.random() < 0.1 and template not in RARE_COMMANDS:

@@ -5,6 +5,7 @@ import itertools
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -22,6 +23,7 @@ from tests.sources.valkey.support import (
     count_key_reads,
     run_commands,
     start_replica,
+    uses_debug_command,
 )
 
 
@@ -82,6 +84,38 @@ def test_position_is_the_servers_offset(server, client):
         assert_converges(replica, client)
         info = client.info("replication")
         assert replica.checkpoint.position.text == f"{info['master_replid']}:{info['master_repl_offset']}"
+
+
+@pytest.mark.parametrize("database", [0, 3])
+def test_start_does_not_wait_for_the_servers_fork(server, client, database):
+    run_commands(client, "CONFIG SET repl-diskless-sync-delay 3600")
+    with start_replica(server.url):  # The stream selects the database now, and never again.
+        run_commands(client, f"HSET tier:1 points 1; SELECT {database}; HSET tier:2 points 1")
+    with start_replica(server.url) as replica, connect(server) as reader:
+        for commands in ("HINCRBY tier:1 points 1; DEL tier:2; SET note:1 a", "FLUSHDB; HSET tier:3 tier a"):
+            run_commands(client, commands)
+            assert_converges(replica, reader)
+            replica.reopen()
+        assert replica.checkpoint.position.generation == 1
+
+
+@pytest.mark.parametrize("follows_standby", [False, True])
+def test_database_of_a_stream_without_select_is_found(tmp_path, server, client, follows_standby):
+    with start_standby(tmp_path, server) as (standby, standby_client):
+        followed, followed_client = (standby, standby_client) if follows_standby else (server, client)
+
+        def is_write_interpreted():
+            read_count = count_key_reads(followed_client)
+            run_commands(client, "HINCRBY tier:1 points 1")
+            wait_until_replicated(client, standby_client)
+            replica.catch_up()
+            return count_key_reads(followed_client) == read_count
+
+        run_commands(client, "SELECT 3; HSET tier:1 points 1")
+        wait_until_replicated(client, standby_client)
+        with start_replica(followed.url.removesuffix("0") + "3") as replica:
+            wait_until(is_write_interpreted)
+            assert_converges(replica, client)
 
 
 def test_increments_during_scan_and_backfill_count_once(server, client):
@@ -214,11 +248,13 @@ def test_crash_that_loses_writes_raises_the_generation(server, client):
 
 def test_clean_restart_continues_without_a_scan(server, client):
     run_commands(client, "HSET tier:1 points 1")
-    client.config_set("save", "3600 1", "repl-ping-replica-period", 3600)
+    client.config_set("repl-ping-replica-period", 3600)
     with start_replica(server.url) as replica:
         run_commands(client, "HINCRBY tier:1 points 1")
         replica.catch_up()
-        server.stop()
+        with ThreadPoolExecutor() as executor:  # The shutdown adds a command to the stream.
+            executor.submit(server.stop)
+            read_until_disconnected(replica)
         server.start()
         with connect(server) as new_client:
             run_commands(new_client, "HINCRBY tier:1 points 1")
@@ -349,6 +385,7 @@ def test_silent_network_raises_transient_error(server):
         read_until_disconnected(replica)
 
 
+@uses_debug_command
 def test_delayed_log_is_not_an_error_and_delays_a_scan_once(server, client):
     insert_tiers(client, 20_000)
     with Proxy(server.port) as proxy, build_replica(proxy.rewrite_url(server.url)) as replica:

@@ -27,7 +27,7 @@ from dataclasses import dataclass
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.valkey.client import Client, KeyRead
 from crossfeed.sources.valkey.interpreter import Interpreter
-from crossfeed.sources.valkey.stream import ReplicationStream
+from crossfeed.sources.valkey.stream import StreamStart
 from crossfeed.sources.valkey.table_copy import Scan, TableCopy, Value
 
 # A transaction blocks the server for about a microsecond per key.
@@ -58,14 +58,13 @@ class _PendingRead:
 class Follower:
     """Merges the replication stream and reads of keys into `tables`."""
 
-    def __init__(
-        self, client: Client, stream: ReplicationStream, tables: Sequence[TableCopy], selected_database: int
-    ) -> None:
+    def __init__(self, client: Client, start: StreamStart, tables: Sequence[TableCopy]) -> None:
         self._client = client
-        self._stream = stream
+        self._stream = start.stream
+        self._probe = start.probe
         self._tables = tables
         database = client.connection.endpoint.database
-        self.interpreter = Interpreter(tables, database, selected_database, client.declares_keys)
+        self.interpreter = Interpreter(tables, database, start.selected_database, client.declares_keys)
         self._repeated_keys: dict[TableCopy, set[bytes]] = {table: set() for table in tables}
         self._reads: deque[_PendingRead] = deque()
         info = client.fetch_info("replication")
@@ -74,6 +73,7 @@ class Follower:
 
     def advance(self, duration: float) -> bool:
         """Work for about `duration` seconds. Return whether the copies are exact."""
+        self._resolve_database()
         for table in self._tables:
             table.may_hide_expired = self._is_replica or self._stream.offset < self._promotion_offset - 1
         if self._is_exact():
@@ -95,6 +95,14 @@ class Follower:
             keys.clear()
         return True
 
+    def describe_wait(self) -> str | None:
+        """Return what the copies lack to be exact, or None if they are."""
+        if any(table.scan and table.scan.cursor for table in self._tables):
+            return "the scan of the keys to end"
+        if self._reads or self.interpreter.is_in_transaction:
+            return "the replication stream to deliver the commands that the server has already run"
+        return None if self._is_exact() else "keys that are being replaced to be read again"
+
     def require_head(self) -> None:
         """Make the next exact state include the server's current offset."""
         self._read_keys({})
@@ -102,6 +110,19 @@ class Follower:
     def fetch_head_offset(self) -> int:
         """Return the server's current offset. Thread-safe."""
         return self._get_offset(self._client.fetch_info("replication"))
+
+    def _resolve_database(self) -> None:
+        if self._probe is None:
+            return
+        if self.interpreter.selected_database is not None:
+            self._probe.close()
+            self._probe = None
+        elif (
+            (selection := self._probe.poll_selection())
+            and selection.replication_id == self._stream.replication_id
+            and selection.offset <= self._stream.offset
+        ):
+            self.interpreter.selected_database = selection.database
 
     def _get_offset(self, info: Mapping[str, str]) -> int:
         label = self._client.connection.label

@@ -31,7 +31,7 @@ class Interpreter:
     """Applies commands to `tables`, which hold keys of `database`.
 
     Attributes:
-        selected_database: The stream's current database.
+        selected_database: The stream's current database. While it is None, every write marks its keys.
         is_in_transaction: Whether the last command is between MULTI and EXEC.
     """
 
@@ -39,7 +39,7 @@ class Interpreter:
         self,
         tables: Sequence[TableCopy],
         database: int,
-        selected_database: int,
+        selected_database: int | None,
         declares_keys: Callable[[bytes], bool],
     ) -> None:
         self.selected_database = selected_database
@@ -50,7 +50,7 @@ class Interpreter:
         self._database = database
         self._declares_keys = declares_keys
         handlers: dict[bytes, Handler] = {
-            _IGNORED_COMMANDS: lambda command: None,
+            _IGNORED_COMMANDS: _ignore_command,
             b"SELECT": self._select_database,
             b"MULTI EXEC": self._track_transaction,
             b"FLUSHDB FLUSHALL": self._flush_database,
@@ -81,7 +81,8 @@ class Interpreter:
     def apply(self, commands: Iterable[Command]) -> None:
         get_handler = self._handlers.get
         for command in commands:
-            (get_handler(command[0]) or self._find_handler(command[0]))(command)
+            handler = get_handler(command[0]) or self._find_handler(command[0])
+            (handler if self.selected_database is not None else self._weaken_handler(handler))(command)
 
     def may_change(self, command: Command, keys: Set[bytes]) -> bool:
         """Return false only if `command` changes none of `keys`."""
@@ -93,6 +94,13 @@ class Interpreter:
         if name not in self._handlers:
             self._handlers[name] = self._mark_arguments if self._declares_keys(name) else self._scan_tables
         return self._handlers[name]
+
+    def _weaken_handler(self, handler: Handler) -> Handler:
+        """Return a handler that is right in whichever database the command ran."""
+        if handler in (_ignore_command, self._select_database, self._track_transaction, self._swap_databases):
+            return handler
+        is_keyless = handler in (self._flush_database, self._scan_tables)
+        return self._scan_tables if is_keyless else self._mark_arguments
 
     def _match_tables(self, tables: Sequence[TableCopy], key: bytes) -> Iterator[TableCopy]:
         """Return those `tables` that `key` of the selected database belongs to."""
@@ -141,7 +149,9 @@ class Interpreter:
         database = databases[-1] if databases else self.selected_database
         self._transfer_value(command[1], command[2], database, deletes_source=False)
 
-    def _transfer_value(self, source: bytes, target: bytes, database: int, *, deletes_source: bool) -> None:
+    def _transfer_value(
+        self, source: bytes, target: bytes, database: int | None, *, deletes_source: bool
+    ) -> None:
         for table in self._tables:
             value: Value = UNKNOWN
             if self.selected_database == self._database and table.match(source):
@@ -220,6 +230,10 @@ class Interpreter:
                 table.set(key, UNKNOWN)
             else:
                 _store_fields(table, key, fields)
+
+
+def _ignore_command(command: Command) -> None:
+    pass
 
 
 def _load_fields(table: TableCopy, key: bytes) -> list[Any]:

@@ -27,7 +27,7 @@ from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.follower import Follower
 from crossfeed.sources.valkey.state import ChunkDescriptor, ResumeToken, StateLog, decode_record
-from crossfeed.sources.valkey.stream import ReplicationStream
+from crossfeed.sources.valkey.stream import open_stream
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
 
@@ -39,6 +39,7 @@ class ValkeySession(SourceSession):
     def __init__(self, context: ShardContext[ValkeyConfig], request: SessionRequest) -> None:
         if request.checkpoint and not request.state:
             raise LogGapError(f"{context.label}: the stored checkpoint has no stored copy of the keys.")
+        self._waits = context.waits
         self._chunk_row_count = request.chunk_row_count
         self._tables = {t.name: TableCopy(TableLayout(context, t.name, t.columns)) for t in request.tables}
         self._batches: deque[LogBatch] = deque()
@@ -56,16 +57,14 @@ class ValkeySession(SourceSession):
             client = connections.enter_context(contextlib.closing(Client(context)))
             self._state_log = StateLog(tables, client.connection.endpoint.database)
             self._new_tables, self._redefined_tables = self._state_log.restore(request.state)
-            connection = connections.enter_context(contextlib.closing(Connection(context)))
-            replication_id = token.replication_id if token else None
-            self._stream = ReplicationStream(connection, client, replication_id, position.offset)
-            if token and self._stream.is_continued:
-                self._generation, selected_database = position.generation, token.selected_database
-            else:
-                self._generation, selected_database = position.generation + 1, self._stream.initial_database
-                for table in tables:
-                    table.start_scan()
-            self._follower = Follower(client, self._stream, tables, selected_database)
+            resume = (token.replication_id, position.offset, token.selected_database) if token else ()
+            start = open_stream(
+                lambda: connections.enter_context(contextlib.closing(Connection(context))), client, *resume
+            )
+            self._stream, self._generation = start.stream, position.generation + (not start.is_continued)
+            for table in () if start.is_continued else tables:
+                table.start_scan()
+            self._follower = Follower(client, start, tables)
             self._connections = connections.pop_all()
 
     def read_log(self, duration: float) -> LogBatch:
@@ -79,6 +78,7 @@ class ValkeySession(SourceSession):
                     raise
                 self._has_skipped_to_head = True
                 self._follower.require_head()
+        self._waits.set_wait("valkey", self._follower.describe_wait())
         return self._batches.popleft() if self._batches else LogBatch({}, None)
 
     def fetch_head(self) -> LogOffset:

@@ -24,7 +24,7 @@ class Record(msgspec.Struct, kw_only=True):
 
 class ResumeToken(Record):
     replication_id: str
-    selected_database: int
+    selected_database: int | None
 
 
 class ChunkDescriptor(Record):

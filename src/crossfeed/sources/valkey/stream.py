@@ -8,38 +8,38 @@ import bisect
 import itertools
 import re
 import time
+from collections.abc import Callable
+from typing import NamedTuple
 
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection, encode_command
+from crossfeed.sources.valkey.database_probe import DatabaseProbe
 
 Command = list[bytes]
 
-# The RDB that precedes the stream then holds no keys. The server requires `capa eof` for this filter.
+# The RDB of a full resynchronization then holds no keys. The server requires `capa eof` for this filter.
 HANDSHAKE_REQUEST = ("REPLCONF", "capa", "eof", "capa", "psync2", "rdb-filter-only", "")
 
 _KEEPALIVE_SECONDS = 0.1
 _PROBE_SECONDS = 2.0
 _MAX_FAILED_PROBE_COUNT = 4
 # A line of INFO replication for a replica that announces no port and has just acknowledged offset 0.
-_LIVE_CONSUMER_PATTERN = re.compile(r",port=0,state=\w+,offset=0,lag=[0-2]\b")
-# The RDB's auxiliary field, followed by an integer of 1, 2 or 4 bytes.
-_STREAM_DATABASE_PATTERN = re.compile(rb"\xfa\x0erepl-stream-db(?:\xc0(.)|\xc1(..)|\xc2(....))", re.DOTALL)
+_LIVE_CONSUMER_PATTERN = re.compile(r",port=0,state=(\w+),offset=0,lag=[0-2]\b")
+_BACKLOG_TIMEOUT_SECONDS = 10.0
 
 
 class ReplicationStream:
-    """A PSYNC connection.
+    """A PSYNC connection that asks for the commands after `offset`.
 
     Attributes:
-        is_continued: Whether the stream starts at the requested offset. If not, it starts at the head.
-        initial_database: The database that is selected at the start, if the stream is not continued.
+        resync_reply: None if the stream continues. Otherwise it has no commands, and this is the start of
+            the reply that announces a full resynchronization.
         offset: The end of the last command that was consumed.
         received_offset: The end of the last command that has arrived.
     """
 
-    def __init__(
-        self, connection: Connection, client: Client, replication_id: str | None, offset: int
-    ) -> None:
+    def __init__(self, connection: Connection, client: Client, replication_id: str, offset: int) -> None:
         self._connection = connection
         self._commands: list[Command] = []
         self._end_offsets: list[int] = []
@@ -47,19 +47,22 @@ class ReplicationStream:
         self._keepalive_time = 0.0
         self._probe_time = time.monotonic() + _PROBE_SECONDS
         self._failed_probe_count = 0
-        connection.execute(*HANDSHAKE_REQUEST)
-        connection.send([("PSYNC", replication_id, offset + 1) if replication_id else ("PSYNC", "?", -1)])
-        line, data = self._receive_line(b"")
+        self._has_reply = False
+        self.offset = self.received_offset = offset
+        self.resync_reply: bytes | None = None
+        _send_psync(connection, replication_id, offset + 1)
+        data = b""
+        while b"\n" not in data:
+            data += self._poll(_KEEPALIVE_SECONDS)
+        self._has_reply = True
+        if data.startswith((b"\n", b"+FULLRESYNC")):
+            self.resync_reply = data
+            return
+        line, _, data = data.partition(b"\r\n")
         reply = line.decode(errors="replace")
-        status, *arguments = reply.split()
-        if status not in ("+CONTINUE", "+FULLRESYNC"):
+        if not reply.startswith("+CONTINUE "):
             raise connection.translate_error_reply("PSYNC", reply.removeprefix("-"))
-        self.is_continued = status == "+CONTINUE"
-        self.replication_id = arguments[0]
-        self.offset = self.received_offset = offset if self.is_continued else int(arguments[1])
-        self.initial_database = 0
-        if not self.is_continued:
-            data = self._skip_rdb(data)
+        self.replication_id = reply.split()[1]
         self._append(data)
 
     def receive(self, timeout: float) -> bool:
@@ -84,8 +87,7 @@ class ReplicationStream:
 
     def _poll(self, timeout: float) -> bytes:
         if time.monotonic() >= self._keepalive_time:
-            # The server starts the stream on an ACK and drops a replica that sends none. Offset 0 never
-            # satisfies another client's WAIT.
+            # The server drops a replica that sends no ACK. Offset 0 never satisfies another client's WAIT.
             self._connection.send([("REPLCONF", "ACK", 0)])
             self._keepalive_time = time.monotonic() + _KEEPALIVE_SECONDS
         data = self._connection.poll(min(max(timeout, 0.001), _KEEPALIVE_SECONDS))
@@ -101,7 +103,8 @@ class ReplicationStream:
     def _probe_link(self) -> None:
         """Tell a dead link from an idle or delayed one, by whether the server receives the keepalives."""
         info = self._client.fetch_info("replication")
-        is_alive = any(map(_LIVE_CONSUMER_PATTERN.search, info.values()))
+        states = _LIVE_CONSUMER_PATTERN.findall("\n".join(info.values()))
+        is_alive = "online" in states if self._has_reply else bool(states)
         self._failed_probe_count = 0 if is_alive else self._failed_probe_count + 1
         if self._failed_probe_count >= _MAX_FAILED_PROBE_COUNT:
             raise TransientError(f"{self._connection.label}: the replication connection is unresponsive.")
@@ -114,22 +117,58 @@ class ReplicationStream:
             self._commands += commands
             self.received_offset = self._end_offsets[-1]
 
-    def _receive_line(self, data: bytes) -> tuple[bytes, bytes]:
-        """Return the first line and the bytes after it. A server that waits to fork sends newlines."""
-        while b"\r\n" not in data:
-            data += self._poll(_KEEPALIVE_SECONDS)
-        line, _, data = data.lstrip(b"\n").partition(b"\r\n")
-        return line, data
 
-    def _skip_rdb(self, data: bytes) -> bytes:
-        header, data = self._receive_line(data)
-        if not header.startswith(b"$EOF:"):
-            raise self._connection.translate_error_reply("PSYNC", header.decode(errors="replace"))
-        end_marker = header.removeprefix(b"$EOF:")
-        while end_marker not in data:
-            data += self._poll(_KEEPALIVE_SECONDS)
-        rdb, _, data = data.partition(end_marker)
-        # A replica forwards its primary's stream, so it cannot start with a SELECT of its own.
-        if match := _STREAM_DATABASE_PATTERN.search(rdb):
-            self.initial_database = int.from_bytes(b"".join(match.groups(b"")), "little")
-        return data
+class StreamStart(NamedTuple):
+    """An open stream, with either its selected database or the probe that will find it.
+
+    Attributes:
+        is_continued: Whether the stream starts at the requested offset. If not, it starts at the head.
+    """
+
+    stream: ReplicationStream
+    is_continued: bool
+    selected_database: int | None
+    probe: DatabaseProbe | None
+
+
+def open_stream(
+    connect: Callable[[], Connection],
+    client: Client,
+    replication_id: str | None = None,
+    offset: int = 0,
+    selected_database: int | None = None,
+) -> StreamStart:
+    """Continue `replication_id` after `offset` if the backlog allows it, and otherwise start at the head."""
+    connection = connect()
+    if replication_id is None:
+        probe = _start_probe(connection)
+    else:
+        stream = ReplicationStream(connection, client, replication_id, offset)
+        if stream.resync_reply is None:
+            is_known = selected_database is not None
+            return StreamStart(stream, True, selected_database, None if is_known else _start_probe(connect()))
+        probe = DatabaseProbe(connection, stream.resync_reply)
+    # The probe's request creates the backlog, so the stream need not wait for the fork.
+    deadline = time.monotonic() + _BACKLOG_TIMEOUT_SECONDS
+    while (info := client.fetch_info("replication"))["repl_backlog_active"] != "1":
+        probe.check_reply()
+        if time.monotonic() > deadline:
+            raise TransientError(f"{connection.label} has not created a replication backlog after PSYNC.")
+        time.sleep(0.01)
+    stream = ReplicationStream(connect(), client, info["master_replid"], int(info["master_repl_offset"]))
+    if stream.resync_reply is not None:
+        raise TransientError(
+            f"{connection.label}: the replication backlog does not reach back to the last INFO reply.",
+            "If this repeats, raise repl-backlog-size.",
+        )
+    return StreamStart(stream, False, None, probe)
+
+
+def _start_probe(connection: Connection) -> DatabaseProbe:
+    _send_psync(connection, "?", -1)
+    return DatabaseProbe(connection)
+
+
+def _send_psync(connection: Connection, replication_id: str, first_offset: int) -> None:
+    connection.execute(*HANDSHAKE_REQUEST)
+    connection.send([("PSYNC", replication_id, first_offset)])

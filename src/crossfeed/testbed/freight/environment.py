@@ -288,13 +288,7 @@ def build_server(source: str, directory: Path, size: FreightSize, shard_count: i
         return PostgresServer(directory, settings)
     if source == "tms":
         cache_gigabytes = min(8, max(0.5, size.shipments / 500_000 / shard_count))
-        # By default, all operations stall once a fifth of the cache is dirty, as it is in each checkpoint.
-        eviction = "eviction_target=75,eviction_dirty_target=10,eviction_dirty_trigger=80"
-        eviction += ",eviction_checkpoint_target=0"
-        return MongoServer(
-            directory,
-            {"wiredTigerCacheSizeGB": f"{cache_gigabytes:.2f}", "wiredTigerEngineConfigString": eviction},
-        )
+        return MongoServer(directory, {"wiredTigerCacheSizeGB": f"{cache_gigabytes:.2f}"})
     return ValkeyServer(directory)
 
 

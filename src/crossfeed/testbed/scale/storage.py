@@ -13,7 +13,7 @@ from crossfeed.testbed.servers.etcd import EtcdMember
 
 def start_etcd(context: HostContext, member: Member) -> None:
     peers = [f"{m.name}=http://{m.address.host}:{m.address.port + 1}" for m in context.layout.members["etcd"]]
-    settings = {"initial-cluster": ",".join(peers), "auto-compaction-retention": "1m"}
+    settings = {"initial-cluster": ",".join(peers)}
     server = EtcdMember(context.directory / member.name, settings)
     server.peer_port = member.address.port + 1
     _start_server(context, member, server)

@@ -27,12 +27,14 @@ class Server(ABC):
 
     `settings` overrides `default_settings`, under the server's own names. Changes to the attribute
     `settings` apply at the next `start`, as do changes to `group_id`, by which a packet filter can tell
-    the server's sockets from others. etcd and MinIO also accept another `host` and `port`.
+    the server's sockets from others. etcd and MinIO also accept another `host` and `port`. `version` is a
+    prefix of the package's version, if not the default.
     """
 
     default_settings: Settings = {}
     stop_signal = signal.SIGTERM
     group_id: int | None = None
+    version: str | None = None
 
     def __init__(self, directory: str | Path, settings: Settings | None = None) -> None:
         self.directory = Path(directory).resolve()

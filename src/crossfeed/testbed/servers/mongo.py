@@ -1,6 +1,7 @@
 """A MongoDB server that is a single-member replica set, as change streams require."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import pymongo
@@ -29,19 +30,25 @@ class MongoServer(Server):
         initiate: bool = True,
     ) -> None:
         super().__init__(directory, settings)
-        self.parameters = {
-            "diagnosticDataCollectionEnabled": "false",
-            "shutdownTimeoutMillisForSignaledShutdown": 0,
-            **(parameters or {}),
-        }
+        self.parameters = dict(parameters or {})
         self._initiate = initiate
 
     @property
     def url(self) -> str:
         return f"mongodb://{LOOPBACK_HOST}:{self.port}/db?directConnection=true"
 
+    def stop(self) -> None:
+        """Ask for the shutdown by command, because after a signal the server waits 15 s for its clients."""
+        if self._process is not None:
+            with suppress(PyMongoError), pymongo.MongoClient[dict](self.url, timeoutMS=2000) as client:
+                client.admin.command("shutdown", force=True, timeoutSecs=0)
+        super().stop()
+
     def _build_command(self) -> Sequence[str | Path]:
-        return [get_executable("mongod"), *self._format_options({"dbpath": str(self.data_directory)})]
+        return [
+            get_executable("mongod", self.version),
+            *self._format_options({"dbpath": str(self.data_directory)}),
+        ]
 
     def _format_options(self, defaults: Settings) -> list[str]:
         settings = {

@@ -18,13 +18,9 @@ class MongosServer(MongoServer):
     def __init__(self, directory: Path, config_server: MongoServer) -> None:
         super().__init__(directory, initiate=False)
         self.settings = {"configdb": _format_seed_list(config_server)}
-        self.parameters = {
-            "diagnosticDataCollectionEnabled": "false",
-            "mongosShutdownTimeoutMillisForSignaledShutdown": 0,
-        }
 
     def _build_command(self) -> Sequence[str | Path]:
-        return [get_executable("mongos"), *self._format_options({})]
+        return [get_executable("mongos", self.version), *self._format_options({})]
 
 
 class ShardedMongoCluster:
@@ -35,8 +31,6 @@ class ShardedMongoCluster:
             return MongoServer(Path(directory) / name, {role: "", "replSet": name, **(settings or {})})
 
         self.config_server = create_member("configuration", "configsvr")
-        # The default of 5 s aborts resharding on a busy machine.
-        self.config_server.parameters |= {"reshardingCriticalSectionTimeoutMillis": 120_000}
         self.shards = [create_member(f"shard{index}", "shardsvr") for index in range(shard_count)]
         self.router = MongosServer(Path(directory) / "router", self.config_server)
 

@@ -11,9 +11,12 @@ from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 
 
 class ValkeyServer(Server):
-    """`settings` are valkey.conf directives. By default `stop` saves the data and `kill` does not."""
+    """`settings` are valkey.conf directives. By default `stop` saves the data and `kill` does not.
 
-    default_settings = {"repl-diskless-sync-delay": 0}
+    `program` may also be "redis-server".
+    """
+
+    program = "valkey-server"
 
     @property
     def url(self) -> str:
@@ -22,7 +25,7 @@ class ValkeyServer(Server):
     def _build_command(self) -> Sequence[str | Path]:
         settings = {"bind": LOOPBACK_HOST, "port": self.port, **self.settings}
         options = [argument for name, value in settings.items() for argument in (f"--{name}", str(value))]
-        return [get_executable("valkey-server"), *options]
+        return [get_executable(self.program, self.version), *options]
 
     def _probe_readiness(self) -> bool:
         try:
