@@ -30,6 +30,8 @@ class Function:
     Attributes:
         signature: The name and the declared argument types' `typname`, such as `round(numeric,int4)`.
         qualified_name: How SQL calls the function, with quotes where needed.
+        defaults: The index, the type and the SQL of each argument that has a default.
+        output_types: The types of the OUT parameters.
     """
 
     name: str
@@ -39,6 +41,8 @@ class Function:
     volatility: Volatility
     is_strict: bool
     returns_set: bool
+    defaults: tuple[tuple[int, PgType, str], ...] = ()
+    output_types: tuple[PgType, ...] = ()
 
 
 @dataclass(frozen=True, eq=False)
@@ -55,6 +59,8 @@ class Catalog:
         self._types = dict(TYPES_BY_OID)
         self._functions: dict[int, Function] = {}
         self._operators: dict[int, Operator] = {}
+        self._oids: dict[str, int] = {}
+        self.folded_constants: dict[tuple[str, int, str], str] = {}
 
     def get_type(self, oid: int) -> PgType:
         if oid not in self._types:
@@ -71,6 +77,7 @@ class Catalog:
                 FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid = {oid}
             """)
             name, schema, arguments, qualified_name, volatility, is_strict, returns_set = row
+            parameters = self._read_parameters(oid)
             function = Function(
                 name,
                 schema,
@@ -79,6 +86,8 @@ class Catalog:
                 Volatility("isv".index(volatility)),
                 is_strict == "t",
                 returns_set == "t",
+                tuple((index, pg_type, sql) for index, (pg_type, _, sql) in enumerate(parameters) if sql),
+                tuple(pg_type for pg_type, mode, _ in parameters if mode in ("o", "b", "t")),
             )
             self._functions.setdefault(oid, function)
         return self._functions[oid]
@@ -90,6 +99,40 @@ class Catalog:
             )
             self._operators.setdefault(oid, Operator(name, self.get_function(int(code))))
         return self._operators[oid]
+
+    def get_equality_operator(self, comparison_oid: int) -> Operator:
+        """Return `=` for the argument types of the operator `comparison_oid`."""
+        return self.get_operator(
+            self._find_oid(f"""
+            SELECT e.oid FROM pg_operator e JOIN pg_operator o USING (oprleft, oprright)
+            WHERE e.oprname = '=' AND o.oid = {comparison_oid}
+        """)
+        )
+
+    def find_cast_function(self, source: PgType, target: PgType) -> Function | None:
+        oid = self._find_oid(
+            f"SELECT castfunc FROM pg_cast WHERE castsource = {source.oid} AND casttarget = {target.oid}"
+        )
+        return self.get_function(oid) if oid else None
+
+    def find_array_type(self, element: PgType) -> PgType | None:
+        oid = self._find_oid(f"SELECT typarray FROM pg_type WHERE oid = {element.oid}")
+        return self.get_type(oid) if oid else None
+
+    def _find_oid(self, sql: str) -> int:
+        """Return the OID that `sql` selects, or 0."""
+        if sql not in self._oids:
+            self._oids[sql] = next((int(oid) for (oid,) in self._read_rows(sql)), 0)
+        return self._oids[sql]
+
+    def _read_parameters(self, function_oid: int) -> list[tuple[PgType, str, str]]:
+        """Return the type, the mode and the default of each parameter."""
+        rows = self._read_rows(f"""
+            SELECT a.type_oid, proargmodes[number], pg_get_function_arg_default(oid, number::int)
+            FROM pg_proc, unnest(coalesce(proallargtypes, proargtypes)) WITH ORDINALITY a(type_oid, number)
+            WHERE oid = {function_oid} ORDER BY number
+        """)
+        return [(self.get_type(int(type_oid)), mode, default) for type_oid, mode, default in rows]
 
     def _read_type(self, oid: int) -> PgType:
         [(name, sql_name, length, category, element_oid)] = self._read_rows(f"""

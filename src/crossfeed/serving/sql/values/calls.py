@@ -1,5 +1,6 @@
 """What the emitter passes to a template or to the fallback."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -33,6 +34,7 @@ class AggregateClauses:
         order: ORDER BY within the call, or WITHIN GROUP if `is_ordered_set`. In that case the call's
             arguments are the direct ones only.
         window_sql: What follows OVER, with its parentheses.
+        add_column: Moves an aggregate call to the subquery that groups, and returns the reference to it.
     """
 
     is_distinct: bool = False
@@ -40,6 +42,7 @@ class AggregateClauses:
     is_ordered_set: bool = False
     filter_sql: str | None = None
     window_sql: str | None = None
+    add_column: Callable[[str], str] | None = None
 
     def build_call(self, name: str, *arguments: str, is_ordered: bool = False) -> str:
         """Return a call of DuckDB's function `name` with these clauses, and ORDER BY only if `is_ordered`.
@@ -50,7 +53,7 @@ class AggregateClauses:
         if is_ordered and (order := [item.sql for item in self.order if not item.value.is_constant]):
             sql += f" ORDER BY {', '.join(order)}"
         sql += f") FILTER (WHERE {self.filter_sql})" if self.filter_sql else ")"
-        return f"{sql} OVER {self.window_sql}" if self.window_sql else sql
+        return self.add_column(sql) if self.add_column else f"{sql} OVER {self.window_sql}"
 
 
 @dataclass(slots=True)

@@ -12,9 +12,9 @@ from crossfeed.serving.sql.values.expression import (
     raise_unsupported,
 )
 from crossfeed.serving.sql.values.text_format import format_text
-from crossfeed.serving.wire.pg_types import NUMERIC
+from crossfeed.serving.wire.pg_types import NUMERIC, PgType
 
-_TYPES_WITHOUT_KEY = {*NATIVE_TYPES, "text", "varchar", "name", "unknown"}
+_PLAIN_TYPES = {*NATIVE_TYPES, "text", "varchar", "name", "unknown"}
 _JSON_TRAILING_ZEROS = r"""'("(?:[^"\\]|\\.)*")|(\.\d*[1-9])0*|\.0+', '\1\2', 'g'"""
 
 
@@ -50,6 +50,14 @@ def convert_to_text_numeric(value: Expression) -> Expression:
     return Expression(format_text(value), NUMERIC, is_constant=value.is_constant, constant=value.constant)
 
 
+def has_key(pg_type: PgType, is_ordered: bool) -> bool:
+    """Return whether every value of `pg_type` has a sort key, or else an equality key."""
+    name = (pg_type := pg_type.element or pg_type).name
+    if name == "jsonb":
+        return not is_ordered
+    return name in _PLAIN_TYPES or name in ("numeric", "bpchar", "citext") or isinstance(pg_type, EnumType)
+
+
 def build_equality_key(value: Expression) -> str:
     """Return SQL that is NULL where `value` is, and equal for equal values of one representation."""
     if value.type is NUMERIC and not value.precision:
@@ -72,7 +80,7 @@ def build_sort_key(value: Expression) -> str:
 
 def _build_key(value: Expression, build_part_key: Callable[[Expression], str]) -> str:
     name = value.type.name
-    if name in _TYPES_WITHOUT_KEY or value.precision:
+    if name in _PLAIN_TYPES or value.precision:
         return value.sql
     if name == "bpchar":
         return f"rtrim({value.sql}, ' ')"

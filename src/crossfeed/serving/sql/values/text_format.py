@@ -5,6 +5,7 @@ shortest-precise floats.
 """
 
 import re
+from collections.abc import Sequence
 from functools import partial
 
 from crossfeed.model.types import quote_literal
@@ -80,10 +81,23 @@ def parse_text(sql: str, pg_type: PgType) -> Expression:
     return Expression(sql if duckdb_type == "VARCHAR" else f"CAST({sql} AS {duckdb_type})", pg_type)
 
 
-def format_record(fields: list[Expression]) -> str:
+def format_record(fields: Sequence[Expression]) -> str:
     """Return SQL for the output text of a row."""
     items = " || ',' || ".join(bind_once(format_text(field), _quote_record_field) for field in fields)
     return f"('(' || {items or quote_literal('')} || ')')"
+
+
+def parse_record_field(sql: str, index: int, pg_type: PgType) -> Expression:
+    """Return a field of the row whose output text is `sql`."""
+
+    def remove_quotes(field: str) -> str:
+        return (
+            rf"""CASE WHEN prefix({field}, '"') THEN regexp_replace({field}[2:-2], '["\\](.)', '\1', 'g') """
+            f"ELSE nullif({field}, '') END"
+        )
+
+    fields = f"""regexp_extract_all({sql}, '[(,]("(?:[^"]|"")*"|[^,)]*)', 1)"""
+    return parse_text(bind_once(f"{fields}[{index + 1}]", remove_quotes), pg_type)
 
 
 def _build_literal(text: str | None, pg_type: PgType) -> str:
@@ -125,7 +139,14 @@ def _format_float(number: str, digit_count: int) -> str:
     """PostgreSQL uses an exponent from 10 ** `digit_count` on, which is earlier than DuckDB does."""
     duckdb_type = "FLOAT" if digit_count == 6 else "DOUBLE"
     candidates = ", ".join(f"printf('%.{digit_count + extra}e', {number})" for extra in range(-1, 3))
-    shortest = f"list_filter([{candidates}], lambda digits: TRY_CAST(digits AS {duckdb_type}) = {number})[1]"
+    mantissa = "abs(CAST(replace(split_part(digits, 'e', 1), '.', '') AS BIGINT))"
+    exponent = "(CAST(split_part(digits, 'e', 2) AS INTEGER) + strpos(digits, '.') - strpos(digits, 'e') + 1)"
+    # PostgreSQL rejects digits that lie exactly between two floats, so numbers on both sides must read back.
+    reads_back = " AND ".join(
+        f"TRY_CAST({neighbor} || 'e' || {exponent} AS {duckdb_type}) = abs({number})"
+        for neighbor in (f"{mantissa} || '.{1:020}'", f"({mantissa} - 1) || '.{'9' * 20}'")
+    )
+    shortest = f"list_filter([{candidates}], lambda digits: {reads_back})[1]"
     return (
         f"CASE WHEN isnan({number}) THEN 'NaN' "
         f"WHEN isinf({number}) THEN if({number} > 0, 'Infinity', '-Infinity') "

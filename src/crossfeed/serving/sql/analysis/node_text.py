@@ -1,0 +1,50 @@
+"""Parses the text in which PostgreSQL 18 prints a node tree, as for `debug_print_parse`.
+
+A node is `{NAME :field value ...}`, a list is `(...)`, and `<>` is a null pointer or an empty list.
+"""
+
+import re
+from typing import Any
+
+from crossfeed.serving.sql.values.expression import raise_unsupported
+
+RawNode = dict[str, Any]
+"""A node's fields by name, with the node's name under the key `node`. Scalars are strings."""
+
+_TOKEN = re.compile(r"\d+ \[[-\d ]*\]|[(){}]|(?:[^ (){}\\]++|\\.)++")
+
+
+def parse_node_text(text: str) -> RawNode:
+    # The server wraps lines by replacing a space, even an escaped one.
+    tokens = _TOKEN.findall(text.replace("\n", " "))
+    items: list[Any] = []
+    stack = []
+    for token in tokens:
+        if token not in "(){}":
+            items.append(token if token != "<>" else ())
+        elif token in "({":
+            stack.append(items)
+            items = []
+        else:
+            value = items if token == ")" else _build_node(items)
+            items = stack.pop()
+            items.append(value)
+    return items[0]
+
+
+def find_table_oids(text: str) -> frozenset[int]:
+    """Return the OIDs of the tables that a query reads. A space in a name is escaped, so none matches."""
+    return frozenset(map(int, re.findall(r":rtekind\s0\s:relid\s(\d+)", text)))
+
+
+def decode_name(token: str) -> str:
+    """Return the name in a field, or in a list of strings, where it is quoted."""
+    return re.sub(r"\\(.)", r"\1", token[1:-1] if token[0] == '"' else token)
+
+
+def _build_node(items: list[Any]) -> RawNode:
+    if len(items) % 2 == 0:  # A token that is longer than a line is broken in two.
+        raise_unsupported("a name with this many special characters")
+    node = {key[1:]: value for key, value in zip(items[1::2], items[2::2], strict=True)}
+    node["node"] = items[0]
+    return node

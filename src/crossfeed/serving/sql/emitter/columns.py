@@ -1,0 +1,39 @@
+"""Reads a stored column as a value of the type that PostgreSQL has for it."""
+
+import re
+
+import duckdb
+
+from crossfeed.model.schema import Column
+from crossfeed.model.types import quote_identifier
+from crossfeed.serving.sql.values.comparison import convert_to_text_numeric
+from crossfeed.serving.sql.values.expression import Expression, build_decimal, get_duckdb_type
+from crossfeed.serving.wire.pg_types import JSON, NUMERIC, PgType, describe_column
+
+_DECIMAL_TYPE = re.compile(r"DECIMAL\((\d+), ?(\d+)\)")
+
+
+def read_column(alias: str, column: Column, pg_type: PgType | None) -> Expression:
+    """Without `pg_type`, as for a whole-row reference, `citext` and enums count as text."""
+    if pg_type is None:
+        is_numeric = column.source_type and column.source_type.kind == "numeric"
+        pg_type = (
+            NUMERIC if is_numeric else describe_column("", duckdb.sqltypes.DuckDBPyType(column.type)).type
+        )
+    return _convert_value(f"{alias}.{quote_identifier(column.name)}", column.type, pg_type)
+
+
+def _convert_value(sql: str, stored_type: str, pg_type: PgType) -> Expression:
+    duckdb_type = get_duckdb_type(pg_type)
+    if stored_type.replace("TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ") == duckdb_type:
+        return Expression(sql, pg_type)
+    if match := _DECIMAL_TYPE.fullmatch(stored_type):
+        return build_decimal(sql, int(match[1]), int(match[2]))
+    if stored_type == "UBIGINT":
+        return build_decimal(f"CAST({sql} AS DECIMAL(20,0))", 20, 0)
+    if pg_type.element is NUMERIC:
+        element = convert_to_text_numeric(_convert_value("element", stored_type.rpartition("[")[0], NUMERIC))
+        return Expression(f"list_transform({sql}, lambda element: {element.sql})", pg_type)
+    if pg_type is JSON and stored_type != "JSON":
+        sql = f"to_json({sql})"
+    return Expression(f"CAST({sql} AS {duckdb_type})", pg_type)

@@ -1,0 +1,31 @@
+"""What a translation depends on besides the query."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from crossfeed.model.schema import Column
+from crossfeed.serving.sql.analysis.catalog import RunQuery
+
+
+class Table(NamedTuple):
+    """`sql` is its name in DuckDB. `columns` are in the order in which PostgreSQL has them."""
+
+    sql: str
+    columns: Sequence[Column]
+
+
+class TranslationContext(NamedTuple):
+    """The state of a session.
+
+    Attributes:
+        tables: By their OID in PostgreSQL.
+        run_query: Runs as the session's user in `time_zone`, with the output settings of `text_format`.
+        transaction_start: The text of a `timestamptz`.
+        parameters: In text format.
+    """
+
+    tables: Mapping[int, Table]
+    run_query: RunQuery
+    time_zone: str
+    transaction_start: str
+    parameters: Sequence[str | None] = ()

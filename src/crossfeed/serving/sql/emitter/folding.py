@@ -1,0 +1,73 @@
+"""Lets PostgreSQL evaluate the expressions that read no column.
+
+They need no template that way, and DuckDB can push a comparison with the result into its scan.
+"""
+
+from crossfeed.model.types import quote_literal
+from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
+from crossfeed.serving.sql.analysis.conversion import CLOCK_LITERAL
+from crossfeed.serving.sql.emitter.context import TranslationContext
+from crossfeed.serving.sql.values.calls import Call
+from crossfeed.serving.sql.values.expression import Expression, get_cast_name
+from crossfeed.serving.sql.values.text_format import build_constant
+from crossfeed.serving.wire.pg_types import TEXT, VARCHAR, PgType
+
+_MAX_CACHED_COUNT = 10_000
+_MAX_CACHED_LENGTH = 1_000
+_CASTS_THAT_KEEP_TEXT = {
+    *("int4(int2)", "int8(int2)", "int8(int4)", "float8(int2)", "float8(int4)"),
+    *("numeric(int2)", "numeric(int4)", "numeric(int8)"),
+}
+
+
+class ConstantFolder:
+    """`has_stable_value` tells whether a result depends on the session's state other than its time zone."""
+
+    def __init__(self, catalog: Catalog, context: TranslationContext) -> None:
+        self._cache = catalog.folded_constants
+        self._context = context
+        self.has_stable_value = False
+
+    def fold_call(self, call: Call) -> Expression:
+        function = call.function
+        if function.signature in _CASTS_THAT_KEEP_TEXT:
+            return build_constant(call.arguments[0].constant, call.result_type)
+        arguments = list(map(format_constant, call.arguments))
+        if call.is_variadic:
+            arguments[-1] = f"VARIADIC {arguments[-1]}"
+        sql = f"{function.qualified_name}({', '.join(arguments)})"
+        return self.evaluate_sql(sql, call.result_type, function.volatility is Volatility.STABLE)
+
+    def fold_cast(self, value: Expression, target: PgType) -> Expression:
+        return self.evaluate_sql(format_constant(value), target, _may_read_clock(value.constant, target))
+
+    def read_clock(self, type_sql: str, pg_type: PgType) -> Expression:
+        sql = f"CAST(timestamptz {quote_literal(self._context.transaction_start)} AS {type_sql})"
+        return self.evaluate_sql(sql, pg_type, is_stable=True)
+
+    def read_parameter(self, index: int, pg_type: PgType) -> Expression:
+        text = self._context.parameters[index]
+        if text is None or (pg_type in (TEXT, VARCHAR) and "\0" not in text):
+            return build_constant(text, pg_type)
+        return self.evaluate_sql(quote_literal(text), pg_type, _may_read_clock(text, pg_type))
+
+    def evaluate_sql(self, sql: str, pg_type: PgType, is_stable: bool) -> Expression:
+        self.has_stable_value |= is_stable
+        key = (sql, pg_type.oid, self._context.time_zone)
+        if (text := self._cache.get(key)) is None:
+            [(text,)] = self._context.run_query(f"SELECT CAST({sql} AS {get_cast_name(pg_type)})")
+            if len(self._cache) >= _MAX_CACHED_COUNT:
+                self._cache.clear()
+            if text is not None and not is_stable and len(sql) + len(text) <= _MAX_CACHED_LENGTH:
+                self._cache[key] = text
+        return build_constant(text, pg_type)
+
+
+def format_constant(value: Expression) -> str:
+    """Return PostgreSQL's SQL for the constant `value`."""
+    literal = "NULL" if value.constant is None else quote_literal(value.constant)
+    return f"CAST({literal} AS {get_cast_name(value.type)})"
+
+
+def _may_read_clock(text: str | None, pg_type: PgType) -> bool:
+    return bool(text and pg_type.category != "S" and CLOCK_LITERAL.search(text))

@@ -1,0 +1,106 @@
+"""A SELECT whose select list is still open, and the clauses that turn one into another."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
+
+from crossfeed.serving.sql.values.comparison import build_equality_key, unify_representations
+from crossfeed.serving.sql.values.expression import Expression
+from crossfeed.serving.wire.pg_types import INT8
+
+
+@dataclass
+class Rows:
+    """`with_sql SELECT values clauses_sql`. The consumer may select any expressions of `values` instead."""
+
+    values: list[Expression]
+    clauses_sql: str
+    with_sql: str = ""
+
+    def format_select(self, outputs: Iterable[str] | None = None, quantifier: str = "") -> str:
+        outputs = list_stored_parts(self.values) if outputs is None else outputs
+        items = ", ".join(f"{sql} AS c{number}" for number, sql in enumerate(outputs, 1))
+        return f"{self.with_sql}SELECT {quantifier}{items or 'true AS c1'} {self.clauses_sql}".rstrip()
+
+    def wrap_in_subquery(self, alias: str, quantifier: str = "") -> "Rows":
+        return read_subquery(self.format_select(quantifier=quantifier), self.values, alias)
+
+    def append_clause(self, sql: str) -> "Rows":
+        return Rows(self.values, f"{self.clauses_sql} {sql}", self.with_sql)
+
+
+def list_stored_parts(values: Iterable[Expression]) -> list[str]:
+    """Return the columns in which a subquery outputs `values`. A display scale follows its number."""
+    return [sql for value in values for sql in (value.sql, value.scale_sql) if sql]
+
+
+def read_stored_parts(values: Sequence[Expression], alias: str) -> list[Expression]:
+    """Return `values` as read from the table `alias`, whose columns are those of `list_stored_parts`."""
+    columns = (f"{alias}.c{number}" for number in range(1, 2 * len(values) + 1))
+    return [value.replace_sql(next(columns), value.scale_sql and next(columns)) for value in values]
+
+
+def read_subquery(sql: str, values: Sequence[Expression], alias: str) -> Rows:
+    return Rows(read_stored_parts(values, alias), f"FROM ({sql}) {alias}")
+
+
+def align_columns(rows: Sequence[Sequence[Expression]]) -> list[list[Expression]]:
+    """Give the values of each column one DuckDB type, and a `scale_sql` to all of them or to none."""
+    aligned: list[list[Expression]] = [[] for _ in rows]
+    for column in map(unify_representations, zip(*rows, strict=True)):
+        has_scale = any(value.scale_sql for value in column)
+        for row, value in zip(aligned, column, strict=True):
+            row.append(replace(value, scale_sql=value.display_scale_sql) if has_scale else value)
+    return aligned
+
+
+def has_plain_equality(values: Iterable[Expression]) -> bool:
+    """Return whether DuckDB's comparison of the stored parts is PostgreSQL's comparison of `values`."""
+    return all(not value.scale_sql and build_equality_key(value) == value.sql for value in values)
+
+
+def remove_duplicates(rows: Rows, keys: Sequence[Expression], alias: str) -> Rows:
+    """Keep the first row for each value of `keys`."""
+    if has_plain_equality(keys) and {key.sql for key in keys} == set(list_stored_parts(rows.values)):
+        return rows.wrap_in_subquery(alias, "DISTINCT ")
+    return rows.wrap_in_subquery(alias, f"DISTINCT ON ({', '.join(build_group_keys(keys))}) ")
+
+
+def build_group_keys(values: Sequence[Expression]) -> list[str]:
+    """Return keys that all differ, and of which none could be read as the position of an output."""
+    keys: list[str] = []
+    for value in values:
+        key = build_equality_key(value)
+        while key in keys or (value.is_constant and not key.startswith("coalesce")):
+            key = f"coalesce({key}, NULL)"
+        keys.append(key)
+    return keys
+
+
+def combine_rows(
+    operator: str, keeps_duplicates: bool, operands: Sequence[Rows], aliases: Iterator[str]
+) -> Rows:
+    """Return the result of a set operation. Only UNION may have more than two `operands`."""
+    aligned = align_columns([operand.values for operand in operands])
+    operands = [replace(operand, values=values) for operand, values in zip(operands, aligned, strict=True)]
+    if (operator == "UNION" and keeps_duplicates) or has_plain_equality(aligned[0]):
+        separator = f" {operator} ALL " if keeps_duplicates else f" {operator} "
+        sql = separator.join(f"({operand.format_select()})" for operand in operands)
+        return read_subquery(sql, aligned[0], next(aliases))
+    if operator == "UNION":
+        rows = combine_rows(operator, True, operands, aliases)
+    else:
+        sides = [operand.wrap_in_subquery(next(aliases)) for operand in operands]
+        left, right = (
+            [_number_duplicates(side, next(aliases)) for side in sides] if keeps_duplicates else sides
+        )
+        pairs = zip(map(build_equality_key, left.values), map(build_equality_key, right.values), strict=True)
+        condition = " AND ".join(f"({key} IS NOT DISTINCT FROM {other_key})" for key, other_key in pairs)
+        keyword = "EXISTS" if operator == "INTERSECT" else "NOT EXISTS"
+        test = f"{keyword} (SELECT 1 {right.clauses_sql} WHERE {condition})"
+        rows = Rows(left.values[: len(aligned[0])], f"{left.clauses_sql} WHERE {test}")
+    return rows if keeps_duplicates else remove_duplicates(rows, rows.values, next(aliases))
+
+
+def _number_duplicates(rows: Rows, alias: str) -> Rows:
+    number = f"row_number() OVER (PARTITION BY {', '.join(map(build_equality_key, rows.values))})"
+    return replace(rows, values=[*rows.values, Expression(number, INT8)]).wrap_in_subquery(alias)

@@ -1,0 +1,310 @@
+"""Emits scalar expressions. Functions are the templates' job."""
+
+import itertools
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, replace
+from functools import partial
+
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.analysis import tree
+from crossfeed.serving.sql.analysis.catalog import Catalog, Function, Operator, Volatility
+from crossfeed.serving.sql.analysis.tree import OperationKind
+from crossfeed.serving.sql.emitter import operations
+from crossfeed.serving.sql.emitter.columns import read_column
+from crossfeed.serving.sql.emitter.context import Table, TranslationContext
+from crossfeed.serving.sql.emitter.folding import ConstantFolder
+from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
+from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
+from crossfeed.serving.sql.values.comparison import (
+    build_equality_key,
+    convert_to_text_numeric,
+    unify_representations,
+)
+from crossfeed.serving.sql.values.expression import Expression, bind_once, raise_unsupported
+from crossfeed.serving.sql.values.text_format import build_constant, format_text
+from crossfeed.serving.wire.pg_types import BOOL, NUMERIC, PgType
+
+# A template may repeat an argument, so the text can grow exponentially with the depth.
+_MAX_EXPRESSION_LENGTH = 2**24
+_STRING_TYPES = ("text", "varchar", "bpchar", "citext")
+
+
+@dataclass
+class DerivedTable:
+    """A subquery with the alias `alias`, whose columns are added as the enclosing query needs them."""
+
+    alias: str
+    names_by_sql: dict[str, str] = field(default_factory=dict)
+
+    def add_column(self, sql: str) -> str:
+        name = self.names_by_sql.setdefault(sql, f"c{len(self.names_by_sql) + 1}")
+        return f"{self.alias}.{name}"
+
+    def add_value(self, value: Expression) -> Expression:
+        return value.replace_sql(
+            self.add_column(value.sql), value.scale_sql and self.add_column(value.scale_sql)
+        )
+
+
+@dataclass
+class Grouping(DerivedTable):
+    """The subquery that computes the group keys and the aggregates of a SELECT."""
+
+    keys: list[str] = field(default_factory=list)
+
+
+class ScalarEmitter(ABC):
+    """Emits the nodes that contain no query. A subclass fills `_sources` and `_groupings`, by alias."""
+
+    def __init__(self, catalog: Catalog, context: TranslationContext) -> None:
+        self._context = context
+        self._folder = ConstantFolder(catalog, context)
+        self._names = (f"s{index}" for index in itertools.count())
+        self._sources: dict[str, Table | Sequence[Expression]] = {}
+        self._groupings: dict[str, Grouping] = {}
+        self._variables: dict[tree.Variable, Expression] = {}
+        self._read_aliases: list[str] = []
+        self._volatile_call_count = 0
+        self._unnest_count = 0
+        self._hoisted_unnests: DerivedTable | None = None
+
+    def get_volatility(self) -> Volatility:
+        if self._volatile_call_count:
+            return Volatility.VOLATILE
+        return Volatility.STABLE if self._folder.has_stable_value else Volatility.IMMUTABLE
+
+    @abstractmethod
+    def _emit_subquery(self, node: tree.Subquery) -> Expression: ...
+
+    def _emit_scalar(self, node: tree.Scalar) -> Expression:
+        value = self._dispatch_node(node)
+        if value.type is not node.type:
+            raise_unsupported(f"a value of type {value.type.sql_name} in place of {node.type.sql_name}")
+        if len(value.sql) + len(value.scale_sql or "") > _MAX_EXPRESSION_LENGTH:
+            raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "an expression is too large or nested too deeply")
+        return value
+
+    def _dispatch_node(self, node: tree.Scalar) -> Expression:
+        match node:
+            case tree.ColumnReference():
+                return self._read_column(node.alias, node.index, node.type)
+            case tree.Constant():
+                return build_constant(node.text, node.type)
+            case tree.Application():
+                return self._emit_application(node)
+            case tree.Aggregate():
+                return self._emit_aggregate(node)
+            case tree.Variable():
+                return self._variables[node]
+            case tree.Parameter():
+                return self._folder.read_parameter(node.index, node.type)
+            case tree.ServerValue():
+                return self._folder.evaluate_sql(node.sql, node.type, node.is_stable)
+            case tree.ClockValue():
+                return self._folder.read_clock(node.type_sql, node.type)
+            case tree.WholeRow():
+                values = [self._read_column(node.alias, index, None) for index in range(len(node.names))]
+                return operations.build_row(node.names, values, node.type)
+            case tree.GroupingMask():
+                grouping = self._groupings[node.group_alias]
+                keys = ", ".join(grouping.keys[index] for index in node.key_indexes)
+                return Expression(f"CAST({grouping.add_column(f'grouping({keys})')} AS INTEGER)", node.type)
+        assert isinstance(node, tree.Subquery)
+        return self._emit_subquery(node)
+
+    def _read_column(self, alias: str, index: int, pg_type: PgType | None) -> Expression:
+        self._read_aliases.append(alias)
+        source = self._sources[alias]
+        return (
+            read_column(alias, source.columns[index], pg_type) if isinstance(source, Table) else source[index]
+        )
+
+    def _emit_application(self, node: tree.Application) -> Expression:
+        """Templates may repeat an argument, so a volatile one is bound to a variable."""
+        arguments, volatile_arguments = [], {}
+        for argument in node.arguments:
+            call_count = self._volatile_call_count
+            value = self._emit_scalar(argument)
+            if self._volatile_call_count > call_count and not _is_connective(node):
+                value, name = convert_to_text_numeric(value), next(self._names)
+                volatile_arguments[name], value = value.sql, value.replace_sql(name)
+            arguments.append(value)
+        result = self._apply_node(node, arguments)
+        for name, sql in volatile_arguments.items():
+            result = Expression(
+                f"invoke(lambda {name}: {convert_to_text_numeric(result).sql}, {sql})", result.type
+            )
+        return result
+
+    def _apply_node(self, node: tree.Application, arguments: list[Expression]) -> Expression:
+        match node:
+            case tree.FunctionCall():
+                return self._emit_call(node.function, arguments, node.type, node.operator, node.is_variadic)
+            case tree.Operation():
+                return self._apply_operation(node, arguments)
+            case tree.Predicate():
+                return operations.build_predicate(arguments[0], node.keywords)
+            case tree.OperatorTest(kind="DISTINCT"):
+                return self._emit_distinct_test(node.operator, *arguments)
+            case tree.OperatorTest():
+                return self._emit_array_test(node.operator, node.kind == "ANY", *arguments)
+            case tree.Binding(is_per_element=False):
+                return self._emit_body(node, arguments[0])
+            case tree.Binding():
+                emit_element = partial(self._emit_body, node)
+                if (elements := operations.find_elements(arguments[0])) is not None:
+                    return operations.build_array(list(map(emit_element, elements)), node.type)
+                return Expression(self._transform_elements(arguments[0], emit_element), node.type)
+            case tree.Row():
+                return operations.build_row(node.names, arguments, node.type)
+        assert isinstance(node, tree.FieldSelection)
+        return operations.select_field(arguments[0], node.index, node.type)
+
+    def _apply_operation(self, node: tree.Operation, arguments: list[Expression]) -> Expression:
+        match node.kind:
+            case OperationKind.AND | OperationKind.OR:
+                return operations.build_connective(node.kind.name, arguments)
+            case OperationKind.NOT:
+                return Expression(f"(NOT {arguments[0].sql})", BOOL)
+            case OperationKind.CASE:
+                conditions = [condition.sql for condition in arguments[:-1:2]]
+                return operations.build_case(conditions, [*arguments[1::2], arguments[-1]])
+            case OperationKind.COALESCE:
+                return operations.build_coalesce(arguments)
+            case OperationKind.GREATEST | OperationKind.LEAST:
+                return operations.build_extremum(node.kind.name.lower(), arguments)
+            case OperationKind.ARRAY:
+                return operations.build_array(arguments, node.type)
+            case OperationKind.ELEMENT | OperationKind.SLICE:
+                return operations.build_subscript(arguments[0], arguments[1:], node.type)
+        return self._emit_cast(arguments[0], node.type, is_through_text=node.kind is OperationKind.TEXT_CAST)
+
+    def _emit_cast(self, value: Expression, target: PgType, is_through_text: bool) -> Expression:
+        if value.type is target:
+            return value
+        if value.type.name in _STRING_TYPES and target.name in _STRING_TYPES:
+            return replace(value, type=target, origin=None)
+        if value.is_constant:
+            return self._folder.fold_cast(value, target)
+        if not is_through_text:
+            raise_unsupported(f"a cast from {value.type.sql_name} to {target.sql_name}")
+        if target.name in _STRING_TYPES:
+            return Expression(format_text(value), target)
+        return translate_text_cast(value, target, self._context.time_zone)
+
+    def _emit_body(self, node: tree.Binding, value: Expression) -> Expression:
+        self._variables[node.variable] = value
+        return self._emit_scalar(node.body)
+
+    def _transform_elements(self, array: Expression, emit_element: Callable[[Expression], Expression]) -> str:
+        name = next(self._names)
+        element_type = array.type.element or raise_unsupported(f"type {array.type.sql_name}")
+        body = convert_to_text_numeric(emit_element(Expression(name, element_type)))
+        return f"list_transform({array.sql}, lambda {name}: {body.sql})"
+
+    def _emit_call(
+        self,
+        function: Function,
+        arguments: Sequence[Expression],
+        result_type: PgType,
+        operator: str | None,
+        is_variadic: bool = False,
+    ) -> Expression:
+        call = Call(function, tuple(arguments), result_type, self._context.time_zone, operator, is_variadic)
+        self._volatile_call_count += function.volatility is Volatility.VOLATILE
+        if function.returns_set:
+            return self._build_unnest(translate_call(call))
+        if function.is_strict and any(argument.is_null for argument in arguments):
+            return build_constant(None, result_type)
+        if function.volatility is not Volatility.VOLATILE and all(item.is_constant for item in arguments):
+            return self._folder.fold_call(call)
+        if operator and operations.is_decided_by_keys(operator, arguments[0].type, arguments[-1].type):
+            left, right = operations.build_comparison_keys(operator, arguments)
+            return Expression(f"({left} {operator} {right})", BOOL)
+        return translate_call(call)
+
+    def _emit_operator(self, operator: Operator, left: Expression, right: Expression) -> Expression:
+        return self._emit_call(operator.function, (left, right), BOOL, operator.name)
+
+    def _build_unnest(self, rows: Expression) -> Expression:
+        """Both systems advance the set-returning calls of one select list together, and pad with NULL."""
+        self._unnest_count += 1
+        value = replace(rows.replace_sql(f"unnest({rows.sql})"), origin=rows.sql)
+        return self._hoisted_unnests.add_value(value) if self._hoisted_unnests else value
+
+    def _emit_distinct_test(self, equality: Operator, left: Expression, right: Expression) -> Expression:
+        if operations.is_decided_by_keys("=", left.type, right.type):
+            keys = operations.build_comparison_keys("=", (left, right))
+            return Expression(f"({keys[0]} IS DISTINCT FROM {keys[1]})", BOOL)
+        is_equal = self._emit_operator(equality, left, right)
+        return Expression(
+            f"coalesce(NOT {is_equal.sql}, ({left.sql} IS NULL) <> ({right.sql} IS NULL))", BOOL
+        )
+
+    def _emit_array_test(
+        self, operator: Operator, is_any: bool, left: Expression, array: Expression
+    ) -> Expression:
+        emit_test = partial(self._emit_operator, operator, left)
+        if (elements := operations.find_elements(array)) is None:
+
+            def combine_tests(tests: str) -> str:
+                has_no_null = f"list_count({tests}) = len({tests})"
+                is_decided = f"list_contains({tests}, {is_any})"
+                return f"CASE WHEN {is_decided} THEN {is_any} WHEN {has_no_null} THEN {not is_any} END"
+
+            return Expression(bind_once(self._transform_elements(array, emit_test), combine_tests), BOOL)
+        is_membership = elements and operator.name == ("=" if is_any else "<>")
+        if is_membership and operations.is_decided_by_keys("=", left.type, elements[0].type):
+            key, *keys = operations.build_comparison_keys("=", [left, *elements])
+            return Expression(f"({key} {'IN' if is_any else 'NOT IN'} ({', '.join(keys)}))", BOOL)
+        return operations.build_connective("OR" if is_any else "AND", list(map(emit_test, elements)))
+
+    def _emit_aggregate(self, node: tree.Aggregate) -> Expression:
+        self._read_aliases.append(node.group_alias)
+        clauses = AggregateClauses(
+            node.is_distinct,
+            self._emit_order(node.order),
+            node.is_ordered_set,
+            self._emit_scalar(node.filter).sql if node.filter else None,
+            self._emit_window(node.window) if node.window else None,
+            None if node.window else self._groupings[node.group_alias].add_column,
+        )
+        arguments = tuple(map(self._emit_scalar, node.call.arguments))
+        return translate_call(
+            Call(node.call.function, arguments, node.type, self._context.time_zone, clauses=clauses)
+        )
+
+    def _emit_order(self, keys: Sequence[tree.SortKey]) -> tuple[SortItem, ...]:
+        return tuple(
+            SortItem(self._emit_scalar(key.value), key.is_descending, key.has_nulls_first) for key in keys
+        )
+
+    def _emit_window(self, window: tree.Window) -> str:
+        partition = [build_equality_key(self._emit_scalar(key)) for key in window.partition]
+        order = list(self._emit_order(window.order))
+        offsets = [self._emit_scalar(bound.offset) for bound in (window.start, window.end) if bound.offset]
+        if not all(offset.is_constant for offset in offsets):
+            raise_unsupported("a frame offset that is not constant")
+        if any(offset.constant is None or offset.constant.startswith(("-", "NaN")) for offset in offsets):
+            raise SqlError(SqlState.INVALID_PARAMETER_VALUE, "a frame offset must not be negative or null")
+        if offsets and offsets[0].type is NUMERIC:
+            key, *offsets = unify_representations([order[0].value, *offsets])
+            order = [order[0]._replace(value=key)]
+            if not key.precision:
+                raise_unsupported("RANGE with an offset over a numeric without a fixed scale")
+        start, end = (
+            f"{offsets.pop(0).sql} {bound.keywords}" if bound.offset else bound.keywords
+            for bound in (window.start, window.end)
+        )
+        clauses = [
+            f"PARTITION BY {', '.join(partition)}" if partition else "",
+            f"ORDER BY {', '.join(item.sql for item in order)}" if order else "",
+            f"{window.unit} BETWEEN {start} AND {end}",
+            f"EXCLUDE {window.exclusion}" if window.exclusion else "",
+        ]
+        return f"({' '.join(filter(None, clauses))})"
+
+
+def _is_connective(node: tree.Application) -> bool:
+    return isinstance(node, tree.Operation) and node.kind in (OperationKind.AND, OperationKind.OR)

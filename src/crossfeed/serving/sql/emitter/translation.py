@@ -1,0 +1,48 @@
+"""Translates a query that PostgreSQL has analyzed to DuckDB SQL with the same result.
+
+DuckDB accepts most of PostgreSQL's syntax, but resolves overloads, literals, common types and defaults in
+its own way, so it must never see the client's text. The result is right by induction over the typed tree:
+
+1. PostgreSQL has resolved every name, function and cast, and has parsed every literal.
+2. Each node becomes an `Expression` of the node's type, in the representation that `values.expression`
+   defines. The emitter checks that type.
+3. A function is evaluated by PostgreSQL, or by a template that is tested for exactly its signature.
+4. Rows are compared, grouped and sorted only by the keys of `values.comparison`, with an explicit order of
+   NULLs. Operands of different DuckDB types are never left to DuckDB's implicit casts.
+5. Any other node is refused.
+
+The SQL has generated aliases only. The client's text occurs in it only within quoted literals.
+"""
+
+from typing import NamedTuple
+
+from crossfeed.serving.sql.analysis.catalog import Volatility
+from crossfeed.serving.sql.analysis.conversion import AnalyzedQuery
+from crossfeed.serving.sql.emitter.context import TranslationContext
+from crossfeed.serving.sql.emitter.queries import QueryEmitter
+from crossfeed.serving.sql.values.expression import limit_nesting
+from crossfeed.serving.sql.values.text_format import format_text
+from crossfeed.serving.wire.pg_types import PgType
+
+
+class Translation(NamedTuple):
+    """`sql` has a column for each of `types`, or one constant column if there is none.
+
+    Attributes:
+        volatility: IMMUTABLE if `sql` depends only on the query, the tables, the time zone and the
+            parameters. STABLE if it also has constants for the clock or for the session's state. VOLATILE if
+            its result differs from run to run.
+    """
+
+    sql: str
+    types: list[PgType]
+    volatility: Volatility
+
+
+def translate_query(query: AnalyzedQuery, context: TranslationContext) -> Translation:
+    emitter = QueryEmitter(query.catalog, context)
+    with limit_nesting():
+        rows = emitter.emit_query(query.root)
+    sql = rows.format_select(format_text(value) if value.scale_sql else value.sql for value in rows.values)
+    lowest_volatility = Volatility.STABLE if query.may_have_clock_literal else Volatility.IMMUTABLE
+    return Translation(sql, query.root.types, max(emitter.get_volatility(), lowest_volatility))

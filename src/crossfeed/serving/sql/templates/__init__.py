@@ -1,0 +1,1 @@
+"""DuckDB SQL for PostgreSQL's functions."""
