@@ -6,18 +6,23 @@ Writing an object twice is harmless, because both writes have the same contents.
 
 When every node loads at once, all requests are slow, and hedging them all would keep the store overloaded.
 So hedges have a budget, and a read waits for as long as the store answers any request of this process.
+While the store throttles requests, none is hedged, and retries back off for seconds.
 """
 
 import functools
+import html
+import os
 import random
+import re
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, as_completed, wait
 from typing import Any, TypeVar
+from urllib.parse import urlsplit
 
 import obstore
-from obstore.exceptions import BaseError, NotFoundError
+from obstore.exceptions import BaseError, NotFoundError, PermissionDeniedError, UnauthenticatedError
 from obstore.store import S3Store
 
 from crossfeed.model.errors import ConfigError, TransientError
@@ -33,6 +38,7 @@ _ATTEMPT_COUNT = 5
 _FIRST_HEDGE_DELAY = 0.5
 _EXPECTED_BYTES_PER_SECOND = 20e6
 _FIRST_RETRY_DELAY = 0.05
+_FIRST_THROTTLED_DELAY = 0.5
 _BARRIER_COUNT = 1024
 _HEDGES_PER_SECOND = 2.0
 _HEDGE_BURST = 8.0
@@ -40,6 +46,10 @@ _SMALL_WRITE_SIZE = 2 << 20
 # A write that hangs in MinIO locks its name until the client disconnects, also after it has been given up.
 _SMALL_WRITE_TIMEOUT = "20s"
 _PROBE_TIMEOUT = "1500ms"
+_STATUS_PATTERN = re.compile(r"status code: (\d{3})")
+_CAUSE_PATTERN = re.compile(r"<Code>(.*?)</Code>\s*(?:<Message>(.*?)</Message>)?", re.DOTALL)
+_DENIED_HINT = "Check the credentials, their permissions on the bucket, the region and this machine's clock."
+_Denial = PermissionDeniedError | UnauthenticatedError
 
 
 class _HedgeBudget:
@@ -62,6 +72,24 @@ class _HedgeBudget:
             self._token_count += 1
 
 
+def _normalize_options(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Return `options` with the endpoint that obstore uses as `endpoint`, by whichever name it was given."""
+    aliases = [name for name in options if re.fullmatch("(aws_)?endpoint(_url)?", name, re.IGNORECASE)]
+    if len(aliases) > 1:
+        raise ConfigError(f"storage.options: {' and '.join(aliases)} are the same option", "Remove one.")
+    endpoint = (
+        os.environ.get("AWS_ENDPOINT_URL_S3")
+        or (aliases and options[aliases[0]])
+        or os.environ.get("AWS_ENDPOINT_URL")
+        or os.environ.get("AWS_ENDPOINT")
+    )
+    return {name: value for name, value in options.items() if name not in aliases} | {"endpoint": endpoint}
+
+
+def _is_amazon_endpoint(endpoint: str | None) -> bool:
+    return not endpoint or (urlsplit(endpoint).hostname or "").endswith((".amazonaws.com", ".amazonaws.com.cn"))
+
+
 def _create_client(url: str, options: Mapping[str, Any], endpoint: str | None) -> S3Store:
     settings = {**options, "endpoint": endpoint} if endpoint else dict(options)
     client_options = {
@@ -80,16 +108,18 @@ class S3ObjectStore(ObjectStore):
     """`options` are obstore's S3 settings, in which `endpoint` may be a list of equivalent endpoints."""
 
     def __init__(self, url: str, options: Mapping[str, Any]) -> None:
-        configured = options.get("endpoint")
+        options = _normalize_options(options)
+        configured = options["endpoint"]
         endpoints: list[Any] = configured if isinstance(configured, list) and configured else [configured]
         self._url, self._options, self._endpoints = url, options, endpoints
         self._clients = [_create_client(url, options, endpoint) for endpoint in endpoints]
         self._get_clients = functools.cache(self._create_clients)
         self._preferred_index = random.randrange(len(self._clients))
-        self._needs_barrier = any(endpoint and "amazonaws.com" not in endpoint for endpoint in endpoints)
+        self._needs_barrier = not all(map(_is_amazon_endpoint, endpoints))
         self._executor = ThreadPoolExecutor(256)
         self._hedge_budget = _HedgeBudget()
         self._last_success_at = 0.0
+        self._throttled_until = 0.0
         self._request_start_times: list[float] = []
 
     def put(self, name: str, data: bytes) -> None:
@@ -156,7 +186,7 @@ class S3ObjectStore(ObjectStore):
         is_small_write = action == "write" and size <= _SMALL_WRITE_SIZE
         clients = self._get_clients(_SMALL_WRITE_TIMEOUT) if is_small_write else self._clients
         started_at = next_attempt_at = time.monotonic()
-        while len(errors) < _ATTEMPT_COUNT:
+        while len(errors) < _ATTEMPT_COUNT and sum(isinstance(e, _Denial) for e in errors) < len(clients):
             now = time.monotonic()
             # A write can be blocked by a lock on its name, so its caller should try another name soon.
             may_be_queued = action != "write" and not errors
@@ -167,9 +197,8 @@ class S3ObjectStore(ObjectStore):
             if attempt_count == _ATTEMPT_COUNT and _is_missing(errors) and now >= next_attempt_at:
                 break  # The remaining attempts went to an endpoint that does not answer.
             is_due = now >= next_attempt_at and attempt_count < _ATTEMPT_COUNT
-            if is_due and (
-                not pending or (len(pending) < max_pending_count and self._hedge_budget.try_acquire())
-            ):
+            may_hedge = len(pending) < max_pending_count and now >= self._throttled_until
+            if is_due and (not pending or (may_hedge and self._hedge_budget.try_acquire())):
                 client = clients[(first_index + attempt_count) % len(clients)]
                 pending[self._executor.submit(send, client)] = attempt_count
                 next_attempt_at = now + hedge_delay * 2**attempt_count
@@ -182,8 +211,8 @@ class S3ObjectStore(ObjectStore):
                 try:
                     result = future.result()
                 except (BaseError, OSError) as error:
-                    next_attempt_at = time.monotonic() + _FIRST_RETRY_DELAY * 2 ** len(errors)
                     errors.append(error)
+                    next_attempt_at = self._schedule_retry(errors)
                     continue
                 if pending and attempt > min(pending.values()):
                     self._hedge_budget.refund()
@@ -191,6 +220,15 @@ class S3ObjectStore(ObjectStore):
                 self._last_success_at = time.monotonic()
                 return result
         raise _build_error(f"cannot {action} the object {name}", errors)
+
+    def _schedule_retry(self, errors: Sequence[Exception]) -> float:
+        """Return the monotonic time of the attempt after `errors`. Other endpoints are tried promptly."""
+        excess_count = sum(map(_is_throttled, errors)) - len(self._clients)
+        if excess_count < 0:
+            return time.monotonic() + _FIRST_RETRY_DELAY * 2 ** (len(errors) - 1)
+        retry_at = time.monotonic() + _FIRST_THROTTLED_DELAY * 2**excess_count * random.uniform(1, 1.5)
+        self._throttled_until = max(self._throttled_until, retry_at)
+        return retry_at
 
 
 def _write_barrier(client: S3Store, size: int = 1) -> None:
@@ -202,9 +240,23 @@ def _is_missing(errors: Sequence[Exception]) -> bool:
     return 2 * sum(isinstance(error, NotFoundError | FileNotFoundError) for error in errors) > _ATTEMPT_COUNT
 
 
+def _is_throttled(error: Exception) -> bool:
+    status = _STATUS_PATTERN.search(str(error))
+    return status is not None and status[1] in ("429", "503")
+
+
+def _describe_failure(error: Exception) -> str:
+    """Return S3's code and message. The rest of its reply can quote the signed request, with its token."""
+    text = str(error).partition("\nDebug source:")[0]
+    if (status := _STATUS_PATTERN.search(text)) and (cause := _CAUSE_PATTERN.search(text)):
+        return f"HTTP {status[1]}, " + html.unescape(": ".join(filter(None, cause.groups())))
+    return " ".join(text.split())[:500]
+
+
 def _build_error(prefix: str, errors: Sequence[Exception]) -> TransientError:
     if _is_missing(errors):
         return ObjectNotFoundError(f"{prefix}: it does not exist")
     if not errors:
         return ObjectStoreError(f"{prefix}: the store does not answer")
-    return ObjectStoreError(f"{prefix}: {str(errors[-1]).splitlines()[0]}")
+    hint = _DENIED_HINT if isinstance(errors[-1], _Denial) else None
+    return ObjectStoreError(f"{prefix}: {_describe_failure(errors[-1])}", hint)
