@@ -9,6 +9,12 @@ from crossfeed.model.changes import Operation
 from crossfeed.sources.base import SessionRequest
 
 
+def describe_with_errors(source, name):
+    """Return the table's schema with its error columns."""
+    description = source.describe_table([name])
+    return description.schema.add_error_columns(description.fallible_columns)
+
+
 class Replica:
     """Follows one source shard by the protocol in `crossfeed.sources.base`.
 

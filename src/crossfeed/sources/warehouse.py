@@ -53,7 +53,7 @@ def check_column_types(
     label: str, table: TableSchema, actual_types: Mapping[str, str], error_type: type[CrossfeedError]
 ) -> None:
     """Raise `error_type` unless `actual_types` has every column of `table`, with the same type."""
-    for column in table.columns:
+    for column in table.value_columns:
         actual_type = actual_types.get(column.name)
         if actual_type != column.type:
             problem = f"has the type {actual_type}" if actual_type else "is missing or unsupported"

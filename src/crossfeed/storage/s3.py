@@ -87,7 +87,9 @@ def _normalize_options(options: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def _is_amazon_endpoint(endpoint: str | None) -> bool:
-    return not endpoint or (urlsplit(endpoint).hostname or "").endswith((".amazonaws.com", ".amazonaws.com.cn"))
+    return not endpoint or (urlsplit(endpoint).hostname or "").endswith(
+        (".amazonaws.com", ".amazonaws.com.cn")
+    )
 
 
 def _create_client(url: str, options: Mapping[str, Any], endpoint: str | None) -> S3Store:

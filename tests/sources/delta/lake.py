@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 from deltalake import DeltaTable, write_deltalake
 
 from crossfeed.config.sources import DeltaConfig
@@ -43,6 +44,29 @@ class Lake:
         self.write(
             rows, name, "error", configuration={FEED_PROPERTY: "true", **(properties or {})}, **options
         )
+
+    def create_from_actions(self, delta_type, stored=None, partition=None, features=(), properties=None):
+        """Write the rows 1 and 2 without the library. The column `value` is `stored`, or is a `partition`."""
+        self.declared_tables["rates"] = {"primary_key": ["id"]}
+        self.get_commit_path(0).parent.mkdir(parents=True)
+        path = Path(self.url, "rates", "data.parquet")
+        pq.write_table(pa.table({"id": [1, 2]} | ({} if stored is None else {"value": stored})), path)
+        types = {"id": "long", "value": delta_type}
+        fields = [{"name": name, "type": types[name], "nullable": True, "metadata": {}} for name in types]
+        partition_values = {} if partition is None else {"value": partition}
+        protocol = {"minReaderVersion": 3, "readerFeatures": features}
+        protocol |= {"minWriterVersion": 7, "writerFeatures": [*features, "changeDataFeed"]}
+        metadata = {
+            "id": "id",
+            "format": {"provider": "parquet", "options": {}},
+            "schemaString": json.dumps({"type": "struct", "fields": fields}),
+            "partitionColumns": list(partition_values),
+            "configuration": {FEED_PROPERTY: "true", **(properties or {})},
+        }
+        file = {"path": path.name, "partitionValues": partition_values, "size": path.stat().st_size}
+        file |= {"modificationTime": 1, "dataChange": True}
+        actions = [{"protocol": protocol}, {"metaData": metadata}, {"add": file}]
+        self.get_commit_path(0).write_text("\n".join(map(json.dumps, actions)))
 
     def write(self, rows, name="rates", mode="append", **options):
         write_deltalake(

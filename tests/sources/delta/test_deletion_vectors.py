@@ -67,3 +67,24 @@ def test_corrupt_vector_is_refused(lake, file):
         path.write_bytes(path.read_bytes()[:-6] + bytes(6))
         with pytest.raises(DataError, match="corrupt deletion vector"):
             replica.catch_up()
+
+
+def commit_inline_vector(lake, file, text, size, cardinality):
+    vector = {"storageType": "i", "pathOrInlineDv": text, "sizeInBytes": size, "cardinality": cardinality}
+    lake.commit_actions([{"remove": file}, {"add": file | {"deletionVector": vector}}])
+
+
+def test_inline_vector_whose_last_block_is_padded_on_the_left(lake, file):
+    data = struct.pack("<I", 1681511377) + BitMap64([3, 50, 99]).serialize()
+    text = encode_z85(data[:-2]) + "##" + encode_z85(bytes(2) + data[-2:])[2:]
+    commit_inline_vector(lake, file, text, len(data), 3)
+    with lake.follow() as replica:
+        lake.assert_replicated(replica)
+        assert len(replica.rows["rates"]) == 97
+
+
+@pytest.mark.parametrize("text", ["", "%%%%%", "é", "#####", encode_z85(struct.pack("<II", 1681511377, 9))])
+def test_malformed_inline_vector_is_refused(lake, file, text):
+    commit_inline_vector(lake, file, text, 8, 1)
+    with pytest.raises(DataError, match="'rates'"), lake.follow():
+        pass

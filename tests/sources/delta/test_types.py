@@ -1,3 +1,4 @@
+import json
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
@@ -5,6 +6,10 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+
+from crossfeed.model.cell_errors import CellError
+from crossfeed.model.errors import DataError
+from tests.sources.replica import Replica, describe_with_errors
 
 FLAT_VALUES = {
     "BOOLEAN": pa.scalar(True),
@@ -78,3 +83,29 @@ def test_int96_timestamp_outside_the_nanosecond_range(lake):
     pq.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=False)
     with lake.follow() as replica:
         assert replica.rows["rates"][(1,)]["valid_to"] == value
+
+
+@pytest.mark.parametrize(
+    ("delta_type", "options", "expected"),
+    [
+        ("byte", {"stored": pa.array([200, 1], pa.uint8())}, [(None, CellError.OUT_OF_RANGE), (1, None)]),
+        (
+            "string",
+            {"stored": pa.array([b"a", b"\xff"]).view(pa.string())},
+            [("a", None), (None, CellError.INVALID_UTF8)],
+        ),
+        ("long", {"partition": "__HIVE_DEFAULT_PARTITION__"}, [(None, CellError.INVALID_TEXT)] * 2),
+    ],
+)
+def test_value_that_does_not_fit_is_an_error_cell(lake, delta_type, options, expected):
+    lake.create_from_actions(delta_type, **options)
+    source = lake.create_source()
+    with Replica(source, [describe_with_errors(source, "rates")]) as replica:
+        replica.backfill()
+        assert [tuple(row.values())[1:] for row in replica.rows["rates"].values()] == expected
+        lake.get_commit_path(1).write_text(json.dumps({"remove": lake.read_actions(0, "add")[0]}))
+        replica.catch_up()
+        assert replica.rows["rates"] == {}
+    lake.get_commit_path(1).unlink()
+    with pytest.raises(DataError, match="column 'value'"), lake.follow():
+        pass

@@ -5,6 +5,13 @@ from typing import Any
 import msgspec
 
 
+def _format_values(values: dict[str, Any] | None) -> None:
+    """Replace numbers and booleans by their text. The protocol asks for text, but not all writers comply."""
+    for name, value in (values or {}).items():
+        if values and not isinstance(value, str | None):
+            values[name] = msgspec.json.encode(value).decode()
+
+
 class DeletionVector(msgspec.Struct, frozen=True, rename="camel"):
     """The location of a bitmap of a data file's deleted row indexes."""
 
@@ -19,11 +26,14 @@ class DataFile(msgspec.Struct, frozen=True, rename="camel"):
     """An action that names a file. `path` is a URI, and `partition_values` uses physical names."""
 
     path: str
-    partition_values: dict[str, str | None] | None = None
+    partition_values: dict[str, Any] | None = None
     deletion_vector: DeletionVector | None = None
-    data_change: bool = True
+    data_change: bool | None = True
     size: int | None = None
     stats: str | None = None
+
+    def __post_init__(self) -> None:
+        _format_values(self.partition_values)
 
 
 class FileStatistics(msgspec.Struct, frozen=True, rename="camel"):
@@ -46,7 +56,10 @@ class Metadata(msgspec.Struct, frozen=True, rename="camel"):
     id: str
     schema_string: str
     partition_columns: list[str]
-    configuration: dict[str, str | None] | None = None
+    configuration: dict[str, Any] | None = None
+
+    def __post_init__(self) -> None:
+        _format_values(self.configuration)
 
 
 class Protocol(msgspec.Struct, frozen=True, rename="camel"):
@@ -65,7 +78,7 @@ class Action(msgspec.Struct, rename="camel"):
     protocol: Protocol | None = None
 
 
-decode_actions = msgspec.json.Decoder(Action).decode_lines
+decode_actions = msgspec.json.Decoder(Action, strict=False, float_hook=str).decode_lines
 
 
 class Commit:

@@ -10,11 +10,13 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.concurrency import ItemT, map_in_threads
 from crossfeed.model.errors import DataError
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.actions import DataFile, DeletionVector
+from crossfeed.sources.delta.conversion import Cells, convert_values, get_field_id, parse_partition_value
 from crossfeed.sources.delta.deletion_vectors import (
     RECORD_OVERHEAD,
     decode_inline_vector,
@@ -24,7 +26,6 @@ from crossfeed.sources.delta.deletion_vectors import (
 from crossfeed.sources.delta.directory import READ_THREAD_COUNT, TableDirectory
 from crossfeed.sources.delta.pruning import ColumnStatistics, Conditions, find_possible_matches
 from crossfeed.sources.delta.schema import DeltaColumn
-from crossfeed.sources.warehouse import format_as_text, open_cursor
 
 _DECODED_BATCH_BYTE_COUNT = 4 << 20
 _CHANGE_TYPE_COLUMN = "_change_type"
@@ -68,7 +69,7 @@ class DataFileReader:
         self._conditions = conditions
         self._directory = directory
         self._schema = table.arrow_schema
-        self._columns = [columns[name] for name in self._schema.names]
+        self._columns = {column.name: columns[column.name] for column in table.value_columns}
 
     def read_files(self, files: Iterable[DataFile]) -> Iterator[pa.Table]:
         return read_ahead(map(self.read_rows, files))
@@ -96,16 +97,18 @@ class DataFileReader:
         stop = parquet_file.metadata.num_rows if stop is None else stop
         deleted_indexes = self._read_deleted_indexes(file.deletion_vector)
         partition_values = file.partition_values or {}
-        constants = [_parse_partition_value(c, partition_values) for c in self._columns]
-        stored_names = [
-            None if column.physical_name in partition_values else _find_stored_name(column, parquet_file)
-            for column in self._columns
-        ]
-        selected_names = [name for name in stored_names if name is not None] + extra_names
+        constants, stored_names = {}, {}
+        for name, column in self._columns.items():
+            key = match_name(column.physical_name, partition_values)
+            if key is None and (stored_name := _find_stored_name(column, parquet_file)):
+                stored_names[name] = stored_name
+            else:
+                constants[name] = parse_partition_value(key and partition_values[key], column)
+        selected_names = [*stored_names.values(), *extra_names]
         may_match = find_possible_matches(
             self._conditions,
             parquet_file.num_row_groups,
-            lambda name: _list_statistics(parquet_file, stored_names[self._schema.get_field_index(name)]),
+            lambda name: _list_statistics(parquet_file, stored_names.get(name)),
         )
         for group_index, (offset, group_stop) in enumerate(get_row_group_bounds(parquet_file)):
             if max(offset, start) >= min(group_stop, stop) or not may_match[group_index]:
@@ -119,15 +122,25 @@ class DataFileReader:
                 is_kept[deleted_indexes[first:last] - offset] = False
                 offset += batch.num_rows
                 kept = batch if is_kept.all() else batch.filter(is_kept)
-                arrays = [
-                    pa.repeat(constant, int(is_kept.sum()))
-                    if name is None
-                    else _convert_values(kept[name], column)
-                    for column, name, constant in zip(self._columns, stored_names, constants, strict=True)
-                ]
-                yield pa.table(arrays, schema=self._schema), kept
+                repetitions = np.zeros(int(is_kept.sum()), np.int32)
+                cells = {
+                    name: Cells(*(array.take(repetitions) for array in constants[name]))
+                    if name in constants
+                    else convert_values(kept[stored_names[name]], column)
+                    for name, column in self._columns.items()
+                }
+                yield self._build_rows(file, cells), kept
                 if offset >= stop:
                     break
+
+    def _build_rows(self, file: DataFile, cells: Mapping[str, Cells]) -> pa.Table:
+        arrays = {}
+        for name, (values, errors) in cells.items():
+            arrays[name], arrays[get_error_column_name(name)] = values, errors
+            if errors.null_count < len(errors) and get_error_column_name(name) not in self._schema.names:
+                cause = CellError(errors.drop_null()[0].as_py()).describe_cause(self._columns[name].sql_type)
+                raise DataError(f"{self._directory.label}: in column {name!r} of {file.path}, {cause}")
+        return pa.table(arrays, schema=self._schema)
 
     def _read_deleted_indexes(self, vector: DeletionVector | None) -> NDArray[np.int64]:
         if vector is None:
@@ -144,13 +157,6 @@ class DataFileReader:
         return np.frombuffer(indexes.to_array(), np.int64)
 
 
-def _convert_values(values: pa.Array, column: DeltaColumn) -> pa.Array:
-    values = values.cast(column.physical_type)
-    if not pa.types.is_nested(column.logical_type):
-        return values
-    return format_as_text(values.view(column.logical_type), column.sql_type)
-
-
 def _list_statistics(parquet_file: pq.ParquetFile, stored_name: str | None) -> list[ColumnStatistics]:
     """Return the statistics of a top-level column in each row group."""
     schema, results = parquet_file.schema, [ColumnStatistics()] * parquet_file.num_row_groups
@@ -165,25 +171,10 @@ def _list_statistics(parquet_file: pq.ParquetFile, stored_name: str | None) -> l
     return results
 
 
-def _parse_partition_value(column: DeltaColumn, values: Mapping[str, str | None]) -> pa.Scalar:
-    """Return the column's value in all rows of a file that does not store it. Empty text is NULL."""
-    arrow_type = pa.large_string() if pa.types.is_nested(column.logical_type) else column.logical_type
-    text = values.get(column.physical_name)
-    if not text:
-        return pa.scalar(None, arrow_type)
-    with open_cursor() as cursor:
-        result = cursor.sql(f"SELECT CAST(? AS {column.sql_type})", params=[text]).to_arrow_table()
-    return result[0].cast(arrow_type)[0]
-
-
 def _find_stored_name(column: DeltaColumn, parquet_file: pq.ParquetFile) -> str | None:
     """Return the column's name in the file, or None if the file was written before the column was added."""
     schema = parquet_file.schema_arrow
-    names_by_id = {
-        int(f.metadata[b"PARQUET:field_id"]): f.name
-        for f in schema
-        if b"PARQUET:field_id" in (f.metadata or {})
-    }
+    names_by_id = {field_id: f.name for f in schema if (field_id := get_field_id(f)) is not None}
     if column.field_id is not None and names_by_id:
         return names_by_id.get(column.field_id)
     return match_name(column.physical_name, schema.names)

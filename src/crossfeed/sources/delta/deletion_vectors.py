@@ -4,6 +4,7 @@ import base64
 import struct
 import zlib
 from collections.abc import Iterable
+from contextlib import suppress
 from uuid import UUID
 
 from pyroaring import BitMap64
@@ -50,8 +51,16 @@ def encode_vector_file(file_id: UUID, bitmaps: Iterable[BitMap64]) -> tuple[byte
 
 
 def _decode_bitmap(data: bytes) -> BitMap64 | None:
-    return BitMap64.deserialize(data[4:]) if data.startswith(_BITMAP_MAGIC) else None
+    with suppress(ValueError, IndexError):
+        return BitMap64.deserialize(data[4:]) if data.startswith(_BITMAP_MAGIC) else None
+    return None
 
 
 def _decode_z85(text: str) -> bytes:
-    return base64.b85decode(text.encode().translate(bytes.maketrans(_Z85_DIGITS, _BASE85_DIGITS)))
+    """Raises `ValueError`. Rust writers start a short last block with one `#` for each byte that it lacks."""
+    last_digits = text[-5:].lstrip("#")
+    digits = (text[:-5] + last_digits.rjust(5, "0")).encode()
+    if len(text) % 5 or not set(digits) <= set(_Z85_DIGITS):
+        raise ValueError("the text of a deletion vector is not Z85")
+    data = base64.b85decode(digits.translate(bytes.maketrans(_Z85_DIGITS, _BASE85_DIGITS)))
+    return data[:-4] + data[-4:][5 - len(last_digits) :]

@@ -1,13 +1,14 @@
 """Rate-limited access to the files of one Delta table, on a local disk or in an object store."""
 
 import io
+import posixpath
 import re
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cached_property
-from pathlib import Path
-from urllib.parse import unquote
+from pathlib import Path, PurePosixPath
+from urllib.parse import unquote, urlsplit
 
 import duckdb
 import msgspec
@@ -54,6 +55,10 @@ class TableDirectory:
     def _handler(self) -> DeltaStorageHandler:
         return self._create_handler(self.url)
 
+    @cached_property
+    def _parent_handler(self) -> DeltaStorageHandler:
+        return self._create_handler(self.parent_url)
+
     def _create_handler(self, url: str) -> DeltaStorageHandler:
         # The handler would create a missing local directory.
         if "://" not in url and not Path(url).is_dir():
@@ -76,7 +81,7 @@ class TableDirectory:
 
     def list_siblings(self) -> list[str]:
         """Return the names of all directories under the shard's URL."""
-        handler = self._create_handler(self.parent_url)
+        handler = self._parent_handler
         entries = self.send_request(lambda: handler.get_file_info_selector(FileSelector("")))
         return sorted(entry.base_name for entry in entries if entry.type == FileType.Directory)
 
@@ -91,13 +96,18 @@ class TableDirectory:
 
     def open_file(self, uri: str) -> "StoredFile":
         """Open a file that the log names by `uri`."""
-        path = unquote(uri)
+        path, handler = posixpath.normpath(unquote(uri)), self._handler
         if re.match(r"[a-z][a-z\d+.-]*:/|/", uri):
-            raise DataError(
-                f"{self.label} refers to the file {path} by an absolute path, as a shallow clone does",
-                "Capture the original table, or a deep clone of it.",
-            )
-        return StoredFile(self.send_request(lambda: self._handler.open_input_file(path)), self)
+            # The log must not direct this process's credentials to files that the source does not include.
+            is_url = "://" in self.parent_url
+            root = _normalize_uri(self.parent_url if is_url else Path(self.parent_url).absolute().as_uri())
+            if not _normalize_uri(uri).is_relative_to(root):
+                raise DataError(
+                    f"{self.label} refers to the file {unquote(uri)}, which is outside {self.parent_url}",
+                    "Capture the original table, or a deep clone of it.",
+                )
+            path, handler = str(_normalize_uri(uri).relative_to(root)), self._parent_handler
+        return StoredFile(self.send_request(lambda: handler.open_input_file(path)), self)
 
     @contextmanager
     def translate_errors(self) -> Iterator[None]:
@@ -115,6 +125,7 @@ class TableDirectory:
             duckdb.DataError,
             duckdb.InvalidInputException,
             msgspec.DecodeError,
+            ValueError,
         ) as error:
             raise DataError(f"{self.label} cannot be decoded: {self._format_error(error)}") from None
         except (OSError, DeltaError, duckdb.OperationalError) as error:
@@ -137,6 +148,13 @@ class TableDirectory:
             if value and re.search("secret|token|password", key, re.IGNORECASE):
                 text = text.replace(value, "***")
         return text[:500]
+
+
+def _normalize_uri(uri: str) -> PurePosixPath:
+    """Return the scheme, the bucket and the path of the absolute `uri` as one path without `..`."""
+    scheme, bucket, path, *_ = urlsplit(uri)
+    scheme = {"": "file", "s3a": "s3"}.get(scheme, scheme)
+    return PurePosixPath(f"{scheme}:{bucket}", posixpath.normpath(f"/{unquote(path)}").lstrip("/"))
 
 
 class StoredFile(io.RawIOBase):

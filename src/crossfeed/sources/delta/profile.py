@@ -21,7 +21,7 @@ def profile_snapshot(snapshot: Snapshot, table: TableSchema) -> TableProfile:
     row_size = TableProfile().row_size
     if files:
         metadata = open_parquet_file(snapshot.directory, max(files, key=lambda file: file.size or 0)).metadata
-        prefixes = tuple(f"{snapshot.columns[column.name].physical_name}." for column in table.columns)
+        prefixes = tuple(f"{snapshot.columns[column.name].physical_name}." for column in table.value_columns)
         if metadata.num_rows:
             group = metadata.row_group(0)
             chunks = map(group.column, range(group.num_columns))

@@ -1,6 +1,7 @@
 """Delta Lake's schema serialization, and its mapping to Arrow and DuckDB types."""
 
 import re
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cache
 from typing import Any
@@ -22,8 +23,13 @@ _PRIMITIVE_TYPES = {
     "date": pa.date32(),
     "timestamp": pa.timestamp("us", tz="UTC"),
     "timestamp_ntz": pa.timestamp("us"),
+    "timestamp_nanos": pa.timestamp("ns"),  # In UTC. DuckDB has no such type with a time zone.
+    "timestamp_nanos_ntz": pa.timestamp("ns"),
+    "interval year to month": pa.int32(),
+    "interval day to second": pa.int64(),
+    "void": pa.int32(),
 }
-_DECIMAL_PATTERN = re.compile(r"decimal\((\d+), ?(\d+)\)")
+_DECIMAL_PATTERN = re.compile(r"decimal\( *(\d+) *, *(\d+) *\)")
 
 
 class UnsupportedColumnError(Exception):
@@ -38,12 +44,14 @@ class DeltaColumn:
         physical_name: The name in Parquet files and partition values, which column mapping changes.
         field_id: The Parquet field id, if the column mapping mode is `id`.
         physical_type: `logical_type` with the physical names of nested fields.
+        nested_names: Those names by field id, if the column mapping mode is `id`.
     """
 
     physical_name: str
     field_id: int | None
     physical_type: pa.DataType
     logical_type: pa.DataType
+    nested_names: dict[int | None, str]
 
     @property
     def sql_type(self) -> str:
@@ -60,19 +68,24 @@ def get_physical_name(field: dict[str, Any], mapping_mode: str) -> str:
     return field["name"] if mapping_mode == "none" else field["metadata"]["delta.columnMapping.physicalName"]
 
 
-def parse_column(field: dict[str, Any], mapping_mode: str, is_partition_column: bool) -> DeltaColumn:
+def parse_column(field: dict[str, Any], mapping_mode: str) -> DeltaColumn:
     """Parse a top-level field of the serialized schema."""
-    logical_type = _build_arrow_type(field["type"], "none")
-    if is_partition_column and field["type"] == "binary":
-        raise UnsupportedColumnError("binary partition columns are not supported")
-    if mapping_mode == "id" and pa.types.is_nested(logical_type):
-        raise UnsupportedColumnError("nested columns are not supported with column mapping mode 'id'")
     return DeltaColumn(
         get_physical_name(field, mapping_mode),
         field["metadata"]["delta.columnMapping.id"] if mapping_mode == "id" else None,
         _build_arrow_type(field["type"], mapping_mode),
-        logical_type,
+        _build_arrow_type(field["type"], "none"),
+        dict(_list_nested_names(field["type"])) if mapping_mode == "id" else {},
     )
+
+
+def _list_nested_names(delta_type: Any) -> Iterator[tuple[int, str]]:
+    if isinstance(delta_type, dict):
+        for field in delta_type.get("fields", ()):
+            yield field["metadata"]["delta.columnMapping.id"], get_physical_name(field, "id")
+            yield from _list_nested_names(field["type"])
+        for name in ("elementType", "keyType", "valueType"):
+            yield from _list_nested_names(delta_type.get(name))
 
 
 def _build_arrow_type(delta_type: Any, mapping_mode: str) -> pa.DataType:

@@ -22,7 +22,9 @@ _MAX_READER_VERSION = 3
 _SUPPORTED_READER_FEATURES = {
     "columnMapping",
     "deletionVectors",
+    "timestampNanos",
     "timestampNtz",
+    "timestampWithoutTimezone",
     "typeWidening",
     "typeWidening-preview",
     "v2Checkpoint",
@@ -66,9 +68,11 @@ class Snapshot:
         for field in msgspec.json.decode(metadata.schema_string)["fields"]:
             name = field["name"]
             try:
-                self.columns[name] = parse_column(field, mapping_mode, name in self.partition_columns)
+                self.columns[name] = parse_column(field, mapping_mode)
             except UnsupportedColumnError as error:
                 self.unsupported_columns[name] = str(error)
+            except KeyError as error:
+                self.unsupported_columns[name] = f"its schema lacks {error}"
 
     def check_feed(self, error_type: type[CrossfeedError]) -> None:
         """Raise `error_type` unless the table has a change data feed that this connector can read."""
@@ -154,7 +158,7 @@ def list_changed_files(
             if old is new or (old and new and old.deletion_vector == new.deletion_vector):
                 continue
             has_effect = True
-            if any(file.data_change for file in (removed.get(path), new) if file):
+            if any(file.data_change is not False for file in (removed.get(path), new) if file):
                 changes += [(file, weight) for file, weight in ((old, -1), (new, 1)) if file]
         yield from [(file, None) for file in change_data.values()] if has_effect and change_data else changes
 

@@ -22,6 +22,7 @@ from crossfeed.sources.delta.snapshot import Snapshot
 from crossfeed.sources.warehouse import resolve_primary_key
 
 _URL_PATTERN = re.compile(r"file:///.*|s3a?://[\w.-]+(/[^?@]*)?")
+_INFALLIBLE_TYPES = ("BOOLEAN", "FLOAT", "DOUBLE", "DATE", "BLOB")  # They hold every Parquet value.
 
 
 class DeltaSource(Source[DeltaConfig]):
@@ -41,7 +42,11 @@ class DeltaSource(Source[DeltaConfig]):
         with snapshot.directory.translate_errors():
             row_count = snapshot.estimate_row_count()
         schema = TableSchema(self.context.source_name, name, columns, key)
-        return TableDescription(schema, row_count, snapshot.unsupported_columns)
+        fallible = {column.name for column in columns if column.type not in _INFALLIBLE_TYPES}
+        fallible_columns = frozenset(fallible.union(snapshot.partition_columns))
+        return TableDescription(
+            schema, row_count, snapshot.unsupported_columns, fallible_columns=fallible_columns
+        )
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         snapshot = self._load_snapshot(TableDirectory(self.context, table.name))

@@ -102,7 +102,7 @@ class TableLog:
         return snapshot
 
     def _list_identities(self, snapshot: Snapshot) -> dict[str, str]:
-        return {column.name: snapshot.columns[column.name].identity for column in self.table.columns}
+        return {column.name: snapshot.columns[column.name].identity for column in self.table.value_columns}
 
     def _confirm_commit(self, version: int, fingerprint: str | None) -> bool:
         """Return whether the commit file still exists. Raise `LogGapError` if it is another commit's."""

@@ -1,0 +1,84 @@
+"""Conversion of stored values and partition values to the Arrow types that carry their columns."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import duckdb
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.model.cell_errors import CellError
+from crossfeed.model.types import get_arrow_type
+from crossfeed.sources.delta.schema import DeltaColumn
+from crossfeed.sources.warehouse import format_as_text, open_cursor
+
+
+class Cells(NamedTuple):
+    """A column and its error column."""
+
+    values: pa.Array
+    errors: pa.Array
+
+
+def convert_values(stored: pa.Array, column: DeltaColumn) -> Cells:
+    """Convert the values of a data file. Bisection finds those that do not fit, which are rare."""
+    try:
+        return Cells(_cast_values(stored, column), pa.nulls(len(stored), pa.uint8()))
+    except (pa.ArrowInvalid, duckdb.DataError) as error:
+        if len(stored) <= 1:
+            cause = CellError.INVALID_UTF8 if "UTF8" in str(error) else CellError.OUT_OF_RANGE
+            return Cells(*(array[: len(stored)] for array in _build_empty_cell(column, cause)))
+    middle = len(stored) // 2
+    # A copy has no offset into its children, whose other values would fail the cast again.
+    halves = [convert_values(pa.concat_arrays([half]), column) for half in (stored[:middle], stored[middle:])]
+    return Cells(*map(pa.concat_arrays, zip(*halves, strict=True)))
+
+
+def parse_partition_value(text: str | None, column: DeltaColumn) -> Cells:
+    """Return the one cell that all rows have in a file that does not store `column`. Empty text is NULL."""
+    if not text:
+        return _build_empty_cell(column, None)
+    with open_cursor() as cursor:
+        value = text.encode() if column.sql_type == "BLOB" else text
+        try:
+            result = cursor.sql(f"SELECT CAST(? AS {column.sql_type})", params=[value]).to_arrow_table()
+        except duckdb.DataError:
+            return _build_empty_cell(column, CellError.INVALID_TEXT)
+    return convert_values(result[0].combine_chunks(), column)
+
+
+def get_field_id(field: pa.Field) -> int | None:
+    text = (field.metadata or {}).get(b"PARQUET:field_id")
+    return None if text is None else int(text)
+
+
+def _build_empty_cell(column: DeltaColumn, cause: CellError | None) -> Cells:
+    return Cells(pa.nulls(1, get_arrow_type(column.sql_type)), pa.array([cause], pa.uint8()))
+
+
+def _cast_values(values: pa.Array, column: DeltaColumn) -> pa.Array:
+    values.validate(full=True)  # The Parquet reader does not check UTF-8.
+    if column.nested_names:
+        values = values.view(_rename_fields(values.type, column.nested_names))
+    # A Delta timestamp has microseconds, whatever unit its file uses.
+    if pa.types.is_timestamp(values.type) and values.type.unit == "ns" != column.physical_type.unit:
+        values = pc.floor_temporal(values, unit="microsecond")
+    values = values.cast(options=pc.CastOptions(column.physical_type, allow_time_truncate=True))
+    if column.logical_type == get_arrow_type(column.sql_type):
+        return values
+    return format_as_text(values.view(column.logical_type), column.sql_type).combine_chunks()
+
+
+def _rename_fields(stored_type: pa.DataType, names: Mapping[int | None, str]) -> pa.DataType:
+    """Return `stored_type` with the `names` of its nested fields' ids."""
+
+    def rename(field: pa.Field) -> pa.Field:
+        return field.with_name(names.get(get_field_id(field), field.name)).with_type(
+            _rename_fields(field.type, names)
+        )
+
+    if pa.types.is_struct(stored_type):
+        return pa.struct(map(rename, stored_type))
+    if pa.types.is_map(stored_type):
+        return pa.map_(rename(stored_type.key_field), rename(stored_type.item_field))
+    return pa.list_(rename(stored_type.value_field)) if pa.types.is_list(stored_type) else stored_type
