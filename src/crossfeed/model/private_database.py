@@ -10,6 +10,8 @@ from pathlib import Path
 
 import duckdb
 
+from crossfeed.model.exact import register_exact_functions
+
 _FAULTY_PASSES = frozenset(
     {
         "common_subexpressions",  # Merges expressions that differ in the sign of a zero.
@@ -42,7 +44,7 @@ class Optimizer(Enum):
 def open_database(
     optimizer: Optimizer, path: Path | str = ":memory:", **settings: bool | int | str
 ) -> duckdb.DuckDBPyConnection:
-    """Open a database that works in UTC and loads no extension."""
+    """Open a database that works in UTC, has the functions of `exact`, and loads no extension."""
     connection = duckdb.connect(
         path,
         config={
@@ -62,6 +64,7 @@ def open_database(
     if optimizer is not Optimizer.NONE:
         for name in ("date_sub", "datesub"):
             connection.execute(f"CREATE MACRO {name}{_DATE_SUB_MACRO}")
+    register_exact_functions(connection)
     return connection.execute("SET GLOBAL TimeZone = 'UTC'")
 
 

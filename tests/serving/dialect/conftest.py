@@ -1,0 +1,35 @@
+import pytest
+
+from tests.serving.dialect.reference import ReferenceDatabase
+from tests.serving.dialect.views import VIEWS
+from tests.serving.gateway import Gateway, load_view
+from tests.serving.shards import ShardedGateway
+
+
+@pytest.fixture(scope="module")
+def reference(tmp_path_factory):
+    with ReferenceDatabase(tmp_path_factory.mktemp("reference")) as database:
+        for name, sql in VIEWS.items():
+            database.load_view(name, sql)
+        yield database
+
+
+@pytest.fixture(scope="module")
+def unsharded_gateway(tmp_path_factory):
+    with Gateway(tmp_path_factory.mktemp("cache")) as gateway:
+        for name, sql in VIEWS.items():
+            load_view(gateway.database, name, sql)
+        yield gateway
+
+
+@pytest.fixture(scope="module")
+def sharded_gateway(tmp_path_factory):
+    with ShardedGateway(tmp_path_factory.mktemp("cache"), shard_count=3) as gateway:
+        for name, sql in VIEWS.items():
+            gateway.load_view(name, sql)
+        yield gateway
+
+
+@pytest.fixture(params=["unsharded_gateway", "sharded_gateway"])
+def any_gateway(request):
+    return request.getfixturevalue(request.param)
