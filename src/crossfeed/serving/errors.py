@@ -78,7 +78,13 @@ class FatalSqlError(SqlError):
     """Ends the session."""
 
 
+_PYTHON_EXCEPTION = re.compile(
+    r"(?s)(?:[\w ]+ Error: )?Python exception occurred while executing the UDF: ValueError: "
+    r"(.*?)(\n\nAt:\n|$)"
+)
 _STATES_BY_MESSAGE = {
+    "invalid input syntax": SqlState.INVALID_TEXT_REPRESENTATION,
+    "division by zero": SqlState.DIVISION_BY_ZERO,
     "Division by zero": SqlState.DIVISION_BY_ZERO,
     "must appear in the GROUP BY": SqlState.GROUPING_ERROR,
     "Ambiguous reference to column": SqlState.AMBIGUOUS_COLUMN,
@@ -106,11 +112,20 @@ _STATES_BY_EXCEPTION_TYPE = {
 }
 
 
+def encode_error(state: str, message: str, hint: str | None = None) -> str:
+    """Return the text with which a function raises this error inside DuckDB."""
+    return f"SQLSTATE {state}: {message}" + (f"\n{hint}" if hint else "")
+
+
 def build_sql_error(exception_type: str, message: str) -> SqlError:
     """Return the PostgreSQL error for one of DuckDB's."""
+    if match := _PYTHON_EXCEPTION.match(message):
+        message = match[1]
     default = _STATES_BY_EXCEPTION_TYPE.get(exception_type.lower(), SqlState.DATA_EXCEPTION)
     state = next((state for text, state in _STATES_BY_MESSAGE.items() if text in message), default)
     first_line, _, other_lines = re.sub(r"^[A-Za-z ]+ Error: ", "", message).partition("\n")
+    if match := re.match(r"SQLSTATE (\w{5}): (.*)", first_line):
+        return SqlError(match[1], match[2], other_lines.strip() or None)
     if state is SqlState.OUT_OF_MEMORY:
         return SqlError(
             state, f"out of memory: {first_line}", "narrow the query, or raise gateway.memory_limit"

@@ -1,1 +1,1 @@
-"""DuckDB SQL for PostgreSQL's functions."""
+"""Gives each call of a PostgreSQL function its exact result in DuckDB (journal/function-templates.md)."""

@@ -1,0 +1,265 @@
+"""Templates for aggregates. Averages and variances of exact types are computed from exact sums."""
+
+from dataclasses import replace
+
+from crossfeed.serving.sql.templates.date_fields import INTERVAL_MONTHS, INTERVAL_TIME
+from crossfeed.serving.sql.templates.integers import INTEGER_TYPES
+from crossfeed.serving.sql.templates.numerics import (
+    convert_to_numeric,
+    divide_numerics,
+    scale_integer,
+    translate_product,
+)
+from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql, get_constant
+from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
+from crossfeed.serving.sql.values.comparison import (
+    build_equality_key,
+    build_sort_key,
+    convert_to_text_numeric,
+)
+from crossfeed.serving.sql.values.expression import MAX_PRECISION, Expression, build_decimal, get_duckdb_type
+from crossfeed.serving.sql.values.text_format import format_text, split_array_text
+from crossfeed.serving.wire.pg_types import NUMERIC
+
+TEMPLATES = TemplateTable()
+
+_EXACT_TYPES = (*INTEGER_TYPES, "numeric")
+_FLOAT_TYPES = ("float4", "float8")
+_ORDERED_TYPES = (
+    *(*_EXACT_TYPES, *_FLOAT_TYPES, "date", "time", "timestamp", "timestamptz", "interval"),
+    *("text", "bpchar", "citext", "bytea", "anyenum", "anyarray"),
+)
+_VARIANCES = ("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop")
+_MAX_SUM_SCALE = 59
+_SUM_SCALE_ERROR = build_error(f"a sum of values with over {_MAX_SUM_SCALE} decimal places is not supported")
+
+
+def get_clauses(call: Call) -> AggregateClauses:
+    assert call.clauses is not None
+    return call.clauses
+
+
+@TEMPLATES.register("count()", "count(any)")
+def _translate_count(call: Call, *values: Expression) -> str:
+    clauses = get_clauses(call)
+    arguments = [build_equality_key(value) if clauses.is_distinct else value.sql for value in values]
+    return clauses.build_call("count", *arguments or "*")
+
+
+@TEMPLATES.register(
+    *("bool_and(bool)", "bool_or(bool)", "every(bool)", "sum(float8)", "avg(float4)", "avg(float8)"),
+    *(f"bit_{name}({type_name})" for name in ("and", "or", "xor") for type_name in INTEGER_TYPES),
+    *(f"{name}({type_name})" for name in _VARIANCES for type_name in _FLOAT_TYPES),
+)
+def _translate_equivalent_aggregate(call: Call, *values: Expression) -> str:
+    name = call.function.name.replace("every", "bool_and")
+    return get_clauses(call).build_call(name, *(value.sql for value in values))
+
+
+@TEMPLATES.register("sum(int2)", "sum(int4)", "sum(float4)", "regr_count(float8,float8)")
+def _translate_wider_aggregate(call: Call, *values: Expression) -> str:
+    return f"CAST({_translate_equivalent_aggregate(call, *values)} AS {get_duckdb_type(call.result_type)})"
+
+
+@TEMPLATES.register(
+    *(
+        f"{name}(float8,float8)"
+        for name in ("corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept")
+    )
+)
+def _translate_regression(call: Call, y: Expression, x: Expression) -> str:
+    """DuckDB gives NaN for a divisor of zero, where PostgreSQL gives NULL."""
+    sql = _translate_equivalent_aggregate(call, y, x)
+    divisors = {"corr": ["regr_sxx", "regr_syy"], "regr": ["regr_sxx"]}.get(call.function.name[:4], [])
+    conditions = [f"{get_clauses(call).build_call(name, y.sql, x.sql)} <> 0" for name in divisors]
+    return f"CASE WHEN {' AND '.join(conditions)} THEN {sql} END" if conditions else sql
+
+
+@TEMPLATES.register("sum(int8)", "sum(numeric)")
+def _translate_exact_sum(call: Call, value: Expression) -> Expression | None:
+    clauses = get_clauses(call)
+    if value.type is NUMERIC and not value.precision:
+        return None if clauses.is_distinct else _build_text_sum(clauses, value.sql)
+    sql = clauses.build_call("sum", value.sql)
+    if not value.precision:
+        return build_decimal(f"CAST({sql} AS DECIMAL({MAX_PRECISION},0))", MAX_PRECISION, 0)
+    scale_sql = value.scale_sql and clauses.build_call(
+        "max", f"CASE WHEN {value.sql} IS NOT NULL THEN {value.scale_sql} END"
+    )
+    return build_decimal(sql, MAX_PRECISION, value.scale, scale_sql)
+
+
+def _build_text_sum(clauses: AggregateClauses, text_sql: str) -> Expression:
+    """Add the values as integers at one scale. A mask records the scales and special values that occur."""
+    digits = f"TRY_CAST(replace(numeric_trunc({text_sql}, {_MAX_SUM_SCALE}), '.', '') AS BIGNUM)"
+    infinity, negative_infinity = 2 << _MAX_SUM_SCALE, 4 << _MAX_SUM_SCALE
+    scale = "(strlen({0}) - strpos({0}, '.')) % strlen({0})"
+    bit = format_sql(
+        f"CASE WHEN {{0}} = 'Infinity' THEN {infinity} WHEN {{0}} = '-Infinity' THEN {negative_infinity} "
+        f"WHEN {{0}} = 'NaN' THEN {infinity | negative_infinity} WHEN {scale} > {_MAX_SUM_SCALE} "
+        f"THEN {_SUM_SCALE_ERROR} ELSE CAST(1 AS BIGINT) << {scale} END",
+        text_sql,
+    )
+    total = f"numeric_multiply(CAST({{1}} AS VARCHAR), '0.{1:0{_MAX_SUM_SCALE}}')"
+    sql = format_sql(
+        f"CASE WHEN {{0}} >= {infinity} THEN ['Infinity', '-Infinity', 'NaN'][{{0}} // {infinity}] "
+        f"ELSE numeric_trunc({total}, length(bin({{0}})) - 1) END",
+        clauses.build_call("bit_or", bit),
+        clauses.build_call("sum", digits),
+    )
+    return Expression(sql, NUMERIC)
+
+
+@TEMPLATES.register(*(f"avg({name})" for name in _EXACT_TYPES))
+def _translate_exact_average(call: Call, value: Expression) -> Expression | None:
+    total = _translate_exact_sum(call, value)
+    return total and divide_numerics(total, scale_integer(_translate_count(call, value), 0))
+
+
+@TEMPLATES.register(*(f"{name}({type_name})" for name in _VARIANCES for type_name in _EXACT_TYPES))
+def _translate_exact_variance(call: Call, value: Expression) -> str | None:
+    name, number = call.function.name, convert_to_numeric(value)
+    total = _translate_exact_sum(call, value)
+    squares = _translate_exact_sum(call, translate_product(call, number, number))
+    if not (total and squares) or get_clauses(call).is_distinct:
+        return None
+    count = _translate_count(call, value)
+    dividend = format_sql(
+        "numeric_subtract(numeric_multiply(CAST({0} AS VARCHAR), {1}), numeric_multiply({2}, {2}))",
+        count,
+        format_text(squares),
+        format_text(total),
+    )
+    variance = format_sql(
+        "CASE WHEN {1} = 0 THEN NULL WHEN numeric_compare({0}, '0') <= 0 THEN '0' "
+        "ELSE numeric_divide({0}, CAST({1} AS VARCHAR)) END",
+        dividend,
+        f"(CAST({count} AS HUGEINT) * ({count} - {0 if name.endswith('_pop') else 1}))",
+    )
+    return f"numeric_sqrt({variance})" if name.startswith("stddev") else variance
+
+
+@TEMPLATES.register("sum(interval)", "avg(interval)")
+def _translate_interval_sum(call: Call, value: Expression) -> str | None:
+    clauses = get_clauses(call)
+    if clauses.is_distinct:
+        return None
+    total = " + ".join(
+        f"to_{unit}(CAST({clauses.build_call('sum', format_sql(pattern, value.sql))} AS BIGINT))"
+        for unit, pattern in {
+            "months": INTERVAL_MONTHS,
+            "days": "day({0})",
+            "microseconds": INTERVAL_TIME,
+        }.items()
+    )
+    return (
+        f"({total})"
+        if call.function.name == "sum"
+        else f"(({total}) / CAST({_translate_count(call, value)} AS DOUBLE))"
+    )
+
+
+@TEMPLATES.register(*(f"{name}({type_name})" for name in ("min", "max") for type_name in _ORDERED_TYPES))
+def _translate_extremum(call: Call, value: Expression) -> Expression:
+    name, clauses, key = (
+        call.function.name,
+        replace(get_clauses(call), is_distinct=False),
+        build_sort_key(value),
+    )
+    sql = (
+        clauses.build_call(name, key)
+        if key == value.sql
+        else clauses.build_call(f"arg_{name}", value.sql, key)
+    )
+    return value.replace_sql(sql, value.scale_sql and clauses.build_call(f"arg_{name}", value.scale_sql, key))
+
+
+@TEMPLATES.register("any_value(anyelement)")
+def _translate_any_value(call: Call, value: Expression) -> str:
+    return get_clauses(call).build_call("any_value", convert_to_text_numeric(value).sql, is_ordered=True)
+
+
+def _get_ordered_clauses(call: Call, value: Expression) -> AggregateClauses:
+    """PostgreSQL implements DISTINCT by sorting, so its result is sorted even without ORDER BY."""
+    clauses = get_clauses(call)
+    if clauses.is_distinct and all(item.value.is_constant for item in clauses.order):
+        return replace(clauses, order=(SortItem(value, is_descending=False, has_nulls_first=False),))
+    return clauses
+
+
+@TEMPLATES.register("string_agg(text,text)", constants=[1])
+def _translate_string_aggregate(call: Call, value: Expression, separator: Expression) -> str:
+    return _get_ordered_clauses(call, value).build_call(
+        "string_agg", value.sql, separator.sql, is_ordered=True
+    )
+
+
+@TEMPLATES.register("array_agg(anynonarray)")
+def _translate_array_aggregate(call: Call, value: Expression) -> str | None:
+    clauses = _get_ordered_clauses(call, value)
+    if not clauses.is_distinct:
+        value = convert_to_text_numeric(value)
+    elif value.scale_sql or build_equality_key(value) != value.sql or build_sort_key(value) != value.sql:
+        return None
+    sql = clauses.build_call("list", value.sql, is_ordered=True)
+    if value.precision:
+        return f"list_transform({sql}, lambda element: {format_text(value.replace_sql('element'))})"
+    return sql
+
+
+@TEMPLATES.register("mode(anyelement)")
+def _translate_mode(call: Call) -> Expression | None:
+    """Both systems return the first of the most frequent values."""
+    clauses = get_clauses(call)
+    value = clauses.order[0].value
+    if (
+        value.scale_sql
+        or build_sort_key(value) != value.sql
+        or value.type.name in (*_FLOAT_TYPES, "interval")
+    ):
+        return None
+    return value.replace_sql(clauses.build_call("mode", value.sql, is_ordered=True))
+
+
+@TEMPLATES.register(
+    *(
+        f"percentile_cont({fractions},{name})"
+        for fractions in ("float8", "_float8")
+        for name in ("float8", "interval")
+    ),
+    *(f"percentile_disc({fractions},anyelement)" for fractions in ("float8", "_float8")),
+    constants=[0],
+)
+def _translate_percentiles(call: Call, fractions: Expression) -> Expression | str | None:
+    value, text = get_clauses(call).order[0].value, get_constant(fractions)
+    numbers = [
+        float(item or "nan") for item in (split_array_text(text) if fractions.type.element else [text])
+    ]
+    if not (numbers and all(0 <= number <= 1 for number in numbers)):
+        return None
+    if value.scale_sql or (build_sort_key(value) != value.sql and value.type.name != "interval"):
+        return None
+    results = [value.replace_sql(_build_percentile(call, number)) for number in numbers]
+    if not fractions.type.element:
+        return results[0]
+    elements = ", ".join(convert_to_text_numeric(result).sql for result in results)
+    return f"CASE WHEN {_translate_count(call, value)} > 0 THEN [{elements}] END"
+
+
+def _build_percentile(call: Call, fraction: float) -> str:
+    clauses, is_discrete = get_clauses(call), call.function.name == "percentile_disc"
+    value, is_descending, _ = clauses.order[0]
+    fraction_sql = f"CAST('{fraction}' AS DOUBLE)"
+    # DuckDB's discrete index comes from `count - count * fraction`, which is exact only in these cases.
+    has_same_index = not is_discrete or fraction >= 0.5 or (fraction * 1024).is_integer()
+    if has_same_index and not is_descending and value.type.name != "interval":
+        return clauses.build_call(f"quantile_{'disc' if is_discrete else 'cont'}", value.sql, fraction_sql)
+    if is_discrete:
+        pattern = f"{{0}}[greatest(CAST(ceil({{1}} * {fraction_sql}) AS BIGINT), 1)]"
+    else:
+        index = f"({{1}} - 1) * {fraction_sql}"
+        lower, upper = (f"{{0}}[CAST({mode}({index}) AS BIGINT) + 1]" for mode in ("floor", "ceil"))
+        pattern = f"if({index} % 1 = 0, {lower}, {lower} + ({upper} - {lower}) * ({index} % 1))"
+    clauses = replace(clauses, order=(SortItem(value, is_descending, has_nulls_first=False),))
+    values = clauses.build_call("list", value.sql, is_ordered=True)
+    return format_sql(pattern, f"({values})", _translate_count(call, value))

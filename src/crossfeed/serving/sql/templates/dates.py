@@ -1,0 +1,153 @@
+"""Templates for casts, comparisons, arithmetic and time zones of dates, times and intervals."""
+
+import itertools
+import re
+from functools import cache
+
+import pytz
+
+from crossfeed.model.types import quote_literal
+from crossfeed.serving.sql.templates.floats import COMPARISONS
+from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql, get_constant
+from crossfeed.serving.sql.values.calls import Call
+from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, get_duckdb_type
+
+TEMPLATES = TemplateTable()
+
+DAY_MICROSECONDS = 86_400_000_000
+INFINITY_ERROR = build_error("this function is not supported for an infinite date or timestamp")
+_RANGE_ERROR = build_error("date or timestamp out of range", "22008")
+_MIN_DATE, _MAX_DATE = "4714-11-24 (BC)", "5874897-12-31"
+_MOMENT_TYPES = ("date", "timestamp", "timestamptz")
+# Hours east of UTC. The session's own zone may give an abbreviation another meaning.
+_ZONE_ABBREVIATIONS = {
+    **{"est": -5, "edt": -4, "cst": -6, "cdt": -5, "mst": -7, "mdt": -6, "pst": -8, "pdt": -7},
+    **{"cet": 1, "cest": 2, "jst": 9},
+}
+_POSIX_OFFSET = re.compile(r"(?:utc|gmt)?([+-])(0?\d|1[0-4])(?::([0-5]\d))?")
+_INTERVAL_TEXT = re.compile(r"(?:(-?\d+) days? ?)?(?:([+-]?)(\d+):(\d\d):(\d\d)\.?(\d*))?")
+
+
+def is_utc(time_zone: str) -> bool:
+    return time_zone.lower().removeprefix("etc/") in ("utc", "gmt")
+
+
+def find_region_zone(name: str) -> str | None:
+    """Return the SQL literal of a zone such as `Europe/Oslo`, which means the same in both systems."""
+    zone = "UTC" if is_utc(name) else _get_region_zones().get(name.lower())
+    return zone and quote_literal(zone)
+
+
+@cache
+def _get_region_zones() -> dict[str, str]:
+    return {name.lower(): name for name in pytz.all_timezones if "/" in name}
+
+
+def parse_fixed_interval(text: str) -> int | None:
+    """Return the microseconds of an interval's output text, or None if it has months or is infinite."""
+    if not (match := _INTERVAL_TEXT.fullmatch(text)):
+        return None
+    days, hours, minutes, seconds = (int(match[index] or 0) for index in (1, 3, 4, 5))
+    time = ((hours * 60 + minutes) * 60 + seconds) * 10**6 + int((match[6] or "").ljust(6, "0"))
+    return days * DAY_MICROSECONDS + (-time if match[2] == "-" else time)
+
+
+def build_epoch_microseconds(moment_sql: str) -> str:
+    return format_sql(f"CASE WHEN isinf({{0}}) THEN {INFINITY_ERROR} ELSE epoch_us({{0}}) END", moment_sql)
+
+
+@TEMPLATES.register(
+    *(f"date_{name}(date,int4)" for name in ("pli", "mii")),
+    *(f"{name}_{suffix}_interval({name},interval)" for name in _MOMENT_TYPES for suffix in ("pl", "mi")),
+)
+def _translate_shift(call: Call, moment: Expression, offset: Expression) -> str:
+    sql = f"({moment.sql} {'+' if '_pl' in call.function.name else '-'} {offset.sql})"
+    if call.result_type.name == "date":
+        is_outside = f"{{0}} NOT BETWEEN DATE '{_MIN_DATE}' AND DATE '{_MAX_DATE}'"
+    else:
+        is_outside = f"{{0}} < {get_duckdb_type(call.result_type)} '{_MIN_DATE} 00:00:00+00'"
+    return format_sql(f"CASE WHEN {is_outside} AND isfinite({{0}}) THEN {_RANGE_ERROR} ELSE {{0}} END", sql)
+
+
+@TEMPLATES.register(
+    "integer_pl_date(int4,date)", *(f"interval_pl_{name}(interval,{name})" for name in _MOMENT_TYPES)
+)
+def _translate_commuted_shift(call: Call, offset: Expression, moment: Expression) -> str:
+    return _translate_shift(call, moment, offset)
+
+
+@TEMPLATES.register("timestamp_mi(timestamp,timestamp)", "timestamptz_mi(timestamptz,timestamptz)")
+def _translate_difference(_: Call, left: Expression, right: Expression) -> str:
+    """DuckDB's own difference counts calendar days, where PostgreSQL counts periods of 24 hours."""
+    return format_sql(
+        f"(to_days({{0}} // {DAY_MICROSECONDS}) + to_microseconds({{0}} % {DAY_MICROSECONDS}))",
+        f"({build_epoch_microseconds(left.sql)} - {build_epoch_microseconds(right.sql)})",
+    )
+
+
+@TEMPLATES.register("timezone(text,timestamp)", "timezone(text,timestamptz)", constants=[0])
+def _translate_time_zone(call: Call, zone: Expression, moment: Expression) -> str | None:
+    name = get_constant(zone).lower()
+    if zone_sql := find_region_zone(name):
+        return f"timezone({zone_sql}, {moment.sql})"
+    if name in _ZONE_ABBREVIATIONS and is_utc(call.time_zone):
+        minutes = _ZONE_ABBREVIATIONS[name] * 60
+    elif match := _POSIX_OFFSET.fullmatch(name):
+        minutes = (int(match[2]) * 60 + int(match[3] or 0)) * (-1 if match[1] == "+" else 1)
+    else:
+        return None
+    if moment.type.name == "timestamp":
+        return f"timezone('UTC', {moment.sql} - to_minutes({minutes}))"
+    return f"(timezone('UTC', {moment.sql}) + to_minutes({minutes}))"
+
+
+@TEMPLATES.register(*(f"date_bin(interval,{name},{name})" for name in _MOMENT_TYPES[1:]), constants=[0, 2])
+def _translate_bin(call: Call, stride: Expression, moment: Expression, origin: Expression) -> str | None:
+    width = parse_fixed_interval(get_constant(stride)) or 0
+    if width <= 0 or get_constant(origin).endswith("infinity"):
+        return None
+    remainder = f"((epoch_us({{0}}) - epoch_us({{1}})) % {width} + {width}) % {width}"
+    pattern = f"coalesce(make_{call.result_type.name}(epoch_us({{0}}) - {remainder}), {{0}})"
+    return format_sql(pattern, moment.sql, origin.sql)
+
+
+def _build_conversion_patterns() -> dict[str, str]:
+    patterns = {}
+    for left, right in itertools.permutations(_MOMENT_TYPES, 2):
+        patterns[f"{left}({right})"] = f"CAST({{0}} AS {NATIVE_TYPES[left]})"
+        common_type = NATIVE_TYPES[max(left, right)]
+        operands = ["{0}", "{1}"]
+        operands[left > right] = f"CAST({operands[left > right]} AS {common_type})"
+        for name, operator in COMPARISONS.items():
+            patterns[f"{left}_{name}_{right}({left},{right})"] = f"({operands[0]} {operator} {operands[1]})"
+    return patterns
+
+
+TEMPLATES.add_patterns(_build_conversion_patterns())
+TEMPLATES.add_patterns(
+    {
+        "date_mi(date,date)": (
+            f"CASE WHEN isinf({{0}}) OR isinf({{1}}) THEN {INFINITY_ERROR} "
+            f"ELSE CAST({{0}} - {{1}} AS INTEGER) END"
+        ),
+        "time(timestamp) time(timestamptz)": "CASE WHEN isfinite({0}) "
+        "THEN CAST(CAST({0} AS TIMESTAMP) AS TIME) END",
+        "datetime_pl(date,time) time_pl_interval(time,interval) interval_pl(interval,interval)": "({0} + "
+        "{1})",
+        "time_mi_interval(time,interval) interval_mi(interval,interval)": "({0} - {1})",
+        "time_mi_time(time,time)": "to_microseconds(epoch_us({0}) - epoch_us({1}))",
+        "interval_um(interval)": "(- {0})",
+        "interval_mul(interval,float8)": "({0} * {1})",
+        "mul_d_interval(float8,interval)": "({1} * {0})",
+        "interval_div(interval,float8)": "if({1} = 0 "
+        "AND {{0}} IS NOT NULL, {DIVISION_BY_ZERO}, {{0}} / {{1}})",
+        "isfinite(date) isfinite(timestamp) isfinite(timestamptz)": "isfinite({0})",
+        "make_date(int4,int4,int4)": (
+            f"CASE WHEN {{0}} + 0 * ({{1}} | {{2}}) NOT BETWEEN -4713 AND 5874897 "
+            f"OR {{0}} + 0 * ({{1}} | {{2}}) = 0 "
+            f"THEN {_RANGE_ERROR} ELSE make_date({{0}} + CAST({{0}} < 0 AS INTEGER), {{1}}, {{2}}) END"
+        ),
+        # PostgreSQL rounds the microseconds since 2000.
+        "to_timestamp(float8)": "make_timestamptz(CAST(({0} - 946684800) * 1e6 AS BIGINT) + 946684800000000)",
+    }
+)

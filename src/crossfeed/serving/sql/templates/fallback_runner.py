@@ -1,0 +1,106 @@
+"""Evaluates the calls that have no template in the private PostgreSQL, one vector at a time."""
+
+import threading
+from collections import OrderedDict
+from collections.abc import Sequence
+
+import duckdb
+import msgspec
+import pyarrow as pa
+
+from crossfeed.serving.errors import SqlError, SqlState, encode_error
+from crossfeed.serving.sql.postgres.connection import list_rows
+from crossfeed.serving.sql.postgres.server import PostgresServer
+
+FALLBACK_FUNCTION = "crossfeed_call_postgres"
+MAX_ROW_COUNT = 1_000_000
+"""How many rows of arguments one query may send to PostgreSQL from one process."""
+
+_ROLE_NAME = "crossfeed fallback"
+# DuckDB notices a cancellation only between vectors.
+_VECTOR_TIMEOUT = "20s"
+_MAX_QUERY_COUNT = 4096
+_MAX_CACHE_BYTES = 64 * 2**20
+_CACHE_ENTRY_OVERHEAD_BYTES = 150
+
+
+class FallbackRequest(msgspec.Struct, frozen=True, array_like=True):
+    """`name` describes the function in an error message. `expression` reads the `jsonb` value `item`."""
+
+    name: str
+    expression: str
+    time_zone: str
+
+
+def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServer) -> None:
+    """Define `FALLBACK_FUNCTION(request, query id, item, number of rows in the item)`."""
+    instance.create_function(  # type: ignore[call-overload]
+        FALLBACK_FUNCTION,
+        _FallbackRunner(server).evaluate_vector,
+        ["VARCHAR", "UBIGINT", "VARCHAR", "BIGINT"],
+        "VARCHAR",
+        type="arrow",
+        null_handling="special",
+    )
+
+
+class _FallbackRunner:
+    """Sends each distinct item of a query once, while its result stays in a cache of bounded size."""
+
+    def __init__(self, server: PostgresServer) -> None:
+        self._server = server
+        self._lock = threading.Lock()
+        self._row_counts_by_query: OrderedDict[int, int] = OrderedDict()
+        self._caches: dict[tuple[int, str], dict[str, bytes | None]] = {}
+        self._cache_bytes = 0
+
+    def evaluate_vector(
+        self,
+        requests: pa.ChunkedArray,
+        query_ids: pa.ChunkedArray,
+        items: pa.ChunkedArray,
+        row_counts: pa.ChunkedArray,
+    ) -> pa.Array:
+        query_id, request_text = query_ids[0].as_py(), requests[0].as_py()
+        encoded = items.combine_chunks().dictionary_encode()
+        distinct_items = encoded.dictionary.to_pylist()
+        cache = self._caches.setdefault((query_id, request_text), {})
+        new_items = [item for item in distinct_items if item not in cache]
+        request = msgspec.json.decode(request_text, type=FallbackRequest)
+        try:
+            self._count_rows(
+                query_id, request, len(new_items) + int((row_counts.to_numpy() - 1).clip(0).sum())
+            )
+            results = self._fetch_results(request, new_items) if new_items else []
+        except SqlError as error:
+            raise ValueError(encode_error(error.state, error.message, error.hint)) from None
+        cache.update(zip(new_items, results, strict=True))
+        self._limit_caches(new_items, results)
+        return pa.array([cache[item] for item in distinct_items], pa.large_string()).take(encoded.indices)
+
+    def _count_rows(self, query_id: int, request: FallbackRequest, row_count: int) -> None:
+        with self._lock:
+            row_count += self._row_counts_by_query.pop(query_id, 0)
+            self._row_counts_by_query[query_id] = row_count
+            if len(self._row_counts_by_query) > _MAX_QUERY_COUNT:
+                self._row_counts_by_query.popitem(last=False)
+        if row_count > MAX_ROW_COUNT:
+            raise SqlError(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                f"{request.name} is limited to {MAX_ROW_COUNT:,} distinct rows of arguments in one query",
+                "filter or aggregate the rows first, or SET crossfeed.dialect = 'duckdb'",
+            )
+
+    def _fetch_results(self, request: FallbackRequest, items: Sequence[str]) -> list[bytes | None]:
+        settings = {"timezone": request.time_zone, "statement_timeout": _VECTOR_TIMEOUT}
+        with self._server.borrow_connection(_ROLE_NAME, settings) as connection:
+            sql = f"SELECT {request.expression} FROM jsonb_array_elements($1) items(item)"
+            result = connection.run_statement(sql, [f"[{','.join(items)}]".encode()])
+        return [value for (value,) in list_rows(result)]
+
+    def _limit_caches(self, items: Sequence[str], results: Sequence[bytes | None]) -> None:
+        size = sum(map(len, [*items, *filter(None, results)])) + _CACHE_ENTRY_OVERHEAD_BYTES * len(items)
+        with self._lock:
+            self._cache_bytes += size
+            if self._cache_bytes > _MAX_CACHE_BYTES:
+                self._caches, self._cache_bytes = {}, 0
