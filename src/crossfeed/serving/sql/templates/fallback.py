@@ -6,6 +6,7 @@ row of its group. Directly nested calls share one expression.
 """
 
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -134,9 +135,7 @@ def _build_aggregate_call(call: Call, clauses: AggregateClauses, name: str) -> E
     expression = (
         f"(SELECT {call.function.qualified_name}({argument_list}) FROM jsonb_array_elements(item) r(item))"
     )
-    list_clauses = AggregateClauses(
-        order=clauses.order, filter_sql=clauses.filter_sql, window_sql=clauses.window_sql
-    )
+    list_clauses = replace(clauses, is_distinct=False)
     group = list_clauses.build_call("list", arguments.list_sql, is_ordered=not is_sorted_in_postgres)
     request = FallbackRequest(name, expression, call.time_zone)
     sql = bind_once(
