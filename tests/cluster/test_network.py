@@ -78,6 +78,26 @@ def test_listening_off_loopback_needs_a_secret(monkeypatch):
         asyncio.run(create_network(secret=None).listen(Address("0.0.0.0", 0), None, ignore_message))
 
 
+@pytest.mark.parametrize("secret", ["x", "0123456789abcde", "x" * 64, "abcdefgh" + " " * 8])
+def test_weak_secret_is_refused_from_the_file_and_from_the_environment(monkeypatch, secret):
+    with pytest.raises(ConfigError, match=r"cluster\.secret is too weak"):
+        create_network(secret)
+    monkeypatch.setenv(SECRET_VARIABLE, secret)
+    with pytest.raises(ConfigError, match=f"{SECRET_VARIABLE} is too weak"):
+        create_network(secret=None)
+
+
+def test_node_with_another_secret_receives_only_a_nonce():
+    async def count_received_bytes():
+        address = await create_network().listen(LOOPBACK, None, ignore_message)
+        with Proxy(address.port) as proxy:
+            with pytest.raises(TransientError):
+                await create_network(SECRET[::-1]).connect(address._replace(port=proxy.port), ignore_message)
+            return proxy.get_byte_counts().from_server
+
+    assert asyncio.run(count_received_bytes()) == 32
+
+
 def test_request_fails_when_the_peer_falls_silent():
     async def request_through_blackhole():
         address = await create_network().listen(LOOPBACK, None, ignore_message)

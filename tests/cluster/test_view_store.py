@@ -3,7 +3,7 @@
 import asyncio
 
 from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
+from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
 from crossfeed.cluster.messages import LayersMerged
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message
@@ -17,7 +17,7 @@ from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewDefinition
+from crossfeed.storage.records import ViewDefinition, read_view_snapshot
 from tests.planner.catalog import plan_sql
 
 CONFIG = Config.model_construct(views={})
@@ -28,7 +28,8 @@ def test_later_layers_are_merged_during_a_long_merge_and_only_live_objects_remai
     objects = LocalObjectStore(tmp_path)
     storage = PipelineStorage("pipeline", SqliteMetadataStore(tmp_path / "metadata"), objects)
     membership = Membership(range_count=1, standby_count=0, shrink_delay=0)
-    store = ViewStore(storage, claim_view_record(storage, DEFINITION, 1), DEFINITION.plan, membership)
+    record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
+    store = ViewStore(storage, record, DEFINITION.plan, membership)
     first_merge_may_end, merges, commit_count = asyncio.Event(), [], 0
 
     def write_layer(name, first_commit, count):

@@ -43,7 +43,7 @@ def plant_no_fencing():
             except FencedError:
                 if not is_owner:
                     raise
-                self._revision = self._metadata.get(self._key).revision
+                self.revision = self._metadata.get(self._key).revision
 
     def accept_any_writer(self, connection, report):
         self.captures.pop(report.shard_id, None)

@@ -23,7 +23,7 @@ from crossfeed.storage.serving_records import (
 from tests.serving.gateway import store_record
 
 EPOCH = 2
-CATALOG = Catalog(tuple(ViewDefinition("freight", build, "", (), Plan((), ())) for build in (1, 2)), 3, EPOCH)
+CATALOG = Catalog(tuple(ViewDefinition("freight", build, "", (), Plan((), ())) for build in (1, 2)), 3)
 
 
 class RecordingConnection:
@@ -49,7 +49,7 @@ def run_coordinator(metadata, membership, *steps):
     """Call each of `steps` until it returns a true value, while a new coordinator runs."""
 
     async def run_steps():
-        coordinator = query_nodes.QueryNodeCoordinator(membership, metadata, lambda: CATALOG)
+        coordinator = query_nodes.QueryNodeCoordinator(membership, metadata, EPOCH, lambda: CATALOG)
         async with asyncio.TaskGroup() as tasks:
             task = tasks.create_task(coordinator.run())
             for step in steps:

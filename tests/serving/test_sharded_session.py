@@ -135,7 +135,9 @@ def test_query_node_needs_the_secret_and_checks_each_fragment(sharded):
     for sql, state in expected_states.items():
         assert asyncio.run(fetch_error_state(sharded.network, sql)) == state
     with pytest.raises(TransientError, match="cannot connect"):
-        asyncio.run(fetch_error_state(Network(ClusterConfig(secret="x" * 16), "pipeline"), "FROM freight"))
+        asyncio.run(
+            fetch_error_state(Network(ClusterConfig(secret="fedcba9876543210"), "pipeline"), "FROM freight")
+        )
 
 
 def test_split_is_not_reused_for_a_view_with_other_columns(sharded, connection):

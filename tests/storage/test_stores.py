@@ -2,6 +2,7 @@
 
 import os
 import signal
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -11,7 +12,13 @@ import urllib3
 from crossfeed.model.errors import FencedError, TransientError
 from crossfeed.storage.encoding import ObjectBuilder, encode_header, read_header, read_table
 from crossfeed.storage.etcd import EtcdMetadataStore
-from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
+from crossfeed.storage.fencing import FencedMetadataStore
+from crossfeed.storage.metadata_store import (
+    ABSENT,
+    MAX_TRANSACTION_KEY_COUNT,
+    MetadataRefusedError,
+    SqliteMetadataStore,
+)
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.s3 import S3ObjectStore
@@ -152,6 +159,107 @@ def test_prefix_read_returns_only_that_prefix(metadata):
     for key in ("views/a", "views/é", "viewsx", "other"):
         metadata.compare_and_swap(key, ABSENT, b"1")
     assert sorted(metadata.get_prefix("views/")) == ["views/a", "views/é"]
+
+
+def test_transaction_applies_all_writes_or_none(metadata):
+    revisions = metadata.commit_transaction({}, {"a": b"1", "b": b"1"})
+    assert metadata.commit_transaction(revisions | {"b": ABSENT}, {"a": b"2", "b": None}) is None
+    assert metadata.get_prefix("") == {key: (b"1", revision) for key, revision in revisions.items()}
+    revisions = metadata.commit_transaction(revisions, {"a": b"2", "b": None})
+    assert metadata.get_prefix("") == {"a": (b"2", revisions["a"])}
+
+
+def test_largest_transaction_is_accepted(metadata):
+    writes = {f"key-{index}": os.urandom(60_000) for index in range(MAX_TRANSACTION_KEY_COUNT)}
+    assert metadata.commit_transaction(dict.fromkeys(writes, ABSENT), writes)
+    assert {key: entry.value for key, entry in metadata.get_prefix("").items()} == writes
+
+
+def test_values_of_any_size_and_content_are_stored(metadata):
+    revision = ABSENT
+    for value in (b"", b"\xc1c", os.urandom(5 << 20), bytes(30 << 20), os.urandom(100_000), b"small"):
+        assert metadata.compare_and_swap("key", revision + 1, value[::-1]) is None
+        revision = metadata.compare_and_swap("key", revision, value)
+        assert metadata.get("key") == (value, revision)
+        assert metadata.get_prefix("") == {"key": (value, revision)}
+
+
+def test_replaced_and_deleted_values_leave_no_chunks(etcd):
+    def count_keys():
+        body = {"key": b64encode(b"/chunks/").decode(), "range_end": b64encode(b"/chunks0").decode()}
+        url = f"{etcd.urls[0].replace('etcd', 'http')}/v3/kv/range"
+        return int(urllib3.request("POST", url, json=body | {"count_only": True}).json().get("count", 0))
+
+    metadata, revision, key_counts = EtcdMetadataStore(etcd.urls, "chunks"), ABSENT, []
+    for size in (1_000_000, 1_000_000, 10, 1_000_000):
+        revision = metadata.compare_and_swap("key", revision, os.urandom(size))
+        key_counts.append(count_keys())
+    metadata.delete("key")
+    assert [*key_counts, count_keys()] == [5, 5, 1, 5, 0]
+
+
+def test_prefix_read_of_many_pages_sees_one_state(metadata):
+    keys = [f"views/{index:04d}" for index in range(1000)]
+    for start in range(0, len(keys), MAX_TRANSACTION_KEY_COUNT):
+        metadata.commit_transaction({}, dict.fromkeys(keys[start : start + MAX_TRANSACTION_KEY_COUNT], b""))
+
+    def write_first_and_last_key():
+        for _ in range(30):
+            metadata.commit_transaction({}, dict.fromkeys([keys[0], keys[-1]], os.urandom(70_000)))
+
+    with ThreadPoolExecutor(1) as executor:
+        writer = executor.submit(write_first_and_last_key)
+        while not writer.done():
+            entries = metadata.get_prefix("views/")
+            assert sorted(entries) == keys
+            assert entries[keys[0]].value == entries[keys[-1]].value
+        writer.result()
+
+
+def test_repeated_prefix_read_decodes_only_changes(metadata):
+    decoded_keys = []
+
+    def decode_value(key, value):
+        decoded_keys.append(key)
+        return int(value)
+
+    for writes, expected in [
+        ({"a": b"1", "b": b"2"}, {"a": 1, "b": 2}),
+        ({"a": b"3"}, {"a": 3, "b": 2}),
+        ({"a": None, "c": b"4"}, {"b": 2, "c": 4}),
+        ({"c": None}, {"b": 2}),
+    ]:
+        revisions = metadata.commit_transaction({}, writes)
+        decoded_keys.clear()
+        entries = metadata.get_decoded_prefix("", decode_value)
+        assert {key: entry.value for key, entry in entries.items()} == expected
+        assert sorted(decoded_keys) == sorted(revisions)
+        last_revision = max(entry.revision for entry in entries.values())
+        assert metadata.get_changes("", last_revision) == ({}, len(expected))
+
+
+def test_earlier_epoch_can_neither_create_nor_replace_nor_delete(metadata):
+    old = FencedMetadataStore.acquire(metadata, "fence", 1)
+    revision = old.compare_and_swap("views/old", ABSENT, b"1")
+    FencedMetadataStore.acquire(metadata, "fence", 2).compare_and_swap("views/new", ABSENT, b"2")
+    expected = metadata.get_prefix("")
+    for write in (
+        lambda: old.compare_and_swap("views/created", ABSENT, b"1"),
+        lambda: old.compare_and_swap("views/old", revision, b"3"),
+        lambda: old.delete("views/new"),
+        lambda: FencedMetadataStore.acquire(metadata, "fence", 1),
+    ):
+        with pytest.raises(FencedError):
+            write()
+    assert metadata.get_prefix("") == expected
+
+
+def test_refusal_by_etcd_is_not_retried(tmp_path):
+    with EtcdCluster(tmp_path, settings={"max-request-bytes": 10_000}) as small_etcd:
+        record = OwnedRecord.acquire(EtcdMetadataStore(small_etcd.urls, "small"), "key", bytes, lambda _: b"")
+        with pytest.raises(MetadataRefusedError, match="request is too large"):
+            record.write(os.urandom(20_000))
+        record.write(b"small")
 
 
 def test_new_owner_fences_the_old_one(metadata):

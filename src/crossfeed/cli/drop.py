@@ -21,6 +21,7 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.monitoring.report import STATUS_KEY
+from crossfeed.storage.definition_records import DEFINITIONS_PREFIX, DefinitionRequest, accept_request
 from crossfeed.storage.export_record import EXPORT_RECORD_PREFIX
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.owned_record import OwnedRecord, read_record
@@ -39,7 +40,14 @@ from crossfeed.storage.serving_records import SERVING_PREFIX
 
 _LEASE_PREFIX = "leases/"
 # Another pipeline's metadata.prefix may be below this one's, so only these keys are deleted.
-_KEY_PREFIXES = ("views/", SERVING_PREFIX, CAPTURE_RECORD_PREFIX, EXPORT_RECORD_PREFIX, _LEASE_PREFIX)
+_KEY_PREFIXES = (
+    "views/",
+    DEFINITIONS_PREFIX,
+    SERVING_PREFIX,
+    CAPTURE_RECORD_PREFIX,
+    EXPORT_RECORD_PREFIX,
+    _LEASE_PREFIX,
+)
 _LOCAL_FILE_PATTERN = re.compile(r"metadata\.sqlite3(-wal|-shm)?|(run|gateway(-\d+)?|query-\d+)\.lock")
 _CACHE_DIRECTORY_PATTERN = re.compile(r"gateway(-\d+)?|query-\d+")
 
@@ -67,7 +75,7 @@ def drop_stored_state(
             f"This removes view {view_name!r}, and releases the sources that no other view reads."
         )
     _check_stopped(config, storage)
-    _drop_views(storage, view_name)
+    _drop_views(storage, view_name, is_permanent=view_name not in config.views)
     _release_shards(config, storage, _list_unread_shards(storage), abandoned_sources)
     if view_name is None:
         _delete_pipeline(config, storage)
@@ -107,11 +115,16 @@ def _check_stopped(config: Config, storage: PipelineStorage) -> None:
             )
 
 
-def _drop_views(storage: PipelineStorage, view_name: str | None) -> None:
+def _drop_views(storage: PipelineStorage, view_name: str | None, is_permanent: bool) -> None:
     def remove_definitions(stored: Catalog | None) -> Catalog:
         catalog = stored or Catalog()
         kept = tuple(item for item in catalog.definitions if view_name not in (None, item.name))
-        return replace(catalog, definitions=kept)
+        applied = catalog.applied if view_name else None
+        if applied and is_permanent:
+            views = {name: item for name, item in applied.definitions.views.items() if name != view_name}
+            request = DefinitionRequest(replace(applied.definitions, views=views), "`crossfeed drop`")
+            applied = accept_request(applied, request)
+        return replace(catalog, definitions=kept, applied=applied)
 
     OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, remove_definitions)
     views = read_view_snapshot(storage.metadata)

@@ -54,6 +54,22 @@ def explain_views(
     print(format_view_plans(config, view_name))
 
 
+def apply_definitions(
+    config_path: ConfigPath,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Print and check the changes, and apply nothing.")
+    ] = False,
+    timeout_seconds: Annotated[
+        float, typer.Option("--timeout", min=1, metavar="SECONDS", help="How long to wait for the outcome.")
+    ] = 300,
+) -> None:
+    """Make the file's sources and views those of the whole pipeline."""
+    config = _load_config(config_path)
+    from crossfeed.cli.apply import apply_config
+
+    apply_config(config, is_dry_run, timeout_seconds)
+
+
 def show_status(
     config_path: ConfigPath,
     is_json: Annotated[bool, typer.Option("--json", help="Print one JSON object per status.")] = False,

@@ -1,7 +1,6 @@
 """The commands that run a pipeline."""
 
 import asyncio
-import functools
 import logging
 import os
 import signal
@@ -20,6 +19,7 @@ from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, Crossfee
 from crossfeed.monitoring.logs import configure_logging
 
 if TYPE_CHECKING:
+    from crossfeed.cluster.apply import SupervisorConfig
     from crossfeed.cluster.node import Node
     from crossfeed.cluster.reload import ConfigWatcher
     from crossfeed.config.pipeline import Config
@@ -48,41 +48,38 @@ def run_pipeline(
     ] = 0,
 ) -> None:
     """Run every role on this machine, and resume from storage. SIGHUP reloads the sources and views."""
-    # Until the nodes run, the file has only just been read.
-    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # The file has yet to be read.
     with speed_up_imports():
-        from crossfeed.cluster.reload import reload_config
+        from crossfeed.cluster.reload import ConfigWatcher
         from crossfeed.cluster.supervisor import list_node_arguments, supervise
-        from crossfeed.config.loader import load_config
 
-    config, address = load_config(config_path), parse_address(listen)
-    configure_logging("supervisor", config.monitoring.log_format)
+    watcher, address = ConfigWatcher(config_path), parse_address(listen)
+    configure_logging("supervisor", watcher.config.monitoring.log_format)
+    threading.excepthook = _exit_on_thread_error
+    changes: SupervisorConfig | None = None
 
-    def load_next_config(running: "Config") -> "Config":
-        from crossfeed.cluster.catalog import check_config
-        from crossfeed.migration.runner import open_migrated_storage
+    def prepare_storage() -> None:
+        nonlocal changes
+        changes = _prepare_storage(watcher, address)
 
-        edited = reload_config(config_path, running)
-        check_config(edited, open_migrated_storage(running))
-        return edited
+    def list_nodes(config: "Config") -> list[list[str]]:
+        has_exports = changes.has_exports if changes else bool(config.exports)
+        return list_node_arguments(config_path, config, workers, address, query_nodes, has_exports)
 
-    def list_nodes(running: "Config") -> list[list[str]]:
-        return list_node_arguments(config_path, running, workers, address, query_nodes)
-
-    prepare_storage = functools.partial(_prepare_storage, config, address)
-    raise typer.Exit(supervise(config, list_nodes, prepare_storage, load_next_config))
+    raise typer.Exit(supervise(lambda: watcher.file_config, list_nodes, prepare_storage))
 
 
-def _prepare_storage(config: "Config", address: Address) -> None:
+def _prepare_storage(watcher: "ConfigWatcher", address: Address) -> "SupervisorConfig":
     """Check that this is the only `run` and that its ports are free, then plan and store the views."""
     with speed_up_imports():
-        from crossfeed.cluster.catalog import store_catalog
+        from crossfeed.cluster.apply import SupervisorConfig
         from crossfeed.cluster.network import describe_bind_error
         from crossfeed.migration.runner import open_migrated_storage
         from crossfeed.monitoring.server import bind_server
         from crossfeed.serving.wire.server import check_listen_address
         from crossfeed.storage.file_lock import acquire_file_lock
 
+    config = watcher.config
     check_listen_address(config.gateway, address.host)
     acquire_file_lock(config.local_directory / "run.lock", "another `crossfeed run`")
     try:
@@ -90,8 +87,9 @@ def _prepare_storage(config: "Config", address: Address) -> None:
     except OSError as error:
         raise describe_bind_error(address, error) from None
     bind_server(config.monitoring).server_close()
-    store_catalog(config, open_migrated_storage(config))
+    changes = SupervisorConfig(watcher, open_migrated_storage(config))
     _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
+    return changes
 
 
 def run_node(
@@ -140,6 +138,8 @@ def run_node(
     with speed_up_imports():
         run_role = _load_role(role, watcher, source, shard, workers, shard_count)
     watcher.wait_for_start()
+    if role is not Role.COORDINATOR:  # A coordinator also applies the file's definitions.
+        watcher.follow_signals(lambda: watcher.adopt_file(watcher.load_file()))
 
     async def start_node() -> None:
         storage = await retry_transient_errors(lambda: asyncio.to_thread(open_migrated_storage, config))

@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterable, Sequence
 from msgspec.structs import replace
 
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
+from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.pipeline import Config
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.errors import ConfigError, CrossfeedError
@@ -18,6 +19,12 @@ from crossfeed.planner.cost_model import can_shrink_mirrors
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import find_references
 from crossfeed.sources.base import Source
+from crossfeed.storage.definition_records import (
+    DefinitionRequest,
+    accept_request,
+    finish_request,
+    read_request_state,
+)
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
@@ -339,10 +346,24 @@ def check_config(config: Config, storage: PipelineStorage) -> None:
     reconcile_catalog(config, storage.pipeline_id, read_view_snapshot(storage.metadata))
 
 
-def store_catalog(config: Config, storage: PipelineStorage) -> None:
-    """Reconcile and store the catalog before any node starts, so that an error changes no source."""
+def is_planned_from(catalog: Catalog, config: Config) -> bool:
+    """Return whether the newest builds in `catalog` are exactly the views of `config`."""
+    newest = {item.name: item for item in catalog.definitions if not item.is_removed}
+    return newest.keys() == config.views.keys() and all(
+        item.sql_digest == compute_sql_digest(config, name) and not find_reconfigured_mirrors(config, item)
+        for name, item in newest.items()
+    )
+
+
+def store_catalog(config: Config, storage: PipelineStorage) -> str:
+    """Apply `config` before any node starts, so that an error changes no source. Return the request's id."""
+    request = DefinitionRequest(extract_definitions(config), "the start of `crossfeed run`")
 
     def reconcile(stored: Catalog | None) -> Catalog:
-        return reconcile_catalog(config, storage.pipeline_id, read_view_snapshot(storage.metadata))
+        catalog = reconcile_catalog(config, storage.pipeline_id, read_view_snapshot(storage.metadata))
+        return replace(catalog, applied=accept_request(catalog.applied, request))
 
+    earlier_request_revision = read_request_state(storage.metadata).request_revision
     OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, reconcile)
+    finish_request(storage.metadata, earlier_request_revision, None)
+    return request.request_id

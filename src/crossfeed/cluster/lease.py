@@ -1,7 +1,7 @@
 """Election of the one active process of a role.
 
-A lease only avoids contention. Safety never depends on it: the new holder rewrites the role's records,
-after which every write of the old holder fails.
+A lease only avoids contention. Safety never depends on it: the new holder rewrites the role's record or
+its fence, after which every write of the old holder fails.
 """
 
 import logging
@@ -21,6 +21,7 @@ from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import LeaseRecord
 
 COORDINATOR_LEASE_KEY = "leases/coordinator"
+COORDINATOR_FENCE_KEY = "leases/coordinator-fence"
 LEASE_DURATION = 3.0
 HANDOVER_DELAY = 1.0
 """How long a process waits after `abandon` before it competes again, so that a standby wins."""

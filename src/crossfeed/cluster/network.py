@@ -1,4 +1,9 @@
-"""Listening and connecting, with mutual authentication by the cluster secret and optional TLS."""
+"""Listening and connecting, with mutual authentication by the cluster secret and optional TLS.
+
+Each side proves the secret by an HMAC of both nonces and its side, so no proof is reusable. A proof allows
+offline guesses of the secret, so the server, to which anyone can connect, sends its own only after it has
+verified the client's.
+"""
 
 import asyncio
 import hmac
@@ -15,7 +20,8 @@ from crossfeed.model.errors import ConfigError, TransientError
 
 MAX_HANDSHAKE_TIMEOUT = 20.0
 
-_NONCE_SIZE = 32
+_NONCE_SIZE = _PROOF_SIZE = 32
+_MISMATCH_MESSAGE = "the peer has another cluster secret or belongs to another pipeline"
 _STREAM_BUFFER_SIZE = 8 << 20
 _logger = logging.getLogger(__name__)
 
@@ -29,7 +35,7 @@ class Network:
     """A node's access to the other nodes of the pipeline `pipeline_id`."""
 
     def __init__(self, config: ClusterConfig, pipeline_id: str) -> None:
-        secret = config.secret.get_secret_value() if config.secret else os.environ.get(SECRET_VARIABLE, "")
+        secret = config.read_secret()
         self._silence_timeout = config.silence_timeout_seconds
         self._has_secret = bool(secret)
         self._key = f"{pipeline_id}:{secret}".encode()
@@ -45,7 +51,7 @@ class Network:
             peer_name = str(Address(*writer.get_extra_info("peername")[:2]))
             try:
                 async with asyncio.timeout(MAX_HANDSHAKE_TIMEOUT):
-                    await self._authenticate(reader, writer, b"server", b"client")
+                    await self._authenticate_as_server(reader, writer)
             except (OSError, EOFError) as error:
                 _logger.warning("refused a connection from %s: %r", peer_name, error)
                 writer.transport.abort()
@@ -73,7 +79,7 @@ class Network:
                     *address, ssl=self._client_tls, limit=_STREAM_BUFFER_SIZE
                 )
             async with asyncio.timeout(handshake_timeout or self._silence_timeout):
-                await self._authenticate(reader, writer, b"client", b"server")
+                await self._authenticate_as_client(reader, writer)
         except BaseException as error:
             if writer:
                 writer.transport.abort()
@@ -89,17 +95,31 @@ class Network:
                 f"Set cluster.secret, or the environment variable {SECRET_VARIABLE}, on every node.",
             )
 
-    async def _authenticate(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, own_side: bytes, peer_side: bytes
+    async def _authenticate_as_server(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        """Each side proves the secret by an HMAC of both nonces and its side, so no proof is reusable."""
-        nonce = secrets.token_bytes(_NONCE_SIZE)
-        writer.write(nonce)
-        peer_nonce = await reader.readexactly(_NONCE_SIZE)
-        writer.write(hmac.digest(self._key, own_side + nonce + peer_nonce, "sha256"))
-        expected = hmac.digest(self._key, peer_side + peer_nonce + nonce, "sha256")
-        if not hmac.compare_digest(await reader.readexactly(len(expected)), expected):
-            raise PermissionError("the peer has another cluster secret or belongs to another pipeline")
+        writer.write(server_nonce := secrets.token_bytes(_NONCE_SIZE))
+        nonces = await reader.readexactly(_NONCE_SIZE) + server_nonce
+        await self._verify_proof(reader, b"client" + nonces)
+        writer.write(self._compute_proof(b"server" + nonces))
+
+    async def _authenticate_as_client(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        writer.write(client_nonce := secrets.token_bytes(_NONCE_SIZE))
+        nonces = client_nonce + await reader.readexactly(_NONCE_SIZE)
+        writer.write(self._compute_proof(b"client" + nonces))
+        try:
+            await self._verify_proof(reader, b"server" + nonces)
+        except (EOFError, ConnectionResetError):
+            raise PermissionError(f"authentication was not answered; probably {_MISMATCH_MESSAGE}") from None
+
+    def _compute_proof(self, message: bytes) -> bytes:
+        return hmac.digest(self._key, message, "sha256")
+
+    async def _verify_proof(self, reader: asyncio.StreamReader, message: bytes) -> None:
+        if not hmac.compare_digest(await reader.readexactly(_PROOF_SIZE), self._compute_proof(message)):
+            raise PermissionError(_MISMATCH_MESSAGE)
 
     @staticmethod
     def _create_tls_context(config: ClusterConfig, protocol: int) -> ssl.SSLContext | None:

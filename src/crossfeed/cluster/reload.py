@@ -1,8 +1,8 @@
-"""Reloading of the configuration by a running process.
+"""The configuration of a running process: its own file, merged with the pipeline's applied definitions.
 
-A node that runs on its own reads the file again on SIGHUP, and a coordinator also when it takes over. The
-children of `crossfeed run` never read it: they get each configuration that the supervisor has accepted on
-their standard input. So one that is restarted is not affected by a file that has been edited since.
+A node that runs on its own reads the file again on SIGHUP, and for its secrets after each apply. The
+children of `crossfeed run` never read it: they get each file that the supervisor has accepted on their
+standard input. So one that is restarted is not affected by a file that has been edited since.
 """
 
 import logging
@@ -13,13 +13,14 @@ import signal
 import sys
 import threading
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from crossfeed.config.definitions import Definitions, extract_definitions, merge_definitions
 from crossfeed.config.loader import load_config
 from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.model.errors import ConfigError, CrossfeedError
+from crossfeed.storage.definition_records import AppliedDefinitions
 
 SUPERVISED_VARIABLE = "CROSSFEED_SUPERVISED"
 START_MESSAGE = "start"
@@ -29,60 +30,88 @@ _RELOADABLE_SECTIONS = ("sources", "views")
 _logger = logging.getLogger(__name__)
 
 
-def reload_config(path: Path, running: Config) -> Config:
-    """Return the configuration at `path`. Raises `ConfigError` unless a running pipeline can adopt it."""
-    config = load_config(path)
-    for name, section in config:
-        if name not in _RELOADABLE_SECTIONS and section != getattr(running, name):
-            raise ConfigError(
-                f"{path}: [{name}] has changed, and only [sources] and [views] can change while running",
-                "Undo that change, or restart Crossfeed.",
-            )
-    return config
-
-
 class ConfigWatcher:
-    """A supervised process exits when its supervisor does.
+    """Thread-safe. A supervised process exits when its supervisor does.
 
     Attributes:
-        config: The latest configuration that has been accepted.
-        check_config: Raises to refuse a file that has been read again.
+        file_config: The contents of this process's file, as last accepted.
+        config: `file_config` with the applied definitions, once it has been given any.
     """
 
     def __init__(self, path: Path) -> None:
-        self.check_config: Callable[[Config], None] = lambda config: None
-        self._path = path
+        self.path = path
         self._is_supervised = bool(os.environ.get(SUPERVISED_VARIABLE))
         self._may_start = threading.Event()
+        self._lock = threading.RLock()
+        self._applied: AppliedDefinitions | None = None
+        self._signals: queue.SimpleQueue[int] = queue.SimpleQueue()
         if self._is_supervised:
             signal.signal(signal.SIGHUP, signal.SIG_IGN)
             self._input = os.fdopen(sys.stdin.fileno(), "rb", closefd=False)
-            self.config = self._receive_message()
+            self.config = self.file_config = self._receive_message()
             threading.Thread(target=self._follow_supervisor, daemon=True).start()
         else:
-            self._signals: queue.SimpleQueue[int] = queue.SimpleQueue()
             signal.signal(signal.SIGHUP, lambda number, frame: self._signals.put(number))
-            self.config = load_config(path)
-            threading.Thread(target=self._follow_signals, daemon=True).start()
+            self.config = self.file_config = load_config(path)
 
     def wait_for_start(self) -> None:
         """Wait until the supervisor, if there is one, has prepared the storage."""
         if self._is_supervised:
             self._may_start.wait()
 
-    def read_file_again(self) -> None:
-        """Adopt the file's current contents if they are valid, unless a supervisor decides that."""
+    def follow_signals(self, reload_config: Callable[[], None]) -> None:
+        """Call `reload_config` in the background for each SIGHUP since construction, and log the outcome."""
+
+        def handle_signals() -> None:
+            while self._signals.get():
+                try:
+                    reload_config()
+                except Exception as error:
+                    trace = None if isinstance(error, CrossfeedError) else error
+                    _logger.error("the configuration was not reloaded: %s", error, exc_info=trace)
+                else:
+                    _logger.info("the configuration has been reloaded")
+
+        threading.Thread(target=handle_signals, daemon=True).start()
+
+    def load_file(self) -> Config:
+        """Return the file's current contents. Raises `ConfigError` unless this process can adopt them."""
+        config = load_config(self.path)
+        for name, section in config:
+            if name not in _RELOADABLE_SECTIONS and section != getattr(self.file_config, name):
+                raise ConfigError(
+                    f"{self.path}: [{name}] has changed, and only [sources] and [views] can change while "
+                    "running",
+                    "Undo that change, or restart Crossfeed.",
+                )
+        return config
+
+    def load_secrets(self, definitions: Definitions) -> Config:
+        """Return `file_config` with the file's current secrets, and any others that `definitions` need."""
         if self._is_supervised:
-            return
+            return self.file_config
         try:
-            config = reload_config(self._path, self.config)
-            with suppress(TransientError):  # The coordinator plans a new view once its source is reachable.
-                self.check_config(config)
+            loaded = load_config(self.path)
         except ConfigError as error:
-            _logger.error("the configuration was not reloaded: %s", error)
-        else:
-            self.config = config
-            _logger.info("the configuration has been reloaded")
+            _logger.warning("this node keeps the sources' previous URLs: %s", error)
+            return self.file_config
+        sections = {name: getattr(loaded, name) for name in _RELOADABLE_SECTIONS}
+        if extract_definitions(loaded) != definitions:
+            sections = {name: getattr(self.file_config, name) | value for name, value in sections.items()}
+        return self.file_config.model_copy(update=sections)
+
+    def adopt_file(self, file_config: Config) -> None:
+        with self._lock:
+            self.file_config, applied = file_config, self._applied
+            self.config = merge_definitions(file_config, applied.definitions) if applied else file_config
+
+    def adopt_definitions(self, applied: AppliedDefinitions | None) -> Config:
+        """Follow the catalog's `applied` definitions, and return `config`."""
+        with self._lock:
+            if applied and not (self._applied and self._applied.request_id == applied.request_id):
+                self._applied = applied
+                self.adopt_file(self.load_secrets(applied.definitions))
+            return self.config
 
     def _receive_message(self) -> Any:
         try:
@@ -95,8 +124,4 @@ class ConfigWatcher:
         assert message == START_MESSAGE
         self._may_start.set()
         while True:
-            self.config = self._receive_message()
-
-    def _follow_signals(self) -> None:
-        while self._signals.get():
-            self.read_file_again()
+            self.adopt_file(self._receive_message())

@@ -9,22 +9,27 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO
 
 from crossfeed.cluster.reload import START_MESSAGE, SUPERVISED_VARIABLE
 from crossfeed.config.pipeline import SECRET_VARIABLE, Config
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, CrossfeedError
+from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE
 
 _MIN_RESTART_INTERVAL = 2.0
 _logger = logging.getLogger(__name__)
 
 
 def list_node_arguments(
-    config_path: Path, config: Config, worker_count: int, listen: Address, query_node_count: int = 0
+    config_path: Path,
+    config: Config,
+    worker_count: int,
+    listen: Address,
+    query_node_count: int,
+    has_exports: bool,
 ) -> list[list[str]]:
     """Return the arguments of `crossfeed node` for each process."""
     path = str(config_path.absolute())
@@ -44,7 +49,7 @@ def list_node_arguments(
         ),
         ["gateway", path, "--listen", str(listen), *sharding],
         ["compactor", path],
-        *([["exporter", path]] if config.exports else []),
+        *([["exporter", path]] if has_exports else []),
     ]
 
 
@@ -73,30 +78,30 @@ class _Child:
 
 
 def supervise(
-    config: Config,
+    get_config: Callable[[], Config],
     list_nodes: Callable[[Config], list[list[str]]],
     prepare_storage: Callable[[], None],
-    load_next_config: Callable[[Config], Config],
 ) -> int:
     """Run the nodes until SIGINT, SIGTERM or a node's configuration error. Return the exit code.
 
     While `prepare_storage` runs, nodes load their code on the other cores. They do nothing else until it
     has returned.
 
-    On SIGHUP the nodes get `load_next_config(config)`, unless that raises. The capture of a shard that it
-    lacks exits by itself, once it has released the log, and so does an exporter that is no longer needed.
+    The nodes get each new result of `get_config`. The capture of a shard that it lacks exits by itself, once
+    it has released the log, and so does an exporter that is no longer needed.
 
     Nodes are stopped with SIGKILL. They have no shutdown work, so a clean stop tests crash recovery.
     """
-    environment = {SECRET_VARIABLE: secrets.token_hex(32), **os.environ, SUPERVISED_VARIABLE: "1"}
+    secret = os.environ.get(SECRET_VARIABLE) or secrets.token_hex(32)
+    environment = {**os.environ, SECRET_VARIABLE: secret, SUPERVISED_VARIABLE: "1"}
     signals: set[int] = set()
     children: dict[tuple[tuple[str, ...], int], _Child] = {}
-    reload: Future[Config] | None = None
+    config = get_config()
     try:
         for key in _number_nodes(list_nodes(config))[: len(os.sched_getaffinity(0)) - 1]:
             children[key] = _Child(key[0], environment, config)
         prepare_storage()
-        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(signal_number, lambda number, frame: signals.add(number))
         for child in children.values():
             child.send_message(START_MESSAGE)
@@ -108,7 +113,7 @@ def supervise(
                     children[key].send_message(START_MESSAGE)
             exited = {key: child for key, child in children.items() if child.process.poll() is not None}
             time.sleep(0.1)
-            if signals - {signal.SIGHUP}:
+            if signals:
                 return 0
             for key, child in exited.items():
                 if key not in nodes:
@@ -122,11 +127,10 @@ def supervise(
                     child.process.communicate()
                     child.start(config)
                     child.send_message(START_MESSAGE)
-            if reload is None and signal.SIGHUP in signals:
-                signals.remove(signal.SIGHUP)
-                reload = ThreadPoolExecutor(1).submit(load_next_config, config)
-            elif reload and reload.done():
-                config, reload = _finish_reload(reload, children.values()) or config, None
+            if (latest := get_config()) is not config:
+                config = latest
+                for child in children.values():
+                    child.send_message(config)
     finally:
         for child in children.values():
             child.process.kill()
@@ -138,14 +142,3 @@ def _number_nodes(nodes: list[list[str]]) -> list[tuple[tuple[str, ...], int]]:
     """Tell apart the nodes that have the same arguments."""
     counts = Counter(map(tuple, nodes))
     return [(arguments, index) for arguments, count in counts.items() for index in range(count)]
-
-
-def _finish_reload(reload: Future[Config], children: Iterable[_Child]) -> Config | None:
-    if error := reload.exception():
-        trace = None if isinstance(error, CrossfeedError) else error
-        _logger.error("the configuration was not reloaded: %s", error, exc_info=trace)
-        return None
-    for child in children:
-        child.send_message(reload.result())
-    _logger.info("the configuration has been reloaded")
-    return reload.result()

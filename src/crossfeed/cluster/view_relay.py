@@ -17,15 +17,13 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.messages import ReadViews, ViewsRead
 from crossfeed.model.errors import TransientError
-from crossfeed.storage.metadata_store import ABSENT, MetadataStore
+from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import (
-    CATALOG_KEY,
-    VIEWS_PREFIX,
     Cursor,
     ShardId,
     ViewRecord,
     ViewSnapshot,
-    decode_view_snapshot,
+    read_view_snapshot,
 )
 
 ValueT = TypeVar("ValueT")
@@ -36,13 +34,11 @@ _CACHE_SECONDS = 0.25
 class _Reading(NamedTuple):
     views: ViewSnapshot
     revision: int
-    catalog_revision: int
 
 
 def _read_store(metadata: MetadataStore) -> _Reading:
-    entries = metadata.get_prefix(VIEWS_PREFIX)
-    revisions = {CATALOG_KEY: ABSENT} | {key: entry.revision for key, entry in entries.items()}
-    return _Reading(decode_view_snapshot(entries), max(revisions.values()), revisions[CATALOG_KEY])
+    views = read_view_snapshot(metadata)
+    return _Reading(views, max([views.catalog_revision, *views.record_revisions.values()]))
 
 
 class ViewRelay:
@@ -59,10 +55,10 @@ class ViewRelay:
         ):
             self._reading = asyncio.create_task(asyncio.to_thread(_read_store, self._metadata))
             self._read_at = time.monotonic()
-        views, revision, catalog_revision = await asyncio.shield(self._reading)
+        views, revision = await asyncio.shield(self._reading)
         records = [_select_shard(record, request.shard_id) for record in views.records.values()]
-        catalog = None if catalog_revision == request.catalog_revision else views.catalog
-        return ViewsRead(revision, catalog_revision, catalog, records)
+        catalog = None if views.catalog_revision == request.catalog_revision else views.catalog
+        return ViewsRead(revision, views.catalog_revision, catalog, records)
 
 
 class ViewFollower:
@@ -83,11 +79,11 @@ class ViewFollower:
     def refresh_views(self) -> ViewSnapshot:
         reply = None
         with suppress(TransientError):
-            reply = self._send_request(ReadViews(self._shard_id, self._reading.catalog_revision))
+            reply = self._send_request(ReadViews(self._shard_id, self.views.catalog_revision))
         if reply and reply.revision >= self._reading.revision:
             records = {record.build: record for record in reply.records}
-            views = ViewSnapshot(reply.catalog or self.views.catalog, records)
-            self._reading = _Reading(views, reply.revision, reply.catalog_revision)
+            views = ViewSnapshot(reply.catalog or self.views.catalog, records, reply.catalog_revision)
+            self._reading = _Reading(views, reply.revision)
         else:
             self._reading = _read_store(self._metadata)
         return self.views
@@ -95,7 +91,7 @@ class ViewFollower:
 
 def _select_shard(record: ViewRecord, shard_id: ShardId) -> ViewRecord:
     def select_cursors(cursors: tuple[Cursor, ...]) -> tuple[Cursor, ...]:
-        """Whether there are any at all has a meaning."""
+        """Keep at least one, because a record without cursors counts as still loading its chunks."""
         return tuple(cursor for cursor in cursors if cursor.shard_id == shard_id) or cursors[:1]
 
     def select_entry(by_shard: Mapping[str, ValueT]) -> dict[str, ValueT]:

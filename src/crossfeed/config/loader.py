@@ -17,7 +17,7 @@ from crossfeed.config.base import Section
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, ConfigErrorGroup, ProblemList
 
-_MAX_FILE_SIZE = 1 << 20
+_MAX_FILE_SIZE = 8 << 20
 _MAX_ERROR_COUNT = 20
 _VARIABLE_PATTERN = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
 _URL_UP_TO_PASSWORD_PATTERN = re.compile(r"[a-z+]+://[^:@/]*:")
@@ -40,7 +40,9 @@ def load_config(path: Path) -> Config:
         if not document:
             raise ConfigError(f"{path} has no settings", "`crossfeed init URL...` writes a starting file.")
         document = expand_variables(document, "")
-        return _resolve_paths(Config.model_validate(document), path.absolute())
+        config = Config.model_validate(document)
+        config.cluster.read_secret()
+        return _resolve_paths(config, path.absolute())
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from None
     except UnicodeDecodeError as error:
@@ -161,6 +163,7 @@ def _resolve_paths(config: Config, config_path: Path) -> Config:
     return config.model_copy(
         update={
             "storage": resolve_fields(storage, url=resolve_url(storage.url), local_directory=local_directory),
+            "metadata": config.metadata and resolve_fields(config.metadata),
             "cluster": resolve_fields(config.cluster),
             "gateway": resolve_fields(config.gateway),
             "sources": config.sources | sources,

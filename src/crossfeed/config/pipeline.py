@@ -1,5 +1,6 @@
 """The top level of the configuration file."""
 
+import os
 import re
 from pathlib import Path
 from typing import Annotated, Any, Self
@@ -11,8 +12,10 @@ from crossfeed.config.export import ExportConfig
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.sources import SourceConfig
+from crossfeed.model.errors import ConfigError
 
 SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
+_MIN_SECRET_LENGTH, _MIN_DISTINCT_CHARACTER_COUNT = 16, 5
 
 SourceName = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][A-Za-z0-9_-]{0,62}$")]
 
@@ -56,10 +59,31 @@ class StorageConfig(Section):
 
 
 class MetadataConfig(Section):
-    """An etcd cluster. Pipelines that share one need a `prefix` each."""
+    """An etcd cluster. Pipelines that share one need a `prefix` each.
+
+    Attributes:
+        tls_certificate_file: The client certificate, for an etcd with `--client-cert-auth`.
+        tls_ca_file: The authority of etcd's certificates. Defaults to the system's.
+    """
 
     urls: list[Annotated[str, StringConstraints(pattern=r"^etcds?://[^/@]+/?$")]] = Field(min_length=1)
     prefix: str = "crossfeed"
+    user: str | None = None
+    password: SecretStr | None = None
+    tls_certificate_file: Path | None = None
+    tls_key_file: Path | None = None
+    tls_ca_file: Path | None = None
+
+    @model_validator(mode="after")
+    def check_credentials(self) -> Self:
+        if (self.user is None) != (self.password is None):
+            raise ValueError("user and password must be set together")
+        if (self.tls_certificate_file is None) != (self.tls_key_file is None):
+            raise ValueError("tls_certificate_file and tls_key_file must be set together")
+        has_plain_url = any(url.startswith("etcd:") for url in self.urls)
+        if has_plain_url and (self.tls_certificate_file or self.tls_ca_file):
+            raise ValueError("the TLS files need urls of the form etcds://HOST:PORT")
+        return self
 
 
 class ClusterConfig(Section):
@@ -78,7 +102,7 @@ class ClusterConfig(Section):
             partitioned by that key (journal/hot-keys.md).
     """
 
-    secret: SecretStr | None = Field(default=None, min_length=16)
+    secret: SecretStr | None = None
     tls_certificate_file: Path | None = None
     tls_key_file: Path | None = None
     tls_ca_file: Path | None = None
@@ -96,6 +120,20 @@ class ClusterConfig(Section):
         if any(files) and not all(files):
             raise ValueError("tls_certificate_file, tls_key_file and tls_ca_file must be set together")
         return self
+
+    def read_secret(self) -> str:
+        """Return the secret from the file or the environment, or "". Raises `ConfigError` for a weak one."""
+        if self.secret is not None:
+            origin, secret = "cluster.secret", self.secret.get_secret_value()
+        elif not (secret := os.environ.get(origin := SECRET_VARIABLE, "")):
+            return ""
+        if len(secret.strip()) < _MIN_SECRET_LENGTH or len(set(secret)) < _MIN_DISTINCT_CHARACTER_COUNT:
+            raise ConfigError(
+                f"{origin} is too weak: it needs at least {_MIN_SECRET_LENGTH} characters, of which "
+                f"{_MIN_DISTINCT_CHARACTER_COUNT} differ",
+                "Generate one with `openssl rand -hex 32`.",
+            )
+        return secret
 
 
 class ViewConfig(Section):

@@ -14,13 +14,20 @@ from contextlib import suppress
 from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import GatewayReport
-from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog, ignore_message
+from crossfeed.cluster.node import (
+    CoordinatorLink,
+    Node,
+    RepeatedErrorLog,
+    ignore_message,
+    retry_transient_errors,
+)
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.exporter import TableExporter
-from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
+from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, TransientError
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import read_catalog
 
 _LEASE_KEY = "leases/exporter"
 _POLL_INTERVAL = 0.2
@@ -35,16 +42,21 @@ async def run_exporter(node: Node, watcher: ConfigWatcher) -> None:
     report = GatewayReport({}, is_exporter=True)
     link = CoordinatorLink(node, ignore_message, lambda: report)
 
+    def adopt_definitions() -> None:
+        watcher.adopt_definitions(read_catalog(node.storage.metadata).applied)
+
     async def report_pins() -> None:
         nonlocal report
         while True:
             with suppress(TransientError):
+                await asyncio.to_thread(adopt_definitions)
                 records = await asyncio.to_thread(read_export_records, node.storage.metadata, watcher.config)
                 pins = sorted((pin for item in records.values() for pin in item.pins.items()), reverse=True)
                 report = GatewayReport(dict(pins), is_exporter=True)
                 link.notify(report)
             await asyncio.sleep(_PIN_REPORT_INTERVAL)
 
+    await retry_transient_errors(lambda: asyncio.to_thread(adopt_definitions))
     tasks = [link.run(), report_pins(), asyncio.to_thread(_export_tables, node.storage, watcher)]
     await next(asyncio.as_completed(tasks))
 
@@ -60,7 +72,8 @@ def _export_tables(storage: PipelineStorage, watcher: ConfigWatcher) -> None:
 
 def _export_while_elected(storage: PipelineStorage, watcher: ConfigWatcher, lease: Lease) -> None:
     threads: dict[str, threading.Thread] = {}
-    while exports := watcher.config.exports:
+    # An export that is only in this node's file is about to be applied.
+    while (exports := watcher.config.exports) or watcher.file_config.exports:
         lease.check()
         threads = {url: thread for url, thread in threads.items() if thread.is_alive()}
         for url in {export.url for export in exports.values()} - threads.keys():
@@ -84,6 +97,8 @@ def _export_periodically(storage: PipelineStorage, watcher: ConfigWatcher, lease
             lease.check()
             if exporter is None or (exporter.view_name, exporter.config) != export:
                 exporter = None
+                if export[1].options is None:
+                    raise ConfigError(f"this node's file lacks the options of [views.{export[0]}.export]")
                 exporter = TableExporter(storage, *export, lease.epoch)
             is_published = exporter.export_latest_version()
             due_at += exporter.config.interval_seconds if is_published else _UNPUBLISHED_POLL_INTERVAL

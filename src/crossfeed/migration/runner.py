@@ -7,8 +7,8 @@ A step must be idempotent: after a crash it runs again over its own partial resu
 unique names, and records only by compare-and-swap on a revision that it has read.
 
 A lease keeps concurrent starts from repeating work, but safety does not depend on it. Every write of a step
-first checks that the step is still pending. The revision that it expects is then older than the step's end,
-so a paused process cannot overwrite what a later step or a node has written.
+requires that the step is still pending, so a paused process cannot overwrite what a later step or a node has
+written.
 """
 
 import logging
@@ -19,8 +19,8 @@ import msgspec
 
 from crossfeed.cluster.lease import Lease
 from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import CrossfeedError, FencedError
-from crossfeed.storage.metadata_store import Entry, MetadataStore
+from crossfeed.model.errors import CrossfeedError
+from crossfeed.storage.fencing import FencedMetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_storage, open_unmigrated_storage
 from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
 
@@ -54,7 +54,7 @@ def _run_next_step(config: Config, storage: PipelineStorage, steps: Sequence[Mig
         return False
     next_index = 0
     if (index := record.migration_step_index) is not None:
-        metadata = _FencedMetadataStore(storage.metadata, entry)
+        metadata = FencedMetadataStore(storage.metadata, PIPELINE_KEY, entry.revision)
         try:
             steps[index](config, replace(storage, metadata=metadata))
         except (CrossfeedError, msgspec.DecodeError):
@@ -69,32 +69,3 @@ def _run_next_step(config: Config, storage: PipelineStorage, steps: Sequence[Mig
     )
     storage.metadata.compare_and_swap(PIPELINE_KEY, entry.revision, msgspec.msgpack.encode(record))
     return True
-
-
-class _FencedMetadataStore(MetadataStore):
-    """Refuses writes to `store` once the pipeline's record differs from `pipeline_entry`."""
-
-    def __init__(self, store: MetadataStore, pipeline_entry: Entry) -> None:
-        self._store = store
-        self._pipeline_entry = pipeline_entry
-
-    def is_fenced(self) -> bool:
-        return self._store.get(PIPELINE_KEY) != self._pipeline_entry
-
-    def get(self, key: str) -> Entry | None:
-        return self._store.get(key)
-
-    def get_prefix(self, prefix: str) -> dict[str, Entry]:
-        return self._store.get_prefix(prefix)
-
-    def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
-        self._check_fence()
-        return self._store.compare_and_swap(key, expected_revision, value)
-
-    def delete(self, key: str) -> None:
-        self._check_fence()
-        self._store.delete(key)
-
-    def _check_fence(self) -> None:
-        if self.is_fenced():
-            raise FencedError("another process has completed this step of the migration")

@@ -11,18 +11,16 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
-import msgspec
-
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import CrossfeedError
 from crossfeed.monitoring.report import STATUS_KEY, NodeStatus, PipelineStatus, encode_status
 from crossfeed.monitoring.sampler import StatusSampler, describe_exports, list_nodes
 from crossfeed.storage.export_record import ExportRecord, read_export_records
-from crossfeed.storage.metadata_store import ABSENT
+from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition
+from crossfeed.storage.records import ViewDefinition, read_catalog
 
 SAMPLE_INTERVAL = 1.0
 _HISTORY_LENGTH = 900
@@ -57,7 +55,7 @@ class Monitor:
         self.history: tuple[HistoryPoint, ...] = ()
         self.definitions: tuple[ViewDefinition, ...] = ()
         self._storage = storage
-        self._catalog_revision = ABSENT
+        self._get_fenced_metadata: Callable[[], MetadataStore | None] = lambda: None
         self._export_records: dict[str, ExportRecord] = {}
         self._sampler = StatusSampler(get_config())
         self._get_membership: Callable[[], Membership | None] = lambda: None
@@ -73,9 +71,15 @@ class Monitor:
         """Whether the coordinator's event loop still runs."""
         return time.monotonic() - self._sampled_at < _LIVENESS_TIMEOUT
 
-    def attach_coordinator(self, address: Address, get_membership: Callable[[], Membership | None]) -> None:
-        """`get_membership` returns None while the coordinator is a standby."""
+    def attach_coordinator(
+        self,
+        address: Address,
+        get_membership: Callable[[], Membership | None],
+        get_fenced_metadata: Callable[[], MetadataStore | None],
+    ) -> None:
+        """Both functions return None while the coordinator is a standby."""
         self._coordinator_address, self._get_membership = str(address), get_membership
+        self._get_fenced_metadata = get_fenced_metadata
 
     async def run(self, page_url: str) -> None:
         publication: asyncio.Future[None] | None = None
@@ -105,15 +109,14 @@ class Monitor:
 
     def _publish_status(self) -> None:
         """Store the status for `crossfeed status`, and learn the current catalog."""
-        metadata = self._storage.metadata
+        if (metadata := self._get_fenced_metadata()) is None:
+            return
         try:
-            if (catalog := metadata.get(CATALOG_KEY)) and catalog.revision != self._catalog_revision:
-                self.definitions = msgspec.msgpack.decode(catalog.value, type=Catalog).definitions
-                self._catalog_revision = catalog.revision
+            self.definitions = read_catalog(metadata).definitions
             self._export_records = read_export_records(metadata, self.config)
             entry = metadata.get(STATUS_KEY)
             metadata.compare_and_swap(
                 STATUS_KEY, entry.revision if entry else ABSENT, encode_status(self.status)
             )
-        except TransientError as error:
+        except CrossfeedError as error:
             _logger.debug("cannot publish the status: %s", error)

@@ -2,6 +2,7 @@
 
 import pkgutil
 
+from crossfeed.config.definitions import check_url_is_known
 from crossfeed.config.sources import SourceConfig
 from crossfeed.sources.base import ShardContext, Source
 from crossfeed.sources.metering import EgressMeter
@@ -21,6 +22,7 @@ def create_source(
     source_name: str, shard: int, config: SourceConfig, pipeline_id: str, meter: EgressMeter | None = None
 ) -> Source:
     """Return the connector for `config.urls[shard]`."""
+    check_url_is_known(source_name, config, shard)
     context = ShardContext(
         source_name,
         shard,

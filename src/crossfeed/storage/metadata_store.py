@@ -3,15 +3,24 @@
 import sqlite3
 import threading
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, Generic, NamedTuple, TypeVar
 
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.object_store import create_directory, sync_directory
+
+ValueT = TypeVar("ValueT")
 
 ABSENT = 0
 """The revision of a key that does not exist."""
+MAX_TRANSACTION_KEY_COUNT = 40
+"""The most keys that one transaction may write."""
+
+
+class MetadataRefusedError(ConfigError):
+    """The store has refused a request, and would refuse it again. The request has had no effect."""
 
 
 class Entry(NamedTuple):
@@ -19,65 +28,122 @@ class Entry(NamedTuple):
     revision: int
 
 
+class DecodedEntry(NamedTuple, Generic[ValueT]):
+    value: ValueT
+    revision: int
+
+
 class MetadataStore(ABC):
-    """A linearizable, durable key-value store. It is thread-safe, and failures raise `TransientError`."""
+    """A linearizable, durable key-value store for values of any size. It is thread-safe.
+
+    Each write has a greater revision than all earlier writes, to any key. Failures raise `TransientError`,
+    after which a write may or may not take effect, or `MetadataRefusedError`.
+    """
+
+    def __init__(self) -> None:
+        self._decoded_entries: dict[tuple[str, object], dict[str, DecodedEntry[Any]]] = {}
 
     @abstractmethod
     def get(self, key: str) -> Entry | None: ...
 
     @abstractmethod
-    def get_prefix(self, prefix: str) -> dict[str, Entry]:
-        """Read all keys that start with `prefix`, atomically."""
+    def get_changes(self, prefix: str, after_revision: int) -> tuple[dict[str, Entry], int]:
+        """Of the keys that start with `prefix`, atomically read the later written ones and count all."""
 
     @abstractmethod
-    def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
-        """Write `value` if `key` has `expected_revision`. Return the new revision, or None if it has not.
+    def commit_transaction(
+        self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> dict[str, int] | None:
+        """Atomically apply `writes`, where None deletes, if all keys have their `expected_revisions`.
 
-        A key never has the same revision twice. After an error the write may or may not take effect.
+        Return the revision of each new value, or None if a key has another revision.
         """
 
-    @abstractmethod
-    def delete(self, key: str) -> None: ...
+    def get_prefix(self, prefix: str) -> dict[str, Entry]:
+        """Read all keys that start with `prefix`, atomically."""
+        return self.get_changes(prefix, ABSENT)[0]
+
+    def get_decoded_prefix(
+        self, prefix: str, decode_value: Callable[[str, bytes], ValueT]
+    ) -> Mapping[str, DecodedEntry[ValueT]]:
+        """Like `get_prefix`, but transfer and decode only what has changed since the last such call."""
+        known = self._decoded_entries.get((prefix, decode_value), {})
+        last_revision = max((entry.revision for entry in known.values()), default=ABSENT)
+        changes, key_count = self.get_changes(prefix, last_revision)
+        entries = dict(known)
+        if len(known.keys() | changes.keys()) != key_count:  # A key has been deleted.
+            changes, entries = self.get_prefix(prefix), {}
+        for key, (value, revision) in changes.items():
+            is_known = key in known and known[key].revision == revision
+            entries[key] = known[key] if is_known else DecodedEntry(decode_value(key, value), revision)
+        self._decoded_entries[prefix, decode_value] = entries
+        return entries
+
+    def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
+        """Write `value` if `key` has `expected_revision`. Return the new revision, or None if it has not."""
+        revisions = self.commit_transaction({key: expected_revision}, {key: value})
+        return None if revisions is None else revisions[key]
+
+    def delete(self, key: str) -> None:
+        self.commit_transaction({}, {key: None})
 
 
 class SqliteMetadataStore(MetadataStore):
     """A SQLite file that the processes of one machine share."""
 
     def __init__(self, path: Path) -> None:
+        super().__init__()
         create_directory(path.parent)
         self._path = path
         self._lock = threading.Lock()
         self._connection = sqlite3.connect(path, timeout=10, isolation_level=None, check_same_thread=False)
-        self._execute("PRAGMA journal_mode = WAL")
-        self._execute("PRAGMA synchronous = FULL")
-        self._execute(
-            "CREATE TABLE IF NOT EXISTS entries"
-            " (revision INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL UNIQUE, value BLOB NOT NULL)"
-        )
+        with self._use_connection() as connection:
+            connection.execute("PRAGMA journal_mode = WAL")
+            connection.execute("PRAGMA synchronous = FULL")
+            connection.execute(
+                "CREATE TABLE IF NOT EXISTS entries"
+                " (revision INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL UNIQUE, value BLOB NOT NULL)"
+            )
         sync_directory(path.parent)
 
-    def _execute(self, sql: str, parameters: Sequence[object] = ()) -> list[Any]:
+    @contextmanager
+    def _use_connection(self) -> Iterator[sqlite3.Connection]:
+        """Lock the connection. A transaction that the block begins is committed or rolled back at its end."""
         try:
-            with self._lock:
-                return self._connection.execute(sql, parameters).fetchall()
+            with self._lock, self._connection:
+                yield self._connection
         except sqlite3.Error as error:
             raise TransientError(f"cannot use the metadata file {self._path}: {error}") from error
 
     def get(self, key: str) -> Entry | None:
-        rows = self._execute("SELECT value, revision FROM entries WHERE key = ?", [key])
+        with self._use_connection() as connection:
+            rows = connection.execute("SELECT value, revision FROM entries WHERE key = ?", [key]).fetchall()
         return Entry(*rows[0]) if rows else None
 
-    def get_prefix(self, prefix: str) -> dict[str, Entry]:
-        sql = "SELECT key, value, revision FROM entries WHERE substr(key, 1, ?) = ?"
-        return {key: Entry(*entry) for key, *entry in self._execute(sql, [len(prefix), prefix])}
+    def get_changes(self, prefix: str, after_revision: int) -> tuple[dict[str, Entry], int]:
+        matches, bounds = "FROM entries WHERE key >= ? AND key < ?", [prefix, prefix + "\U0010ffff"]
+        with self._use_connection() as connection:
+            connection.execute("BEGIN")
+            [(key_count,)] = connection.execute(f"SELECT count(*) {matches}", bounds)
+            rows = connection.execute(
+                f"SELECT key, value, revision {matches} AND revision > ?", [*bounds, after_revision]
+            )
+            return {key: Entry(*entry) for key, *entry in rows}, key_count
 
-    def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
-        rows = self._execute(
-            "INSERT OR REPLACE INTO entries (key, value) SELECT ?, ?"
-            " WHERE coalesce((SELECT revision FROM entries WHERE key = ?), ?) = ? RETURNING revision",
-            [key, value, key, ABSENT, expected_revision],
-        )
-        return rows[0][0] if rows else None
-
-    def delete(self, key: str) -> None:
-        self._execute("DELETE FROM entries WHERE key = ?", [key])
+    def commit_transaction(
+        self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
+    ) -> dict[str, int] | None:
+        revisions = {}
+        with self._use_connection() as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            for key, expected_revision in expected_revisions.items():
+                rows = connection.execute("SELECT revision FROM entries WHERE key = ?", [key]).fetchall()
+                if (rows[0][0] if rows else ABSENT) != expected_revision:
+                    return None
+            for key, value in writes.items():
+                if value is None:
+                    connection.execute("DELETE FROM entries WHERE key = ?", [key])
+                else:
+                    sql = "INSERT OR REPLACE INTO entries (key, value) VALUES (?, ?) RETURNING revision"
+                    [(revisions[key],)] = connection.execute(sql, [key, value])
+        return revisions

@@ -30,7 +30,7 @@ class OwnedRecord(Generic[ValueT]):
         self._metadata = metadata
         self._key = key
         self.value = value
-        self._revision = revision
+        self.revision = revision
 
     @classmethod
     def acquire(
@@ -49,12 +49,15 @@ class OwnedRecord(Generic[ValueT]):
                 return cls(metadata, key, value, revision)
 
     def write(self, value: ValueT) -> None:
-        """Store `value`, waiting as long as the store is unavailable. Raises only `FencedError`."""
+        """Store `value`, waiting as long as the store is unavailable.
+
+        Raises only `FencedError` and `MetadataRefusedError`.
+        """
         encoded = msgspec.msgpack.encode(value)
         is_outcome_unknown = False
         while True:
             try:
-                revision = self._metadata.compare_and_swap(self._key, self._revision, encoded)
+                revision = self._metadata.compare_and_swap(self._key, self.revision, encoded)
                 if revision is None and is_outcome_unknown:
                     entry = self._metadata.get(self._key)
                     revision = entry.revision if entry and entry.value == encoded else None
@@ -66,4 +69,4 @@ class OwnedRecord(Generic[ValueT]):
                 time.sleep(0.1)
         if revision is None:
             raise FencedError(f"another process has taken over {self._key}")
-        self.value, self._revision = value, revision
+        self.value, self.revision = value, revision

@@ -9,6 +9,7 @@ import msgspec
 from crossfeed.config.pipeline import Config, StorageConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.storage.etcd import EtcdMetadataStore
+from crossfeed.storage.etcd_client import Credentials, create_tls_context
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore, SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore, ObjectStore
 from crossfeed.storage.owned_record import read_record
@@ -72,8 +73,10 @@ def _list_extra_bucket_urls(config: Config) -> list[str]:
 
 
 def _open_metadata(config: Config) -> MetadataStore:
-    if config.metadata:
-        return EtcdMetadataStore(config.metadata.urls, config.metadata.prefix)
+    if etcd := config.metadata:
+        password = etcd.password.get_secret_value() if etcd.password else ""
+        credentials = None if etcd.user is None else Credentials(etcd.user, password)
+        return EtcdMetadataStore(etcd.urls, etcd.prefix, credentials, create_tls_context(etcd))
     return SqliteMetadataStore(config.local_directory / _METADATA_FILE_NAME)
 
 

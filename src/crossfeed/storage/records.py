@@ -8,12 +8,13 @@
 | `captures/SOURCE/SHARD` | `CaptureRecord` | That shard's capture |
 | `exports/DIGEST` | `ExportRecord` | The exporter |
 | `status` | `PipelineStatus`, compressed | The active coordinator's monitoring |
+| `leases/coordinator-fence` | The epoch that may write | The coordinator |
 | `leases/ROLE` | `LeaseRecord` | The role's active process |
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass
-from typing import NamedTuple
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -25,8 +26,9 @@ from crossfeed.model.hot_keys import HotKeys
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import Column, TableSchema
+from crossfeed.storage.definition_records import AppliedDefinitions
 from crossfeed.storage.manifest import ManifestRef
-from crossfeed.storage.metadata_store import Entry, MetadataStore
+from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.segments import Stream
 
 FORMAT_VERSION = 2
@@ -159,11 +161,14 @@ class ViewDefinition(msgspec.Struct, frozen=True):
 
 
 class Catalog(msgspec.Struct, frozen=True):
-    """The builds of all views, oldest first. `epoch` is the coordinator that owns the record."""
+    """The builds of all views, oldest first, and the `applied` definitions from which they were planned.
+
+    `applied` is None in a new pipeline, and in one of format 1 until a coordinator has supplied it.
+    """
 
     definitions: tuple[ViewDefinition, ...] = ()
     next_build: int = 1
-    epoch: int = 0
+    applied: AppliedDefinitions | None = None
 
 
 class Cursor(msgspec.Struct, frozen=True):
@@ -375,6 +380,8 @@ class ViewSnapshot:
 
     catalog: Catalog
     records: dict[int, ViewRecord]
+    catalog_revision: int = ABSENT
+    record_revisions: dict[int, int] = field(default_factory=dict)
 
     def is_published(self, build: int) -> bool:
         return build in self.records and self.records[build].version is not None
@@ -398,15 +405,23 @@ class ViewSnapshot:
         return [name for name in definition.donors if not (record and name in record.seeds)]
 
 
+def read_catalog(metadata: MetadataStore) -> Catalog:
+    """The catalog is transferred and decoded only if it has changed since the last call."""
+    entry = metadata.get_decoded_prefix(CATALOG_KEY, _decode_view_entry).get(CATALOG_KEY)
+    return entry.value if entry else Catalog()
+
+
 def read_view_snapshot(metadata: MetadataStore) -> ViewSnapshot:
-    return decode_view_snapshot(metadata.get_prefix(VIEWS_PREFIX))
-
-
-def decode_view_snapshot(entries: dict[str, Entry]) -> ViewSnapshot:
-    catalog_entry = entries.get(CATALOG_KEY)
-    values = [entry.value for key, entry in entries.items() if key != CATALOG_KEY]
-    records = [msgspec.msgpack.decode(value, type=ViewRecord) for value in values]
+    """Only the records that have changed since the last call are transferred and decoded."""
+    entries = dict(metadata.get_decoded_prefix(VIEWS_PREFIX, _decode_view_entry))
+    catalog, catalog_revision = entries.pop(CATALOG_KEY, (Catalog(), ABSENT))
     return ViewSnapshot(
-        msgspec.msgpack.decode(catalog_entry.value, type=Catalog) if catalog_entry else Catalog(),
-        {record.build: record for record in records},
+        catalog,
+        {record.build: record for record, _ in entries.values()},
+        catalog_revision,
+        {record.build: revision for record, revision in entries.values()},
     )
+
+
+def _decode_view_entry(key: str, value: bytes) -> Any:
+    return msgspec.msgpack.decode(value, type=Catalog if key == CATALOG_KEY else ViewRecord)

@@ -30,6 +30,7 @@ from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.source_catalog import merge_tables
 from crossfeed.cluster.view_relay import ViewFollower
+from crossfeed.config.definitions import UNKNOWN_URL
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import (
     ConfigError,
@@ -60,9 +61,8 @@ _logger = logging.getLogger(__name__)
 
 
 def _has_shard(config: Config, shard_id: ShardId) -> bool:
-    return shard_id.source in config.sources and 0 <= shard_id.shard < len(
-        config.sources[shard_id.source].urls
-    )
+    urls = config.sources[shard_id.source].urls if shard_id.source in config.sources else []
+    return 0 <= shard_id.shard < len(urls) and urls[shard_id.shard] != UNKNOWN_URL
 
 
 class _ActiveCapture:
@@ -113,7 +113,7 @@ class _ActiveCapture:
         if self._record.value.writer == 0:  # The first batch may have to wait for the compiler.
             self._send_report(None)
         try:
-            while _has_shard(self._seen_config, self._shard_id) or self._record.value.checkpoint:
+            while _has_shard(self._watcher.file_config, self._shard_id) or self._record.value.checkpoint:
                 self._lease.check()
                 views = self._views
                 self._follow_config(views)
@@ -143,19 +143,16 @@ class _ActiveCapture:
         self._last_success_at = time.monotonic()
 
     def _follow_config(self, views: ViewSnapshot) -> bool:
-        """Adopt a reloaded configuration, and return whether the source's section has changed.
+        """Adopt the catalog's definitions or a reloaded file. Return whether the source's section changed.
 
-        The old section stays while only it agrees with the catalog, since the coordinator may refuse the
-        new one. A shard that has been removed keeps its last settings, with which its log is released.
+        A shard that has been removed keeps its last settings, with which its log is released.
         """
-        config, name = self._watcher.config, self._shard_id.source
+        config, name = self._watcher.adopt_definitions(views.catalog.applied), self._shard_id.source
         if config is not self._seen_config:
             self._seen_config = config
             self._suspensions.clear()
             self._gap_backoff.reset()
         if not _has_shard(config, self._shard_id) or config.sources[name] == self._config.sources[name]:
-            return False
-        if self._find_conflict(config, views) and not self._find_conflict(self._config, views):
             return False
         self._config = config
         self._source = self._create_source()
@@ -218,8 +215,8 @@ class _ActiveCapture:
     def _get_tables(self, views: ViewSnapshot) -> list[TableSchema]:
         if definition := self._find_conflict(self._config, views):
             raise TransientError(
-                f"the tables of view {definition.name!r} are configured differently on the coordinator",
-                "Give every node the same configuration file, and send it SIGHUP.",
+                f"the tables of view {definition.name!r} are configured differently in this capture's file",
+                "Update that file, and run `crossfeed apply`.",
             )
         return merge_tables(views.catalog.definitions).get(self._shard_id, [])
 

@@ -20,7 +20,6 @@ from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import QueryNodeReport, ShardAssignment, ViewReport
 from crossfeed.cluster.node import retry_transient_errors, wait_for_event
-from crossfeed.model.errors import FencedError
 from crossfeed.model.status import SnapshotId
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
@@ -60,13 +59,14 @@ def _sort_shards(assigned: Iterable[QueryShard], shard_count: int) -> list[tuple
 
 
 class QueryNodeCoordinator:
-    """Does nothing until a query node connects."""
+    """Does nothing until a query node connects. `metadata` must be fenced."""
 
     def __init__(
-        self, membership: Membership, metadata: MetadataStore, get_catalog: Callable[[], Catalog]
+        self, membership: Membership, metadata: MetadataStore, epoch: int, get_catalog: Callable[[], Catalog]
     ) -> None:
         self._membership = membership
         self._metadata = metadata
+        self._epoch = epoch
         self._get_catalog = get_catalog
         self._shards: dict[Connection, QueryShard] = {}
         self._targets: dict[int, ViewRecord] = {}
@@ -99,7 +99,7 @@ class QueryNodeCoordinator:
                 assigned_at, assigned_catalog = time.monotonic(), catalog
                 self._assign_shards(reports)
                 self._send_assignments(names, catalog.next_build)
-                await self._write_directory(catalog.epoch, names, reports)
+                await self._write_directory(names, reports)
             await asyncio.gather(
                 *(self._write_record(get_served_key(name), record) for name, record in self._served.items())
             )
@@ -166,7 +166,7 @@ class QueryNodeCoordinator:
         return next(errors, "the query nodes are loading it")
 
     async def _write_directory(
-        self, epoch: int, names: dict[int, str], reports: Mapping[Connection, QueryNodeReport]
+        self, names: dict[int, str], reports: Mapping[Connection, QueryNodeReport]
     ) -> None:
         builds = {record.name: build for build, record in sorted(self._targets.items()) if record.version}
         problems = {
@@ -179,7 +179,7 @@ class QueryNodeCoordinator:
         )
         previous = self._records.get(DIRECTORY_KEY)
         has_same_views = previous is not None and previous.value.view_names == names
-        await self._write_record(DIRECTORY_KEY, ServingDirectory(epoch, names, tuple(nodes), problems))
+        await self._write_record(DIRECTORY_KEY, ServingDirectory(self._epoch, names, tuple(nodes), problems))
         if not has_same_views:
             stored = await asyncio.to_thread(self._metadata.get_prefix, SERVED_RECORD_PREFIX)
             for key in stored.keys() - set(map(get_served_key, names.values())):
@@ -191,8 +191,6 @@ class QueryNodeCoordinator:
             return bool(stored) and isinstance(value, ViewRecord) and _get_rank(value) < _get_rank(stored)
 
         def claim(stored: Any) -> Any:
-            if stored and stored.epoch > value.epoch:
-                raise FencedError(f"a later coordinator owns {key}")
             return replace(stored, epoch=value.epoch) if is_behind(stored) else value
 
         if key not in self._records:

@@ -2,83 +2,73 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable
+from dataclasses import replace
 
-from msgspec.structs import replace
-
-from crossfeed.cluster.catalog import check_config, prune_catalog, reconcile_catalog
+from crossfeed.cluster.apply import apply_coordinator_file
 from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
 from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.query_nodes import QueryNodeCoordinator
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
-from crossfeed.cluster.coordinator.view_store import ViewStore, claim_view_record
-from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, HANDOVER_DELAY, Lease, is_partition_reported
+from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
+from crossfeed.cluster.lease import (
+    COORDINATOR_FENCE_KEY,
+    COORDINATOR_LEASE_KEY,
+    HANDOVER_DELAY,
+    Lease,
+    is_partition_reported,
+)
 from crossfeed.cluster.messages import CaptureReport, LeaseOverdue, LookUpRows, Message, ReadViews
-from crossfeed.cluster.node import Node, RepeatedErrorLog
+from crossfeed.cluster.node import Node
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.view_relay import ViewRelay
-from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
-from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.errors import ConfigError, FencedError, TransientError
+from crossfeed.storage.fencing import FencedMetadataStore
+from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import (
-    CATALOG_KEY,
     VIEW_RECORD_PREFIX,
     Catalog,
     ViewDefinition,
-    ViewSnapshot,
     get_view_key,
     read_view_snapshot,
 )
 
 _REPORT_INTERVAL = 0.25
 _LEASE_CHECK_INTERVAL = 0.5
-_RECONCILIATION_RETRY_DELAY = 3.0
+_OPEN_THREAD_COUNT = 8
 _DELETION_DELAY = 2.0
 """Lets gateways see that a build has left the catalog before its objects disappear."""
 _logger = logging.getLogger(__name__)
 
 
 class _ActiveCoordinator:
-    """Maintains all views until it is fenced. Construction fences its predecessors, and blocks."""
+    """Maintains all views until it is fenced. `node` has the fenced metadata store. Construction blocks."""
 
     def __init__(
         self, node: Node, watcher: ConfigWatcher, lease: Lease, membership: Membership, segments: SegmentCache
     ) -> None:
-        self._watcher = watcher
-        self._config = watcher.config
         self._storage = node.storage
         self._lease = lease
         self._membership = membership
         self._may_have_standby = node.config.metadata is not None
-
-        def claim_catalog(stored: Catalog | None) -> Catalog:
-            if stored and stored.epoch > lease.epoch:
-                raise FencedError("a later coordinator owns the catalog")
-            return replace(stored or Catalog(), epoch=lease.epoch)
-
-        self._catalog = OwnedRecord.acquire(node.storage.metadata, CATALOG_KEY, Catalog, claim_catalog)
-        # Fence first: reconciliation depends on which builds are published.
-        for definition in self._catalog.value.definitions:
-            claim_view_record(node.storage, definition, lease.epoch)
-        views = read_view_snapshot(node.storage.metadata)
-        try:
-            self._catalog.write(reconcile_catalog(self._config, node.storage.pipeline_id, views))
-            self._is_reconciled = True
-        except TransientError:
-            self._is_reconciled = False  # A new view's source is unreachable. The other views go on.
-
-        self._builds = Builds(membership, segments, lambda: self._config, node.storage.pipeline_id)
+        self._catalog_owner = CatalogOwner(node.storage, watcher)
+        self._builds = Builds(membership, segments, lambda: watcher.config, node.storage.pipeline_id)
         self._running: dict[int, asyncio.Task[None]] = {}
+
+    @property
+    def _catalog(self) -> Catalog:
+        return self._catalog_owner.catalog
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             await self._update_maintainers(tasks)
-            tasks.create_task(self._follow_config(tasks))
+            tasks.create_task(self._catalog_owner.run(self._builds, lambda: self._update_maintainers(tasks)))
             serving = QueryNodeCoordinator(
-                self._membership, self._storage.metadata, lambda: self._catalog.value
+                self._membership, self._storage.metadata, self._lease.epoch, lambda: self._catalog
             )
             tasks.create_task(serving.run())
             if self._may_have_standby:
@@ -102,57 +92,23 @@ class _ActiveCoordinator:
             await asyncio.sleep(_REPORT_INTERVAL)
         raise TransientError("most workers cannot reach this coordinator")
 
-    def _get_views(self) -> ViewSnapshot:
-        records = {build: item.store.record for build, item in self._builds.maintainers.items()}
-        return ViewSnapshot(self._catalog.value, records)
-
-    async def _follow_config(self, tasks: asyncio.TaskGroup) -> None:
-        """Keep the catalog in line with the configuration, the sources' schemas and the builds' progress."""
-        errors, seen_config, retry_at = RepeatedErrorLog("the views stay as they are"), self._config, 0.0
-        while True:
-            await asyncio.sleep(_REPORT_INTERVAL / 2)
-            config, views = self._watcher.config, self._get_views()
-            blocked_shards = [key for key, report in self._membership.captures.items() if report.is_blocked]
-            newest = {item.name: item for item in views.catalog.definitions if not item.is_removed}
-            is_unsettled = (
-                not self._is_reconciled
-                or config is not self._config
-                or blocked_shards
-                or any(d.is_frozen for d in newest.values())
-            )
-            if config is seen_config and not (is_unsettled and time.monotonic() >= retry_at):
-                await self._write_catalog(prune_catalog(views), tasks)
-                continue
-            seen_config = config
-            async with self._builds.catalog_lock:
-                try:
-                    arguments = (config, self._storage.pipeline_id, self._get_views(), blocked_shards)
-                    catalog = await asyncio.to_thread(reconcile_catalog, *arguments)
-                except CrossfeedError as error:
-                    errors.set_error(str(error))
-                else:
-                    errors.set_error(None)
-                    self._config, self._is_reconciled = config, True
-                    await self._write_catalog(catalog, tasks)
-            retry_at = time.monotonic() + _RECONCILIATION_RETRY_DELAY
-
-    async def _write_catalog(self, catalog: Catalog, tasks: asyncio.TaskGroup) -> None:
-        if catalog != self._catalog.value:
-            await asyncio.to_thread(self._catalog.write, catalog)
-            await self._update_maintainers(tasks)
-
     async def _update_maintainers(self, tasks: asyncio.TaskGroup) -> None:
         """Stop, update and start maintainers to match the catalog.
 
         They start together, so that a build never misses its predecessor or its donors.
         """
 
-        def open_store(definition: ViewDefinition) -> ViewStore:
-            record = claim_view_record(self._storage, definition, self._lease.epoch)
-            return ViewStore(self._storage, record, definition.plan, self._membership)
+        def open_stores() -> list[ViewStore]:
+            views = read_view_snapshot(self._storage.metadata)
+
+            def open_store(definition: ViewDefinition) -> ViewStore:
+                record = open_view_record(self._storage, views, definition, self._lease.epoch)
+                return ViewStore(self._storage, record, definition.plan, self._membership)
+
+            return list(map_in_threads(open_store, added, _OPEN_THREAD_COUNT))
 
         maintainers = self._builds.maintainers
-        definitions = {item.build: item for item in self._catalog.value.definitions}
+        definitions = {item.build: item for item in self._catalog.definitions}
         added = [definitions[build] for build in definitions.keys() - maintainers.keys()]
         stopped = [self._running.pop(build) for build in maintainers.keys() - definitions.keys()]
         for task in stopped:
@@ -162,21 +118,21 @@ class _ActiveCoordinator:
                 maintainers[build].definition = definitions[build]
             else:
                 del maintainers[build]
-        stores = await asyncio.to_thread(lambda: [open_store(definition) for definition in added])
+        stores = await asyncio.to_thread(open_stores)
         for definition, store in zip(added, stores, strict=True):
             maintainers[definition.build] = ViewMaintainer(definition, store, self._builds)
             self._running[definition.build] = tasks.create_task(maintainers[definition.build].run())
         tasks.create_task(self._delete_removed_builds())
 
     def _release_unknown_replicas(self) -> None:
-        builds = {definition.build for definition in self._catalog.value.definitions}
+        builds = {definition.build for definition in self._catalog.definitions}
         for worker in self._membership.workers:
             for replica_id in [item for item in worker.replica_ids if item.build not in builds]:
                 worker.release_replica(replica_id)
 
     async def _delete_removed_builds(self) -> None:
         """Delete the records and objects of builds that have left the catalog. None ever returns to it."""
-        catalog = self._catalog.value
+        catalog = self._catalog
         removed = set(range(1, catalog.next_build)) - {definition.build for definition in catalog.definitions}
 
         def delete_builds() -> None:
@@ -196,17 +152,13 @@ async def run_coordinator(
     node: Node,
     watcher: ConfigWatcher,
     range_count: int,
-    attach_monitor: Callable[[Address, Callable[[], Membership | None]], None],
+    attach_monitor: Callable[
+        [Address, Callable[[], Membership | None], Callable[[], MetadataStore | None]], None
+    ],
 ) -> None:
     """Coordinate with `range_count` partition ranges per view, until the number of workers differs."""
-
-    def check_changed_config(config: Config) -> None:
-        """A standby checks too, or it would take over with a configuration that cannot run."""
-        if config != watcher.config:
-            check_config(config, node.storage)
-
-    watcher.check_config = check_changed_config
     membership: Membership | None = None
+    metadata: MetadataStore | None = None
     connections: set[Connection] = set()
     segments = SegmentCache(node.storage.objects)
     view_relay = ViewRelay(node.storage.metadata)
@@ -234,7 +186,9 @@ async def run_coordinator(
                 connection.notify(LeaseOverdue())
 
     address = await node.network.listen(node.listen_address, node.advertised_host, handle_message)
-    attach_monitor(address, lambda: membership)
+    attach_monitor(address, lambda: membership, lambda: metadata)
+    origin = f"the reload of the coordinator at {address}"
+    watcher.follow_signals(lambda: apply_coordinator_file(watcher, node.storage, origin))
     while True:
         lease = await asyncio.to_thread(
             Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address, store=node.storage.objects
@@ -243,16 +197,19 @@ async def run_coordinator(
             range_count, node.config.standby_count, node.config.cluster.shrink_delay_seconds
         )
         lease_reporter = asyncio.create_task(report_overdue_lease(lease))
-        # A standby's copy may predate views that its predecessor added, and would remove them.
-        await asyncio.to_thread(watcher.read_file_again)
         try:
+            arguments = (node.storage.metadata, COORDINATOR_FENCE_KEY, lease.epoch)
+            metadata = await asyncio.to_thread(FencedMetadataStore.acquire, *arguments)
+            fenced_node = replace(node, storage=replace(node.storage, metadata=metadata))
             coordinator = await asyncio.to_thread(
-                _ActiveCoordinator, node, watcher, lease, membership, segments
+                _ActiveCoordinator, fenced_node, watcher, lease, membership, segments
             )
             await coordinator.run()
         except* (FencedError, TransientError) as errors:
             _logger.warning("waiting as a standby: %s", _get_first_error(errors))
-        membership = None
+        except* ConfigError as errors:
+            raise _get_first_error(errors) from None
+        membership = metadata = None
         lease_reporter.cancel()
         lease.abandon()
         while connections:

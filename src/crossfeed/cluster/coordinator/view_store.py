@@ -17,7 +17,7 @@ from crossfeed.cluster.coordinator.merging import run_merges, split_merge
 from crossfeed.cluster.messages import Attempt, MergeLayers
 from crossfeed.config.pipeline import Config
 from crossfeed.engine.layout import build_layouts
-from crossfeed.model.errors import CrossfeedError, FencedError, TransientError
+from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.model.plan import Plan
 from crossfeed.storage.compaction import choose_layers_to_merge
@@ -26,7 +26,7 @@ from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count, read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import PartialMirror, ViewDefinition, ViewRecord, get_view_key
+from crossfeed.storage.records import PartialMirror, ViewDefinition, ViewRecord, ViewSnapshot, get_view_key
 
 _GARBAGE_COLLECTION_INTERVAL = 3.0
 _LISTING_DELAYS = (2.0, 600.0)
@@ -48,35 +48,35 @@ class _Merge:
     is_committed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
-def claim_view_record(
-    storage: PipelineStorage, definition: ViewDefinition, epoch: int
+def open_view_record(
+    storage: PipelineStorage, views: ViewSnapshot, definition: ViewDefinition, epoch: int
 ) -> OwnedRecord[ViewRecord]:
-    """Create the build's record, or take it over and so fence every earlier coordinator."""
+    """Create the build's record, or continue the one in `views`, which was read after the fencing."""
+    key = get_view_key(definition.build)
+    if stored := views.records.get(definition.build):
+        revision = views.record_revisions[definition.build]
+        return OwnedRecord(storage.metadata, key, replace(stored, epoch=epoch), revision)
+    return OwnedRecord.acquire(storage.metadata, key, ViewRecord, lambda _: _create_record(definition, epoch))
+
+
+def _create_record(definition: ViewDefinition, epoch: int) -> ViewRecord:
     relation = definition.plan.stages[-1].name
     layout = build_layouts(definition.plan)[relation]
-
-    def claim(stored: ViewRecord | None) -> ViewRecord:
-        if stored is None:
-            return ViewRecord(
-                definition.name,
-                definition.build,
-                epoch,
-                relation,
-                definition.plan.columns,
-                layout.key_count,
-                layout.overlay_columns,
-                has_tags=layout.has_tags,
-                partial_mirrors={
-                    name: PartialMirror(estimate.path, estimate.needs_lookups(estimate.path))
-                    for name, estimate in definition.estimates.items()
-                    if estimate.path != "mirror"
-                },
-            )
-        if stored.epoch > epoch:
-            raise FencedError(f"a later coordinator owns the view {definition.name!r}")
-        return replace(stored, epoch=epoch)
-
-    return OwnedRecord.acquire(storage.metadata, get_view_key(definition.build), ViewRecord, claim)
+    return ViewRecord(
+        definition.name,
+        definition.build,
+        epoch,
+        relation,
+        definition.plan.columns,
+        layout.key_count,
+        layout.overlay_columns,
+        has_tags=layout.has_tags,
+        partial_mirrors={
+            name: PartialMirror(estimate.path, estimate.needs_lookups(estimate.path))
+            for name, estimate in definition.estimates.items()
+            if estimate.path != "mirror"
+        },
+    )
 
 
 class ViewStore:

@@ -1,0 +1,162 @@
+"""The coordinator's changes to the catalog.
+
+Invariant: the definitions of sources and views change only by a stored request. A coordinator's own file
+supplies secrets, and the definitions of a pipeline that has none yet. So a takeover changes no view.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Collection
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from crossfeed.cluster.catalog import is_planned_from, prune_catalog, reconcile_catalog
+from crossfeed.cluster.coordinator.maintainer import Builds
+from crossfeed.cluster.node import RepeatedErrorLog
+from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.config.definitions import check_url_is_known, extract_definitions, merge_definitions
+from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, FencedError, TransientError
+from crossfeed.storage.definition_records import (
+    DefinitionProblem,
+    DefinitionRequest,
+    accept_request,
+    finish_request,
+    read_request_state,
+    store_problem,
+)
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import CATALOG_KEY, Catalog, ShardId, ViewSnapshot, read_view_snapshot
+
+_POLL_INTERVAL = 0.2
+_RETRY_DELAY = 3.0
+_logger = logging.getLogger(__name__)
+
+
+class CatalogOwner:
+    """`storage` must be fenced. Construction blocks."""
+
+    def __init__(self, storage: PipelineStorage, watcher: ConfigWatcher) -> None:
+        self._storage = storage
+        self._watcher = watcher
+        self._errors = RepeatedErrorLog("the views stay as they are")
+        self._request_errors = RepeatedErrorLog("new definitions are waiting")
+        views = read_view_snapshot(storage.metadata)
+        self._record = OwnedRecord(storage.metadata, CATALOG_KEY, views.catalog, views.catalog_revision)
+        watcher.adopt_definitions(views.catalog.applied)
+        self._first_request = self._create_first_request()
+
+    @property
+    def catalog(self) -> Catalog:
+        return self._record.value
+
+    async def run(self, builds: Builds, handle_change: Callable[[], Awaitable[None]]) -> None:
+        """Keep the catalog in line with the requests, the sources' schemas and the builds' progress."""
+
+        def get_views() -> ViewSnapshot:
+            return ViewSnapshot(
+                self.catalog, {build: item.store.record for build, item in builds.maintainers.items()}
+            )
+
+        tried_inputs, retry_at = None, 0.0
+        while True:
+            request, request_revision = None, 0
+            with suppress(TransientError):
+                request, request_revision, _ = await asyncio.to_thread(
+                    read_request_state, self._storage.metadata
+                )
+            blocked_shards = [key for key, item in builds.membership.captures.items() if item.is_blocked]
+            inputs = (request_revision, self._watcher.file_config)
+            is_due = inputs != tried_inputs or time.monotonic() >= retry_at
+            if is_due and (request or self._first_request or blocked_shards or self._lacks_builds()):
+                async with builds.catalog_lock:
+                    previous = self.catalog
+                    arguments = (request, request_revision, get_views(), blocked_shards)
+                    await asyncio.to_thread(self._reconcile, *arguments)
+                    if self.catalog is not previous:
+                        await handle_change()
+                tried_inputs, retry_at = inputs, time.monotonic() + _RETRY_DELAY
+            elif (pruned := prune_catalog(get_views())) != self.catalog:
+                await asyncio.to_thread(self._record.write, pruned)
+                await handle_change()
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    def _create_first_request(self) -> DefinitionRequest | None:
+        """Return this node's definitions if the pipeline has none, unless its builds came from others."""
+        if self.catalog.applied:
+            return None
+        config, origin = self._watcher.file_config, "the coordinator's file"
+        if not self.catalog.definitions or is_planned_from(self.catalog, config):
+            return DefinitionRequest(extract_definitions(config), origin)
+        message = "the previous release stored other views. Run `crossfeed apply` with the current file"
+        self._errors.set_error(str(problem := DefinitionProblem(origin, message)))
+        store_problem(self._storage.metadata, problem)
+        return None
+
+    def _lacks_builds(self) -> bool:
+        newest = {item.name: item for item in self.catalog.definitions if not item.is_removed}
+        return any(name not in newest or newest[name].is_frozen for name in self._watcher.config.views)
+
+    def _reconcile(
+        self,
+        request: DefinitionRequest | None,
+        request_revision: int,
+        views: ViewSnapshot,
+        blocked_shards: Collection[ShardId],
+    ) -> None:
+        try:
+            if request and self._decide_request(request, request_revision, views, blocked_shards):
+                return
+            if self.catalog.applied:
+                config, pipeline_id = self._watcher.config, self._storage.pipeline_id
+                if (catalog := reconcile_catalog(config, pipeline_id, views, blocked_shards)) != self.catalog:
+                    self._record.write(catalog)
+            elif self._first_request and not request:
+                self._accept_request(self._first_request, views, blocked_shards)
+        except FencedError:
+            raise
+        except CrossfeedError as error:
+            if isinstance(error, ConfigError) and self._first_request and not request:
+                raise  # Nothing can run.
+            self._errors.set_error(str(error))
+        else:
+            self._errors.set_error(None)
+
+    def _decide_request(
+        self,
+        request: DefinitionRequest,
+        request_revision: int,
+        views: ViewSnapshot,
+        blocked_shards: Collection[ShardId],
+    ) -> bool:
+        """Accept or refuse `request`. Return false if it stays pending."""
+        metadata, file_config, refusal = self._storage.metadata, self._watcher.file_config, None
+        try:
+            self._accept_request(request, views, blocked_shards)
+        except TransientError as error:
+            store_problem(metadata, DefinitionProblem(request.origin, str(error), request.request_id, True))
+            self._request_errors.set_error(str(error))
+            return False
+        except (ConfigError, DataError) as error:
+            if file_config is not self._watcher.file_config:
+                return False  # The secrets for this request have only just arrived.
+            refusal = DefinitionProblem(request.origin, str(error), request.request_id)
+            _logger.error("the views stay as they are: %s", refusal)
+        finish_request(metadata, request_revision, refusal)
+        self._request_errors.message = None
+        return True
+
+    def _accept_request(
+        self, request: DefinitionRequest, views: ViewSnapshot, blocked_shards: Collection[ShardId]
+    ) -> None:
+        config = merge_definitions(self._watcher.load_secrets(request.definitions), request.definitions)
+        for name, source in config.sources.items():
+            check_url_is_known(name, source, len(source.urls) - 1)
+        catalog = reconcile_catalog(config, self._storage.pipeline_id, views, blocked_shards)
+        applied = accept_request(catalog.applied, request)
+        self._record.write(replace(catalog, applied=applied))
+        self._first_request = None
+        self._watcher.adopt_definitions(applied)
+        _logger.info("the definitions have revision %d, after %s", applied.revision, request.origin)
