@@ -24,7 +24,9 @@ class NodeCluster(ExitStack):
         self.sources = sources
         self.metadata = EtcdMetadataStore(etcd.urls, directory.name)
         self.nodes = []
-        options = "".join(f'{name} = "{value}"\n' for name, value in minio.options.items() if isinstance(value, str))
+        options = "".join(
+            f'{name} = "{value}"\n' for name, value in minio.options.items() if isinstance(value, str)
+        )
         self._settings = (
             f'[storage]\nurl = "{minio.url}/{directory.name}"\n[storage.options]\n{options}'
             f'[metadata]\nurls = {etcd.urls}\nprefix = "{directory.name}"\n'
