@@ -14,7 +14,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "View {{ $labels.view }} is {{ $value | humanizeDuration }} behind {{ $labels.source }}."
+          summary: "Readers of {{ $labels.view }} are {{ $value | humanizeDuration }} behind {{ $labels.source }}."
 
       - alert: CrossfeedViewStopped
         expr: crossfeed_view_error == 1
@@ -22,6 +22,20 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "An error has stopped view {{ $labels.view }}. `crossfeed status` shows the cause."
+
+      - alert: CrossfeedViewNotServed
+        expr: crossfeed_view_state{state="loading"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "View {{ $labels.view }} is published, but no gateway has loaded it."
+
+      - alert: CrossfeedCaptureWaiting
+        expr: crossfeed_capture_waiting == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The capture of {{ $labels.source }} is waiting. `crossfeed status` shows for what."
 
       - alert: CrossfeedCaptureDown
         expr: crossfeed_capture_up == 0

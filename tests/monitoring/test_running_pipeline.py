@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 
+import psycopg
 import pytest
 import urllib3
 from prometheus_client.parser import text_string_to_metric_families
@@ -77,6 +78,13 @@ def test_status_follows_changes_an_outage_and_a_stop(tmp_path):
             assert "<td>erp.orders</td><td>mirror</td>" in page
             assert "<td>erp</td><td>backfill</td>" in page
 
+            [gateway, *_] = pipeline.get_role_processes()["gateway"]
+            gateway.suspend()
+            wait_until(lambda: "no gateway" in fetch_health(page_url, "fresh")[1])
+            wait_until(lambda: fetch_metrics(page_url)["crossfeed_view_lag_seconds", "0", "erp", "ids"] > 5)
+            gateway.resume()
+            wait_until(lambda: fetch_health(page_url, "fresh")[0] == 200)
+
             server.stop()
             wait_until(lambda: "has stopped: source 'erp'" in fetch_health(page_url, "fresh")[1])
             assert (fetch_health(page_url, "fresh")[0], fetch_health(page_url, "live")[0]) == (503, 200)
@@ -94,3 +102,16 @@ def test_status_follows_changes_an_outage_and_a_stop(tmp_path):
     assert result.returncode == 1
     assert "has no active coordinator" in result.stdout
     assert re.search(r"ids +\d+ +erp/0 +stale", result.stdout)
+
+
+def test_backfill_that_makes_no_progress_says_what_it_waits_for(tmp_path):
+    with PostgresServer(tmp_path / "postgres") as server, psycopg.connect(server.url) as writer:
+        execute_sql(server.url, "CREATE TABLE orders (id int PRIMARY KEY)")
+        writer.execute("INSERT INTO orders VALUES (1)")  # A new slot waits for this transaction.
+        config_path = write_config(tmp_path, {"erp": server.url}, {"ids": "FROM erp.orders"}, SETTINGS)
+        with Pipeline(config_path, worker_count=1) as pipeline:
+            expected = "the capture of source 'erp' is waiting for"
+            wait_until(lambda: expected in pipeline.log_path.read_text())
+            wait_until(lambda: expected in run_command("status", config_path).stdout)
+            writer.commit()
+            assert fetch_view_rows(pipeline, "ids") == [(1,)]

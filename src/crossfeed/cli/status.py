@@ -26,7 +26,13 @@ from crossfeed.storage.records import read_view_snapshot
 _UPDATE_TIMEOUT = 5.0
 _POLL_INTERVAL = 0.1
 _UNWRAPPED_WIDTH = 1000
-_STATUS_STYLES = {"fresh": "green", "lagging": "yellow", "backfilling": "yellow", "stale": "red"}
+_STATUS_STYLES = {
+    "fresh": "green",
+    "lagging": "yellow",
+    "backfilling": "yellow",
+    "loading": "yellow",
+    "stale": "red",
+}
 
 
 def print_status(config: Config, is_json: bool, is_watching: bool) -> int:

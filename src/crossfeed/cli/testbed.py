@@ -81,6 +81,9 @@ def run_benchmark(
         bool, typer.Option(help="Index shipments.order_id, which lookups need.")
     ] = False,
     load_during_backfill: Annotated[bool, typer.Option(help="Also apply load during the backfill.")] = False,
+    resync_valkey: Annotated[
+        bool, typer.Option(help="Force a full resynchronization of Valkey halfway through the load.")
+    ] = False,
     workers: Annotated[int, typer.Option(min=1, help="Worker processes.")] = 4,
     postgres_shards: ShardCount = 1,
     mongodb_shards: ShardCount = 1,
@@ -149,6 +152,7 @@ def run_benchmark(
         has_order_id_index=index_shipments,
         mongo_cpus=None if mongodb_cpus is None else parse_cpu_list(mongodb_cpus),
         mongo_directory=mongodb_directory,
+        resyncs_valkey=resync_valkey,
     )
     with create_command_directory() as directory:
         report = measure_pipeline(settings, directory, ProgressPrinter(interval_seconds=10).print_message)

@@ -13,7 +13,7 @@ from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.model.status import EgressTotal, SnapshotId
+from crossfeed.model.status import EgressTotal, SnapshotId, ViewStatus
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import ManifestRef
@@ -151,6 +151,13 @@ class GatewayReport(_Message, frozen=True):
 
     pins: dict[int, int]
     is_exporter: bool = False
+
+
+class ServedReport(_Message, frozen=True):
+    """What a gateway tells its readers about each view, by name. It is used only for monitoring."""
+
+    address: Address
+    views: dict[str, ViewStatus]
 
 
 class ViewReport(_Message, frozen=True):
@@ -383,6 +390,7 @@ Message = (
     | LookUpRows
     | RowsFound
     | GatewayReport
+    | ServedReport
     | ViewReport
     | QueryNodeReport
     | ShardAssignment

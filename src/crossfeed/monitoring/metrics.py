@@ -81,15 +81,18 @@ class _StatusCollector(Collector):
             [([name], view.version) for name, view in published.items()],
         )
         yield _build_metric(
-            "view_lag_seconds",
-            "How far the last committed version is behind a source shard.",
-            ["view", "source", "shard"],
-            [
-                ([n, p.source, p.shard], p.lag_seconds)
-                for n, view in published.items()
-                for p in view.positions
-            ],
+            "view_served_version",
+            "The oldest version that a gateway serves.",
+            ["view"],
+            [([name], view.served_version) for name, view in published.items()],
         )
+        positions = [([n, p.source, p.shard], p) for n, view in published.items() for p in view.positions]
+        for attribute, help_text in (
+            ("lag_seconds", "How far the version that readers get is behind a source shard."),
+            ("committed_lag_seconds", "How far the last committed version is behind a source shard."),
+        ):
+            lags = [(labels, getattr(position, attribute)) for labels, position in positions]
+            yield _build_metric(f"view_{attribute}", help_text, ["view", "source", "shard"], lags)
         for name, help_text, attribute in (
             ("backfill_rows", "Rows that the backfill has read.", "row_count"),
             ("backfill_progress_ratio", "The backfill's progress, from 0 to 1.", "fraction"),
@@ -158,6 +161,12 @@ class _StatusCollector(Collector):
             "1 while the shard's log is being read.",
             labels,
             [([item.source, item.shard], item.error is None) for item in sources],
+        )
+        yield _build_metric(
+            "capture_waiting",
+            "1 while a wait of the shard's capture has lasted for 10 seconds.",
+            labels,
+            [([item.source, item.shard], item.wait is not None) for item in sources],
         )
         for name, help_text, attribute in (
             ("capture_lag_seconds", "How far the stored log is behind the source.", "lag_seconds"),

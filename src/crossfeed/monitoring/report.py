@@ -6,16 +6,16 @@ from typing import Literal
 import msgspec
 
 from crossfeed.model.access import AccessReport
-from crossfeed.model.status import MAX_LAG_SECONDS, EgressTotal, Freshness
+from crossfeed.model.status import LAGGING_THRESHOLD, MAX_LAG_SECONDS, EgressTotal, Freshness
 
 STATUS_KEY = "status"
 """The metadata key under which the active coordinator publishes a `PipelineStatus` every second."""
 
-ViewState = Literal["backfilling", "fresh", "lagging", "stale"]
+ViewState = Literal["backfilling", "loading", "fresh", "lagging", "stale"]
 
 
 class ShardPosition(msgspec.Struct, frozen=True):
-    """A view's committed position in one source shard."""
+    """The position in one source shard at which readers get a view."""
 
     source: str
     shard: int
@@ -23,6 +23,7 @@ class ShardPosition(msgspec.Struct, frozen=True):
     position: str
     lag_seconds: float
     status: Freshness
+    committed_lag_seconds: float = 0.0
 
 
 class BackfillProgress(msgspec.Struct, frozen=True):
@@ -34,7 +35,13 @@ class BackfillProgress(msgspec.Struct, frozen=True):
 
 
 class BuildStatus(msgspec.Struct, frozen=True):
-    """One build of a view. An edited view has two until the new one is published."""
+    """One build of a view. An edited view has two until the new one is published.
+
+    Attributes:
+        version: The last committed version.
+        served_version: The oldest version that a gateway serves, if any does.
+        load_message: Why the gateways do not serve a published view yet.
+    """
 
     name: str
     build: int
@@ -44,6 +51,8 @@ class BuildStatus(msgspec.Struct, frozen=True):
     backfill: BackfillProgress | None
     positions: tuple[ShardPosition, ...]
     access: tuple[AccessReport, ...] = ()
+    served_version: int | None = None
+    load_message: str | None = None
 
 
 class CaptureStatus(msgspec.Struct, frozen=True):
@@ -54,6 +63,7 @@ class CaptureStatus(msgspec.Struct, frozen=True):
         source_cost: The price of the bytes in `egress` from the source to capture.
         forwarded_cost: The same for the bytes from capture to the rest of the pipeline. Only one of the two
             is billed: this one if capture runs in the source's network.
+        wait: What capture has long been waiting for.
     """
 
     source: str
@@ -69,6 +79,7 @@ class CaptureStatus(msgspec.Struct, frozen=True):
     cost_per_gb: float
     source_cost: float
     forwarded_cost: float
+    wait: str | None = None
 
 
 class ExportStatus(msgspec.Struct, frozen=True):
@@ -102,7 +113,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     format_version: int = 1
 
     def list_problems(self) -> list[str]:
-        """Return why the views are not all published and within `MAX_LAG_SECONDS` of their sources."""
+        """Return why the views are not all served and within `MAX_LAG_SECONDS` of their sources."""
         if not self.is_running:
             return ["no coordinator is active"]
         published_names = {view.name for view in self.views if view.version is not None}
@@ -114,12 +125,20 @@ class PipelineStatus(msgspec.Struct, frozen=True):
                 problems.append(f"view {view.name!r} has stopped: {view.error}")
             elif view.name not in published_names:
                 problems.append(f"view {view.name!r} is backfilling")
+            elif view.state == "loading":
+                problems.append(
+                    f"no gateway serves view {view.name!r} yet: {view.load_message or 'starting'}"
+                )
             problems += [
                 f"view {view.name!r} is {item.lag_seconds:.0f} s behind source {item.source!r}"
                 for item in view.positions
                 if item.lag_seconds > MAX_LAG_SECONDS and not view.error
             ]
         return problems if self.views else ["the coordinator is starting"]
+
+
+def classify_lag(lag_seconds: float, is_stale: bool) -> Freshness:
+    return "stale" if is_stale else "lagging" if lag_seconds > LAGGING_THRESHOLD else "fresh"
 
 
 def compute_cost(byte_count: float, cost_per_gb: float) -> float:

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import CaptureCounters, CaptureReport
 from crossfeed.config.pipeline import Config
-from crossfeed.model.status import LAGGING_THRESHOLD
 from crossfeed.monitoring.report import (
     BackfillProgress,
     BuildStatus,
@@ -17,8 +16,10 @@ from crossfeed.monitoring.report import (
     NodeStatus,
     ShardPosition,
     ViewState,
+    classify_lag,
     compute_cost,
 )
+from crossfeed.monitoring.served_versions import ServedVersions
 from crossfeed.storage.export_record import ExportRecord
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
@@ -59,7 +60,8 @@ def describe_build(
                 cursor.position.generation,
                 cursor.text,
                 lag,
-                "stale" if error else "lagging" if lag > LAGGING_THRESHOLD else "fresh",
+                classify_lag(lag, bool(error)),
+                lag,
             )
         )
     is_lagging = any(item.status == "lagging" for item in positions)
@@ -72,6 +74,7 @@ class StatusSampler:
 
     def __init__(self, config: Config) -> None:
         self._config = config
+        self._served_versions = ServedVersions()
         self._rates: dict[tuple[ShardId, str], RateEstimator] = defaultdict(
             lambda: RateEstimator(_RATE_WINDOW_SECONDS)
         )
@@ -80,6 +83,13 @@ class StatusSampler:
         )
 
     def sample_views(
+        self, membership: Membership, definitions: Sequence[ViewDefinition], now: float
+    ) -> Iterator[BuildStatus]:
+        committed = list(self._describe_committed(membership, definitions, now))
+        gateways = [report.views for report in membership.served_reports.values()]
+        return self._served_versions.describe_views(committed, gateways, now)
+
+    def _describe_committed(
         self, membership: Membership, definitions: Sequence[ViewDefinition], now: float
     ) -> Iterator[BuildStatus]:
         for definition in definitions:
@@ -145,6 +155,7 @@ class StatusSampler:
                 cost_per_gb,
                 compute_cost(totals["source_byte_count"], cost_per_gb),
                 compute_cost(totals["forwarded_byte_count"], cost_per_gb),
+                report.wait if report else None,
             )
 
 

@@ -65,9 +65,12 @@ def build_tables(status: PipelineStatus) -> list[TextTable]:
     errors = [(f"view {view.name}", view.error) for view in status.views if view.error and status.is_running]
     errors += [(f"source {item.source}/{item.shard}", item.error) for item in status.sources if item.error]
     errors += [(f"export of {item.view_name}", item.error) for item in status.exports if item.error]
+    waits = [(f"source {item.source}/{item.shard}", item.wait) for item in status.sources if item.wait]
+    waits += [(f"view {view.name}", view.load_message) for view in status.views if view.load_message]
     export_headers = ("View", "Location", "Table version", "View version", "Lag")
     tables = [
         TextTable("Errors", ("Subject", "Cause"), list(errors)),
+        TextTable("Waits", ("Subject", "Cause"), list(waits)),
         TextTable("Views", view_headers, [row for view in status.views for row in _list_view_rows(view)]),
         TextTable("Sources", source_headers, list(_list_source_rows(status))),
         TextTable(
@@ -86,12 +89,12 @@ def _list_view_rows(view: BuildStatus) -> Iterator[tuple[str, ...]]:
     if view.version is None:
         yield (view.name, "", "", view.state, "", format_backfill(view.backfill) if view.backfill else "")
     for index, item in enumerate(sorted(view.positions, key=lambda item: (item.source, item.shard))):
-        labels = ("", "") if index else (view.name, str(view.version))
+        labels = ("", "") if index else (view.name, str(view.served_version or view.version))
         position = item.position + (f" (generation {item.generation})" if item.generation > 1 else "")
         yield (
             *labels,
             f"{item.source}/{item.shard}",
-            item.status,
+            "loading" if view.state == "loading" else item.status,
             format_duration(item.lag_seconds),
             position,
         )

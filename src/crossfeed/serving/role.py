@@ -8,7 +8,7 @@ from contextlib import suppress
 from functools import partial
 
 from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import GatewayReport, Message, ViewReport
+from crossfeed.cluster.messages import GatewayReport, Message, ServedReport, ViewReport
 from crossfeed.cluster.network import describe_bind_error
 from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.config.pipeline import Config
@@ -27,6 +27,7 @@ from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.records import read_view_snapshot
 
 _PIN_CHECK_INTERVAL = 0.05  # The next slice of a staged fan-out waits for the report.
+_STATUS_REPORT_INTERVAL = 0.25
 
 
 async def run_gateway(node: Node, is_sharded: bool) -> None:
@@ -109,6 +110,12 @@ def _serve_views(
             if (pins := get_pins()) != reported_pins:
                 link.notify(GatewayReport(reported_pins := pins))
 
+    async def report_served_views() -> None:
+        while True:
+            views = context.database.get_latest_views()
+            link.notify(ServedReport(node.listen_address, {name: views[name].status for name in views}))
+            await asyncio.sleep(_STATUS_REPORT_INTERVAL * node.config.polling_scale)
+
     async def accept_clients() -> None:
         try:
             await serve_clients(context, *node.listen_address)
@@ -116,4 +123,4 @@ def _serve_views(
             raise describe_bind_error(node.listen_address, error) from None
 
     link = CoordinatorLink(node, handle_message, lambda: GatewayReport(get_pins()))
-    return asyncio.gather(link.run(), report_pins(), accept_clients())
+    return asyncio.gather(link.run(), report_pins(), report_served_views(), accept_clients())

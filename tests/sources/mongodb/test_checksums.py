@@ -47,6 +47,11 @@ JSON_VALUES = [
 ]
 
 
+def skip_without_binary_conversion(database):
+    if database.client.server_info()["versionArray"] < [8]:
+        pytest.skip("before MongoDB 8.0, documents with binary values are always fetched")
+
+
 def load_collection(database, columns, documents):
     database.shipments.insert_many(documents)
     source = build_source(get_url(database), columns)
@@ -55,6 +60,7 @@ def load_collection(database, columns, documents):
 
 
 def test_every_type_matches_and_distinct_values_do_not(database):
+    skip_without_binary_conversion(database)
     cases = [(sql_type, value) for sql_type, value, _ in CONVERSIONS] + [("JSON", v) for v in JSON_VALUES]
     cases += [("DOUBLE", value) for value in (0.0, -0.0, math.nan, 5, Decimal128("5.5"))]
     cases += [("VARCHAR", Binary.from_uuid(UUID)), ("VARCHAR", Decimal128("1.50")), ("DECIMAL(38,18)", 1.25)]
@@ -81,6 +87,7 @@ def test_doubles_are_hashed_exactly(database):
 
 
 def test_paths_and_mixed_keys_match(database):
+    skip_without_binary_conversion(database)
     keys = [1, "1", 2.0, OBJECT_ID, str(OBJECT_ID), Binary.from_uuid(UUID), {"a": 1, "b": "x"}, MOMENT, None]
     values = [
         [{"hub": "a"}],
@@ -110,6 +117,8 @@ def test_paths_and_mixed_keys_match(database):
 def test_one_changed_document_fetches_one_bucket(database, create_key):
     generator = random.Random(2)
     keys = [create_key(generator) for _ in range(2000)] + [0, "", OBJECT_ID]
+    if isinstance(keys[0], Binary):
+        skip_without_binary_conversion(database)
     source, table, rows = load_collection(database, {"x": "BIGINT"}, [{"_id": key, "x": 1} for key in keys])
     with closing(source.open_session(SessionRequest([table], chunk_row_count=300))) as session:
         start = wait_for_checkpoint(session)

@@ -16,7 +16,7 @@ from pymongo.read_concern import ReadConcern
 from crossfeed.model.errors import ConfigError, LogGapError
 from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.mongodb.scalars import format_json
-from crossfeed.testbed.servers import ShardedMongoCluster
+from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.pipeline.checks import wait_until
@@ -32,6 +32,7 @@ from tests.sources.mongodb.helpers import (
 
 COLUMNS = {"balance": "BIGINT", "meta": "JSON"}
 _database_numbers = itertools.count()
+pytestmark = pytest.mark.skipif((MongoServer.version or "8.2") < "8.2", reason="older clusters are refused")
 
 
 @pytest.fixture(scope="module")

@@ -119,7 +119,9 @@ class ViewMaintainer:
     def publish_report(self) -> None:
         error = self._errors.message or _describe_repair(self._latest)
         is_backfilling = self._latest.version is None
-        message = error or (self._progress if is_backfilling else "")
+        captures = filter(None, map(self._membership.captures.get, self._shard_ids))
+        waits = [report.wait for report in captures if report.wait]
+        message = error or ("; ".join([self._progress, *waits[:1]]) if is_backfilling else "")
         if not self._is_superseded():
             self._membership.publish(
                 ViewReport(self._latest, message, error is not None, self._access.reports)

@@ -18,6 +18,7 @@ from crossfeed.cluster.messages import (
     ReleaseReplica,
     ReplicaId,
     RowsFound,
+    ServedReport,
     ViewReport,
     WorkerHello,
 )
@@ -75,6 +76,7 @@ class Membership:
         self.workers: list[Worker] = []
         self.captures: dict[ShardId, CaptureReport] = {}
         self.gateways: dict[Connection, GatewayReport] = {}
+        self.served_reports: dict[Connection, ServedReport] = {}
         self.query_nodes: dict[Connection, QueryNodeReport] = {}
         self.serving_changed = asyncio.Event()
         self.compactors: list[Connection] = []
@@ -135,6 +137,9 @@ class Membership:
                 self.compactors.append(connection)
             case GatewayReport():
                 self.gateways[connection] = message
+            case ServedReport():
+                self.served_reports[connection] = message
+                return
             case QueryNodeReport():
                 self.query_nodes[connection] = message
                 self.serving_changed.set()
@@ -153,6 +158,7 @@ class Membership:
         self._demoted_until = {key: end for key, end in self._demoted_until.items() if end > now}
         self.compactors = [item for item in self.compactors if not item.closed.is_set()]
         self.gateways = {item: pins for item, pins in self.gateways.items() if not item.closed.is_set()}
+        self.served_reports = {key: item for key, item in self.served_reports.items() if key in self.gateways}
         self.query_nodes = {key: item for key, item in self.query_nodes.items() if not key.closed.is_set()}
         for shard_id, connection in self.capture_connections.items():
             if not connection.closed.is_set():

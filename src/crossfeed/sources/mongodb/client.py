@@ -115,6 +115,7 @@ class Client:
 
     def __init__(self, context: ShardContext[MongoConfig]) -> None:
         self.label = context.label
+        self.waits = context.waits
         self.config = context.config
         self.last_head = 0
         self._context = context

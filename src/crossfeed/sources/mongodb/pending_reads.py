@@ -60,6 +60,7 @@ class PendingReads:
                 self._read_rows(name, keys, {"level": "majority"})  # Raises unless corrected since.
                 return None
         self._is_history_missing = False
+        self._client.waits.set_wait("history", None)
         # A key whose event may be later than `cluster_time` is read again at the next checkpoint.
         for name, keys in self._last_event_times.items():
             self._last_event_times[name] = {key: time for key, time in keys.items() if time > cluster_time}
@@ -76,6 +77,7 @@ class PendingReads:
                 table_name,
             )
         self._is_history_missing = True
+        self._client.waits.set_wait("history", "the log to come within minSnapshotHistoryWindowInSeconds")
 
     def _read_rows(self, table_name: str, keys: Collection[bytes], read_concern: dict[str, Any]) -> pa.Table:
         layout = self._layouts[table_name]

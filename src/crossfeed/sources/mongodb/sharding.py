@@ -88,6 +88,8 @@ class CommitBarrier:
         self._candidates = [
             (candidate, awaited & committing) for candidate, awaited in self._candidates if awaited
         ]
+        is_slow = bool(self._candidates) and self._head - self._candidates[0][0] > 2 << 32
+        self._client.waits.set_wait("commit", "a two-phase commit in the cluster to end" if is_slow else None)
         self._candidates.append((previous_head, committing))
         # mongos merges the config server's oplog too. A read after a time makes the server log that time.
         read_concern = {"level": "local", "afterClusterTime": to_timestamp(self._head + 1)}

@@ -38,6 +38,7 @@ class BenchmarkSettings(msgspec.Struct, frozen=True):
     has_order_id_index: bool = False
     mongo_cpus: frozenset[int] | None = None
     mongo_directory: str | None = None
+    resyncs_valkey: bool = False
 
 
 class Usage(msgspec.Struct, frozen=True):

@@ -11,7 +11,7 @@ from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 from crossfeed.config.loader import load_config
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.monitoring.report import STATUS_KEY, PipelineStatus, decode_status
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.benchmark.clients import Analyst, PositionPoller, VersionSampler
@@ -28,9 +28,14 @@ from crossfeed.testbed.freight.tables import TABLES
 from crossfeed.testbed.load.generator import TableLoad
 from crossfeed.testbed.oracle import SourceShard, ViewSample, read_sample
 from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.testbed.servers import ValkeyServer
 
 _MAX_ORDERS_TO_FETCH = 50_000
 _MIN_CPU_SECONDS = 0.01  # The resolution of the kernel's CPU accounting.
+_CONTINUED_SHARDS_SQL = (
+    f"SELECT shard FROM crossfeed.positions WHERE view_name = '{FREIGHT_VIEW_NAME}' "
+    "AND source = 'crm' AND generation = 1"
+)
 
 
 def measure_pipeline(
@@ -117,6 +122,10 @@ class BenchmarkRun:
                 end_time, steady_state = time.time(), self._measure_usage(start_counters)
             status = self._read_status()
             with self._pipeline.connect() as connection:
+                if settings.resyncs_valkey and connection.execute(_CONTINUED_SHARDS_SQL).fetchall():
+                    raise CrossfeedError(
+                        "--resync-valkey has not raised the generation of every shard of crm."
+                    )
                 final_sample = read_sample(connection, FREIGHT_VIEW_NAME, self._fetch_rows)
             storage_bytes = measure_directory_bytes(self._environment.storage_directory)
         self._environment.remove_servers()  # The oracle needs their memory and disk space.
@@ -187,10 +196,16 @@ class BenchmarkRun:
                 Analyst(self._pipeline, f"{settings.seed}/{index}", settings.size.orders)
                 for index in range(settings.analyst_count)
             ]
+            is_resync_pending = settings.resyncs_valkey
             with _run_in_threads([client.run_requests for client in (sampler, *analysts)]):
                 while load.is_running():
                     self._pipeline.check_running()
                     elapsed_seconds = time.monotonic() - start_time
+                    if is_resync_pending and elapsed_seconds >= settings.duration_seconds / 2:
+                        is_resync_pending = False
+                        for server in self._environment.servers["crm"]:
+                            assert isinstance(server, ValkeyServer)
+                            server.force_full_resync()
                     self._report_progress(
                         f"Applying load: {elapsed_seconds:.0f} of {settings.duration_seconds:g} s, "
                         f"{len(self._poller.versions)} versions seen, {len(sampler.samples)} sampled"

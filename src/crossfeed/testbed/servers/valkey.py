@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import cast
 
 import valkey
 
@@ -21,6 +22,16 @@ class ValkeyServer(Server):
     @property
     def url(self) -> str:
         return f"valkey://{LOOPBACK_HOST}:{self.port}/0"
+
+    def force_full_resync(self) -> None:
+        """Disconnect every replica, and overflow the backlog in the same transaction."""
+        with valkey.Valkey(LOOPBACK_HOST, self.port) as client, client.pipeline() as transaction:
+            backlog_size = cast(dict, client.info("replication"))["repl_backlog_size"]
+            transaction.execute_command("CLIENT", "KILL", "TYPE", "replica")
+            for _ in range(16):
+                transaction.set("crossfeed-testbed-padding", bytes(backlog_size // 8))
+            transaction.delete("crossfeed-testbed-padding")
+            transaction.execute()
 
     def _build_command(self) -> Sequence[str | Path]:
         settings = {"bind": LOOPBACK_HOST, "port": self.port, **self.settings}

@@ -1,0 +1,41 @@
+import pytest
+
+from crossfeed.model.status import ShardStatus, ViewStatus
+from crossfeed.monitoring.metrics import format_metrics
+from crossfeed.monitoring.report import BuildStatus, PipelineStatus, ShardPosition
+from crossfeed.monitoring.served_versions import ServedVersions
+
+COMMITTED = BuildStatus("ids", 1, 7, "fresh", None, None, (ShardPosition("erp", 0, 1, "0/7", 1, "fresh", 1),))
+
+
+def build_gateway(version, complete_at=99, message=""):
+    shard = ShardStatus("erp", 0, 1, f"0/{version}", complete_at, "stale" if message else "fresh", message)
+    return {"ids": ViewStatus("ids", version, (shard,) if version else (), message)}
+
+
+def test_gateway_that_is_furthest_behind_sets_the_lag():
+    [view] = ServedVersions().describe_views([COMMITTED], [build_gateway(7), build_gateway(3, 10)], 100)
+    assert (view.state, view.served_version, view.positions[0].position) == ("lagging", 3, "0/3")
+    status = PipelineStatus("id", 100, True, (view,))
+    assert status.list_problems() == ["view 'ids' is 90 s behind source 'erp'"]
+    metrics = format_metrics(status).decode()
+    assert 'crossfeed_view_lag_seconds{shard="0",source="erp",view="ids"} 90.0' in metrics
+    assert 'crossfeed_view_committed_lag_seconds{shard="0",source="erp",view="ids"} 1.0' in metrics
+
+
+@pytest.mark.parametrize(
+    ("gateways", "state", "problem"),
+    [
+        ([], "stale", "no gateway"),
+        ([{}], "loading", "no gateway serves"),
+        ([build_gateway(None, message="the disk is full")], "loading", "the disk is full"),
+        ([build_gateway(7, message="no query node holds shard 1")], "stale", "holds shard 1"),
+    ],
+)
+def test_view_that_readers_cannot_follow_is_not_healthy(gateways, state, problem):
+    versions = ServedVersions()
+    [view] = versions.describe_views([COMMITTED], [build_gateway(7)], 100)
+    assert view.state == "fresh"
+    [view] = versions.describe_views([COMMITTED], gateways, 105)
+    assert (view.state, view.positions[0].lag_seconds) == (state, 6)
+    assert problem in PipelineStatus("id", 105, True, (view,)).list_problems()[0]
