@@ -61,3 +61,10 @@ Of 27 variants of one file, 19 gave the expected result, 8 were refused, and non
 did not name the cause: a Markdown fence, a no-break space and an empty file. Further trials found the same
 for typographic quotes, unquoted text, `2,000` and Windows paths, and a traceback for `~unknown/path`. The
 loader now names the character at the parser's position. It never quotes the line, which may hold a password.
+
+## The lag that readers have
+
+The status measured committed versions, so it said `fresh` and 1 s while the only gateway was paused, or spent minutes
+on one version. Inferring the served version from the gateways' pins would need a history of every version's
+positions, and a second rule for query nodes. Instead each gateway reports the rows of its own
+`crossfeed.positions` four times a second, and the one that is furthest behind counts. The two can then not disagree.

@@ -51,7 +51,7 @@ def read_until(process, pattern):
 
 def test_benchmark_checks_sampled_versions_and_measures_every_source(start_command):
     options = ["--duration=6", "--samples=3", "--workers=2", "--fanout-interval=4", "--load-during-backfill"]
-    process = start_command("benchmark", "--json", *options)
+    process = start_command("benchmark", "--json", "--resync-valkey", *options)
     report = json.load(process.stdout)
     assert process.wait() == 0, report["verdict"]
     assert report["verdict"]["sampled_version_count"] > 0
