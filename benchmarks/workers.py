@@ -28,19 +28,20 @@ from crossfeed.cluster import messages
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY
 from crossfeed.cluster.network import Network
+from crossfeed.cluster.stored_flat_view import StoredFlatView
 from crossfeed.config.loader import load_config
-from crossfeed.engine.dataflow import Step
+from crossfeed.engine.layout import build_stored_view
+from crossfeed.engine.step import Step
 from crossfeed.model.addresses import Address
 from crossfeed.model.changes import Changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.deltas import get_data_name
 from crossfeed.model.hot_keys import HotKeys, advance_hot_keys
-from crossfeed.model.partitions import PartitionRange, split_partitions
+from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
 from crossfeed.planner.planner import plan_view
 from crossfeed.storage.compaction import choose_layers_to_merge
 from crossfeed.storage.encoding import Extent
-from crossfeed.storage.layers import LayerFold
 from crossfeed.storage.manifest import ManifestRef, read_manifest
 from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.object_store import ObjectStore
@@ -130,7 +131,7 @@ class Cluster:
             replies.append(worker.request(request, messages.StepDone))
         results = await asyncio.gather(*replies)
         self._next_row_id = max(result.next_row_id for result in results)
-        self._hot_keys = advance_hot_keys(self._hot_keys, None, [item.hot_key_reports for item in results])
+        self._hot_keys = advance_hot_keys(self._hot_keys, [item.hot_key_reports for item in results])
         layer = tuple(piece for result in results for piece in result.pieces)
         self.manifest = self.manifest.append_layers(self.store, target.name, [layer])
 
@@ -139,7 +140,7 @@ class Cluster:
         for partitions in split_partitions(len(self._replica_ids)):
             selected = tuple(tuple(p for p in layer if p.partitions.overlaps(partitions)) for layer in layers)
             name = attempt.get_object_name(1, f"merged-{partitions.start}")
-            request = messages.MergeLayers(selected, partitions, name, start > 0)
+            request = messages.MergeLayers(selected, partitions, name)
             pieces += (await self._compactors[0].request(request, messages.LayersMerged)).pieces
         old_names, name = self.manifest.get_object_names(), attempt.get_object_name(1, "manifest")
         self.manifest = self.manifest.replace_layers(self.store, name, start, end, pieces)
@@ -225,8 +226,9 @@ def verify_view(cluster: Cluster, workload: Workload, plan: Plan) -> bool:
         return np.array(relation.query("rows", query).fetchall()[0], object)
 
     names = [get_data_name(index) for index in range(len(plan.columns))]
-    fold = LayerFold(cluster.store, cluster.manifest.layers, plan.stages[-1].name, PartitionRange())
-    relations = (workload.connection.from_arrow(rows.select(names)) for rows in fold.read_all_rows())
+    view = StoredFlatView(cluster.store, build_stored_view(plan), ManifestRef())
+    tables = view.read_all_rows(cluster.manifest.layers, keeps_rows=False)
+    relations = (workload.connection.from_arrow(rows.select(names)) for rows in tables)
     return all(sum(map(compute_checksum, relations)) == compute_checksum(workload.compute_expected_view()))
 
 

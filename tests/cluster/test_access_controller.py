@@ -18,6 +18,7 @@ from crossfeed.model.access import AccessEstimate
 from crossfeed.model.changes import Changes
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableProfile
+from crossfeed.model.stored_view import StoredView
 from crossfeed.planner.access import add_reductions, choose_first_paths
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.records import (
@@ -64,7 +65,9 @@ class Build:
         self.definition = ViewDefinition("view", 1, "", (), plan, estimates=estimates)
         states = {"erp_orders": PartialMirror("lookup", True), "crm_tiers": PartialMirror("prefilter", False)}
         assert all(estimates[name].path == state.path for name, state in states.items())
-        self.record = ViewRecord("view", 1, 1, "view", plan.columns, 1, (), partial_mirrors=states)
+        self.record = ViewRecord(
+            "view", 1, 1, StoredView.from_flat_relation("view", 1, plan.columns), partial_mirrors=states
+        )
         self.store = LocalObjectStore(directory)
         self.captures = {ShardId(m.table.source, 0): self._create_capture(m.table) for m in plan.mirrors}
         self.membership = Membership(1, 0, 60)

@@ -6,7 +6,7 @@ import pytest
 from crossfeed.cluster.messages import Attempt, ReplicaId, RunStep
 from crossfeed.cluster.worker.replica import Replica
 from crossfeed.columnar.hash_index import HashIndex
-from crossfeed.engine.dataflow import Step
+from crossfeed.engine.step import Step
 from crossfeed.model.changes import Changes
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import PartitionRange
@@ -32,12 +32,12 @@ class Driver:
         self._attempt_number = 0
 
     def create_replica(self):
-        return Replica(ReplicaId(1, 1, 0), PLAN, self.store, 10**9)
+        return Replica(ReplicaId(1, 1, 0), PLAN, self.store)
 
-    def run_version(self, replica, steps, is_committed=True):
-        """Each of `steps` maps ids to values."""
+    def run_version(self, replica, steps, is_committed=True, base=None):
+        """Each of `steps` maps ids to values. `base` may be uncommitted. Return the target and its layers."""
         self._attempt_number += 1
-        attempt, base, layers = Attempt(1, self._attempt_number), self.manifest.head, []
+        attempt, base, layers = Attempt(1, self._attempt_number), base or self.manifest.head, []
         target = ManifestRef(base.sequence + 1, attempt.get_object_name(1, "manifest"))
         for index, values in enumerate(steps):
             rows = pa.table([list(values), list(values.values())], schema=TABLE.arrow_schema)
@@ -45,13 +45,25 @@ class Driver:
             reads = [((PLAN.mirrors[0].name, 0), read_segment(self.store, "segment").parts["items"].extent)]
             step = Step(1000 * attempt.number + 100 * index, False, True)
             rounds = replica.run_step(
-                RunStep(ReplicaId(1, 1, 0), attempt, index, base, target, {}, step, reads)
+                RunStep(
+                    ReplicaId(1, 1, 0),
+                    attempt,
+                    index,
+                    base,
+                    target,
+                    {},
+                    step,
+                    reads,
+                    {},
+                    self.manifest.head.sequence,
+                )
             )
             with pytest.raises(StopIteration) as stop:
                 rounds.send(next(rounds).messages.values())
             layers.append(stop.value.value.pieces)
         if is_committed:
             self.manifest = self.manifest.append_layers(self.store, target.name, layers)
+        return target, layers
 
     def read_view(self):
         fold = LayerFold(self.store, self.manifest.layers, PLAN.stages[-1].name, PartitionRange())
@@ -67,6 +79,19 @@ def test_next_version_starts_from_the_committed_one(tmp_path, step_count, is_com
     driver.run_version(replica, [{1: 5, 3: index} for index in range(step_count)], is_committed)
     driver.run_version(replica, [{1: 5, 3: 9}])
     assert driver.read_view() == [(1, 5), (2, 0), (3, 9)]
+
+
+@pytest.mark.parametrize("committed_count", range(4))
+def test_versions_build_on_uncommitted_ones(tmp_path, committed_count):
+    driver, base, versions = Driver(tmp_path), None, []
+    replica = driver.create_replica()
+    for value in range(3):
+        base, layers = driver.run_version(replica, [{9: value, value: 0}], is_committed=False, base=base)
+        versions.append((base.name, layers))
+    for name, layers in versions[:committed_count]:
+        driver.manifest = driver.manifest.append_layers(driver.store, name, layers)
+    driver.run_version(replica, [{9: 2, 2: 0}])
+    assert driver.read_view() == sorted({(9, 2), (2, 0), *((key, 0) for key in range(committed_count))})
 
 
 def test_standby_takes_over_from_another_replica(tmp_path):
@@ -116,7 +141,7 @@ def test_replica_is_not_ready_again_while_it_cannot_write_objects(tmp_path):
             super().put(name, data)
 
     driver, is_read_only = Driver(tmp_path), False
-    replica = Replica(ReplicaId(1, 1, 0), PLAN, ReadOnlyStore(tmp_path), 10**9)
+    replica = Replica(ReplicaId(1, 1, 0), PLAN, ReadOnlyStore(tmp_path))
     driver.run_version(replica, [{1: 0}])
     is_read_only = True
     with pytest.raises(TransientError, match="access denied"):

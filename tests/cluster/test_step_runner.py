@@ -8,7 +8,7 @@ from crossfeed.cluster.messages import Attempt, QueryReplica, ReplicaActivity, R
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message
 from crossfeed.config.pipeline import ClusterConfig
-from crossfeed.engine.dataflow import Step
+from crossfeed.engine.step import Step
 from crossfeed.model.addresses import Address
 from crossfeed.storage.manifest import ManifestRef
 

@@ -6,6 +6,7 @@ from crossfeed.cluster.messages import ViewsRead
 from crossfeed.cluster.view_relay import ViewFollower, ViewRelay
 from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Position
+from crossfeed.model.stored_view import StoredView
 from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
 from crossfeed.storage.records import CATALOG_KEY, Catalog, Cursor, ShardId, ViewRecord, get_view_key
 
@@ -19,7 +20,11 @@ def store_value(metadata, key, value):
 
 def store_version(metadata, sequence):
     cursors = [Cursor(ShardId("erp", shard), sequence, Position(1, sequence), "", 0) for shard in range(400)]
-    store_value(metadata, get_view_key(1), ViewRecord("v", 1, 1, "v", (), 1, (), cursors=tuple(cursors)))
+    store_value(
+        metadata,
+        get_view_key(1),
+        ViewRecord("v", 1, 1, StoredView.from_flat_relation("v", 1, ()), cursors=tuple(cursors)),
+    )
 
 
 def test_capture_gets_only_its_shard_and_never_an_older_snapshot(tmp_path):

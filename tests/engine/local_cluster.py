@@ -1,35 +1,36 @@
-"""Runs the dataflows of all partition ranges in one process, with lists in place of sockets."""
+"""Runs the dataflows of all partition ranges in one process, and follows the view as the export does."""
 
-import functools
+import itertools
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
-from crossfeed.columnar.patches import apply_patches
-from crossfeed.engine.dataflow import Dataflow, Step
-from crossfeed.engine.partial_mirror import Lookups
-from crossfeed.model.deltas import get_data_name, get_reference_name
-from crossfeed.model.fan_outs import TAG_COLUMN
+from crossfeed.engine.dataflow import Dataflow
+from crossfeed.engine.flat_view import FlatView
+from crossfeed.engine.layout import build_layout, build_stored_view
+from crossfeed.engine.local_steps import run_local_step
+from crossfeed.engine.step import Step
+from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.partitions import PARTITION_COLUMN, split_partitions
+from crossfeed.model.row_errors import NO_ERRORS, merge_errors
 
 
 class LocalCluster:
-    def __init__(self, plan, worker_count, min_patched_row_count=10**9, hot_key_row_count=10**9):
+    """`stored` has the rows of each relation that readers load."""
+
+    def __init__(self, plan, worker_count, hot_key_row_count=10**9):
         self.plan = plan
         ranges = split_partitions(worker_count)
-        self.dataflows = [
-            Dataflow(plan, ranges, index, min_patched_row_count) for index in range(worker_count)
-        ]
-        self._layout = self.dataflows[0].layouts[plan.stages[-1].name]
-        self._key_names = self._layout.schema.names[: 1 + self._layout.key_count]
-        self._next_row_id = 1
-        self.patch_count = 0
-        self.hidden_tag = 0
+        self.dataflows = [Dataflow(plan, ranges, index) for index in range(worker_count)]
+        self.stored_view = build_stored_view(plan)
         self.hot_key_row_count = hot_key_row_count
-        self.hot_keys = self._committed_hot_keys = {}
-        self.exchanged_relations = set()
-        self._view = self._committed_view = self._layout.schema.empty_table()
+        layouts = self.dataflows[0].layouts
+        self.stored = {
+            item.name: layouts[item.name].schema.empty_table() for item in self.stored_view.relations
+        }
+        self.hot_keys, self.errors = {}, NO_ERRORS
+        self._next_row_id = 1
+        self._versions = [(self.stored, self.hot_keys)]
 
     def apply(self, changes, is_exact=True):
         """Run and commit one step. `changes` maps `(mirror_name, shard)` to `Changes`."""
@@ -37,76 +38,77 @@ class LocalCluster:
         self.commit()
         return results
 
-    def run_step(self, changes, is_exact=True, accesses=None, look_up=None, **step_fields):
+    def run_step(self, changes, is_exact=True, accesses=None, look_up=None):
         """`look_up` answers the `Lookups` of the partial mirrors in `accesses`."""
         has_partial_moves = any(part.has_partial_moves for part in changes.values())
-        step_fields |= {"hot_keys": self.hot_keys, "hot_key_row_count": self.hot_key_row_count}
-        step = Step(self._next_row_id, has_partial_moves, is_exact, accesses or {}, **step_fields)
-        items = list(changes.items())
-        count = len(self.dataflows)
-        runs = [dataflow.run_step(step, dict(items[i::count])) for i, dataflow in enumerate(self.dataflows)]
-        inboxes, results = [None] * count, []
-        while not results:
-            outboxes = []
-            for run, inbox in zip(runs, inboxes, strict=True):
-                try:
-                    request = run.send(inbox)
-                    outboxes.append(run.send(look_up(request)) if isinstance(request, Lookups) else request)
-                except StopIteration as stop:
-                    results.append(stop.value)
-            messages = [message for sent, _ in outboxes for message in sent.values()]
-            self.exchanged_relations |= {name for message in messages for (name, _), _ in message}
-            inboxes = [
-                [sent[index] for sent, _ in outboxes if index in sent] for index in range(len(outboxes))
-            ]
-            assert list(map(len, inboxes)) == [outbox.sender_count for outbox in outboxes]
+        step = Step(
+            self._next_row_id,
+            has_partial_moves,
+            is_exact,
+            accesses or {},
+            self.hot_keys,
+            self.hot_key_row_count,
+        )
+        results = run_local_step(self.dataflows, step, changes, look_up)
         self._next_row_id = max(result.next_row_id for result in results)
-        self.hot_keys = advance_hot_keys(self.hot_keys, step.fan_out, self.list_hot_key_reports(results))
+        self.hot_keys = advance_hot_keys(self.hot_keys, self.list_hot_key_reports(results))
+        self.errors = merge_errors(result.errors for result in results)
         for dataflow, result in zip(self.dataflows, results, strict=True):
             for name, delta in result.deltas.items():
                 for rows in (delta.deleted, delta.inserted):
                     assert dataflow.get_held_range(name).filter_rows(rows).num_rows == rows.num_rows
-        name = self.plan.stages[-1].name
-        self._apply_view_deltas([result.deltas[name] for result in results if name in result.deltas])
+        self.stored = {
+            name: apply_deltas(rows, [result.deltas[name] for result in results if name in result.deltas])
+            for name, rows in self.stored.items()
+        }
         return results
 
     def list_hot_key_reports(self, results):
         return [result.hot_key_reports for result in results]
 
-    def commit(self):
+    def end_version(self):
+        """Return the number of the version that the steps so far have built."""
         for dataflow in self.dataflows:
-            dataflow.commit()
-        self._committed_view, self._committed_hot_keys = self._view, self.hot_keys
+            dataflow.end_version(len(self._versions))
+        self._versions.append((self.stored, self.hot_keys))
+        return len(self._versions) - 1
 
-    def roll_back(self):
+    def commit(self, version=None):
+        version = self.end_version() if version is None else version
         for dataflow in self.dataflows:
-            dataflow.roll_back()
-        self._view, self.hot_keys = self._committed_view, self._committed_hot_keys
+            dataflow.commit(version)
+
+    def roll_back(self, version=None):
+        version = len(self._versions) - 1 if version is None else version
+        for dataflow in self.dataflows:
+            dataflow.roll_back(version)
+        del self._versions[version + 1 :]
+        self.stored, self.hot_keys = self._versions[version]
 
     def read_view(self):
         """Return the view's columns, in their carried types."""
-        names = [column.name for column in self.plan.columns]
-        rows = self._view.filter(pc.field(TAG_COLUMN) != self.hidden_tag) if self.hidden_tag else self._view
-        return rows.select(list(self._layout.stored_names.values())).rename_columns(names)
+        view, flat_view = self.stored_view, FlatView(self.stored_view)
+        deltas = {item.name: Delta.from_tables([], [self.stored[item.name]]) for item in view.relations}
+        layout = build_layout(view.columns, 0)
+        tables = itertools.chain([layout.schema.empty_table()], flat_view.apply_deltas(deltas)[1])
+        rows = pa.concat_tables(table.select(list(layout.stored_names.values())) for table in tables)
+        return rows.rename_columns(list(layout.stored_names))
 
-    def assert_one_value_per_reference(self):
-        """Readers rely on this for overlays, also in hidden rows."""
-        for index, columns in enumerate(self._layout.overlay_columns):
-            rows = self._get_keys(self._view, [get_reference_name(index), *map(get_data_name, columns)])
-            assert len(set(map(str, rows))) == len({row[0] for row in rows})
 
-    def _get_keys(self, table, names):
-        return list(zip(*(table.column(name).to_pylist() for name in names), strict=True))
+def list_tuples(table, names):
+    return list(zip(*(table.column(name).to_pylist() for name in names), strict=True))
 
-    def _apply_view_deltas(self, deltas):
-        deleted = [key for delta in deltas for key in self._get_keys(delta.deleted, self._key_names)]
-        deleted_set = set(deleted)
-        is_kept = [key not in deleted_set for key in self._get_keys(self._view, self._key_names)]
-        assert is_kept.count(False) == len(deleted), "a deleted key is repeated or is not in the view"
-        kept = self._view.filter(pa.array(is_kept, pa.bool_()))
-        patches = [table for delta in deltas for table in delta.patches]
-        self.patch_count += len(patches)
-        kept = functools.reduce(apply_patches, patches, kept)
-        self._view = pa.concat_tables([kept, *(delta.inserted for delta in deltas)])
-        keys = self._get_keys(self._view, [name for name in self._key_names if name != PARTITION_COLUMN])
-        assert len(set(keys)) == len(keys), "two view rows have the same key"
+
+def apply_deltas(rows, deltas):
+    """Return the stored `rows` after the `deltas` of all ranges."""
+    if not deltas:
+        return rows
+    key_names = get_key_names(rows.schema)
+    names = [PARTITION_COLUMN, *key_names]
+    deleted = [key for delta in deltas for key in list_tuples(delta.deleted, names)]
+    deleted_set = set(deleted)
+    is_kept = [key not in deleted_set for key in list_tuples(rows, names)]
+    assert is_kept.count(False) == len(deleted), "a deleted key is repeated or is not stored"
+    rows = pa.concat_tables([rows.filter(pa.array(is_kept, pa.bool_())), *(item.inserted for item in deltas)])
+    assert len(set(list_tuples(rows, key_names))) == rows.num_rows, "two rows have the same key"
+    return rows.combine_chunks()

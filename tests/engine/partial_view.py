@@ -10,14 +10,12 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from crossfeed.engine.dimensions import find_dimension_groups
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.partial_mirror import PartialAccess
 from crossfeed.engine.relation import UNCHANGED, Slice
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
 from crossfeed.model.errors import TransientError
-from crossfeed.model.fan_outs import FanOut
 from crossfeed.model.schema import TableProfile
 from crossfeed.planner.access import add_reductions
 from crossfeed.planner.explain import format_plan
@@ -55,14 +53,11 @@ class PartialView:
             for m in plan.mirrors
         }
         plan = replace(plan, mirrors=tuple(self.mirrors.values()))
-        self.groups = find_dimension_groups(plan)
-        stageable = {name for group in self.groups if random.random() < 0.6 for name in group.mirrors}
         self.paths = {
-            name: list_paths(m)[-1] if random.random() < 0.9 and name not in stageable else "prefilter"
+            name: list_paths(m)[-1] if random.random() < 0.9 else "prefilter"
             for name, m in self.mirrors.items()
         }
         self.next_paths = {}
-        self.fan_out, self.held_sources, self.skipped_sources = None, (), ()
         print(format_plan(plan))
         self.cluster = RestartableCluster(plan, random.choice([1, 2, 3, 4]), Random(seed))
         self._evaluator = ExpressionEvaluator()
@@ -93,7 +88,7 @@ class PartialView:
     def change_tables(self):
         """Return the logs. One that is filtered omits inserts, and may turn other writes into deletes."""
         earlier_rows = {channel: self.read_rows(*channel) for channel in self.list_channels()}
-        logs = self.view.change_tables(skipped_names=self.skipped_sources, held_names=self.view.tables.keys())
+        logs = self.view.change_tables(held_names=self.view.tables.keys())
         for channel, changes in logs.items():
             table, is_insert = self.mirrors[channel[0]].table, []
             known_keys = set(list_keys(earlier_rows[channel], table))
@@ -108,40 +103,18 @@ class PartialView:
                 logs[channel] = filter_changes(table, changes, is_insert)
         return logs
 
-    def begin_version(self, is_repair=False):
-        """Start, continue or cancel a staged fan-out, as `FanOutController` does."""
-        eligible = [
-            group
-            for group in self.groups
-            if not is_repair
-            and not any(self.paths[n] == "lookup" or n in self.next_paths for n in group.mirrors)
-        ]
-        self.skipped_sources = ()
-        if self.fan_out and any(group.relations == self.fan_out.relations for group in eligible):
-            self.skipped_sources = self.held_sources
-        elif self.fan_out:
-            self.fan_out = self.fan_out.cancel()
-        elif eligible and self.random.random() < 0.6:
-            group = self.random.choice(eligible)
-            self.fan_out, self.held_sources = FanOut(self.cluster.next_row_id, group.relations), group.sources
-
     def run_steps(self, inputs, option_getters=(), page_index=None):
         """Run one version. A first attempt may fail in a lookup, or after any of its steps."""
-        fan_out = self.fan_out
-        resets = [{}] if fan_out and fan_out.is_cancelled and fan_out.watermark else []
-        steps = list(zip_longest([*resets, *inputs], option_getters))
+        steps = list(zip_longest(inputs, option_getters))
 
         def run_attempt(step_count, failure_probability):
-            for index, (changes, get_options) in enumerate(steps[:step_count]):
-                results = self.run_step(changes or {}, get_options, page_index, failure_probability)
-                if self.fan_out and (not self.fan_out.is_starting or index == len(steps) - 1):
-                    self.fan_out = self.fan_out.advance_watermark(item.watermark_limit for item in results)
+            for changes, get_options in steps[:step_count]:
+                self.run_step(changes or {}, get_options, page_index, failure_probability)
 
         if self.random.random() < 0.25:
             with suppress(TransientError):
                 run_attempt(self.random.randint(1, len(steps)), failure_probability=0.2)
             self.cluster.roll_back()
-            self.fan_out = fan_out
         run_attempt(len(steps), failure_probability=0)
 
     def run_step(self, changes, get_options=None, page_index=None, failure_probability=0):
@@ -166,15 +139,13 @@ class PartialView:
             for name, path in self.paths.items()
             if path != "mirror"
         }
-        return self.cluster.run_step(
-            changes, True, accesses, look_up, fan_out=self.fan_out, slice_row_count=3
-        )
+        return self.cluster.run_step(changes, True, accesses, look_up)
 
     def read_covered_rows(self, name, shard):
         """Return the source's rows for the keys that any range would not look up."""
         keys = set()
         for dataflow in self.cluster.dataflows:
-            coverage = dataflow._partial_mirrors[name]._coverage
+            coverage = dataflow.operators[name].partial_resolver.coverage
             cached = coverage._cache.read_rows(
                 coverage.key_schema.names, np.flatnonzero(coverage._cache.states)
             )
@@ -189,16 +160,12 @@ class PartialView:
 
     def commit_exact_version(self):
         self.cluster.commit()
-        self.cluster.hidden_tag = self.fan_out.tag if self.fan_out else 0
-        self.view.change_tables(
-            skipped_names=self.view.tables, held_names=self.held_sources if self.fan_out else ()
-        )
+        self.view.change_tables(skipped_names=self.view.tables)
         if self.random.random() < 0.1:
             self.cluster.restart_workers(self.random.randint(1, 4))
         elif self.random.random() < 0.1:
             self.cluster.restart_worker(self.random.randrange(len(self.cluster.dataflows)))
         self.view.assert_exact(self.cluster)
-        self.cluster.assert_one_value_per_reference()
         for name, shard in self.list_channels():
             stored = set()
             for dataflow in self.cluster.dataflows:
@@ -235,16 +202,13 @@ class PartialView:
             steps += [self.change_tables()] if self.random.random() < 0.25 else []
 
     def run_one_step_version(self):
-        self.begin_version()
         self.run_steps([self.change_tables()], [self.choose_eviction])
 
     def run_large_transaction(self):
-        self.begin_version()
         self.run_steps([self.change_tables() for _ in range(3)])
 
     def repair_gap(self):
         """Shard 0 of each partial mirror loses its log. One step has the differences and the new log."""
-        self.begin_version(is_repair=True)
         earlier_rows = {channel: self.read_rows(*channel) for channel in self.list_channels("prefilter")}
         parts = {
             (n, s): [part] for (n, s), part in self.change_tables().items() if s or self.paths[n] == "mirror"
@@ -265,8 +229,6 @@ class PartialView:
             }
             return options if self.paths[name] == "lookup" else {}
 
-        if len(slices) > 1 and self.fan_out and self.fan_out.watermark:
-            slices.insert(0, None)
         changes = {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}
         self.run_steps([changes], [functools.partial(get_options, index) for index in range(len(slices))])
 
@@ -276,7 +238,6 @@ class PartialView:
             if wider_paths := paths[: paths.index(path)]:
                 self.next_paths[name] = self.random.choice(wider_paths)
         for page_index in range(PAGE_COUNT):
-            self.begin_version()
             self.run_steps([self.change_tables()], page_index=page_index)
             self.commit_exact_version()
             if self.random.random() < 0.15:  # The move is abandoned.

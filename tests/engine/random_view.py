@@ -14,7 +14,7 @@ class RandomHotKeyCluster(LocalCluster):
     """Keys become hot with a few rows, and cold at random, so that rows move in both directions."""
 
     def __init__(self, plan, worker_count, random):
-        super().__init__(plan, worker_count, min_patched_row_count=1, hot_key_row_count=random.randint(1, 3))
+        super().__init__(plan, worker_count, hot_key_row_count=random.randint(1, 3))
         self._random = random
 
     def list_hot_key_reports(self, results):

@@ -32,6 +32,7 @@ class ReferenceDatabase:
         """Assert that the view in the `LocalCluster` has DuckDB's column names, types and rows."""
         relation = self._connection.sql(f"FROM {name}")
         columns = tuple(Column(n, str(t)) for n, t in zip(relation.columns, relation.types, strict=True))
+        assert cluster.errors.describe_blocking() is None
         assert cluster.plan.columns == columns
         casts = ", ".join(f"CAST({quote_identifier(c.name)} AS {get_carried_type(c.type)})" for c in columns)
         assert _count_rows(cluster.read_view()) == _count_rows(relation.project(casts).to_arrow_table())

@@ -42,12 +42,12 @@ def update_without_body(old_key, key, ref):
 
 
 class View:
-    def __init__(self, sql=CHAIN_SQL, min_patched_row_count=10**9):
+    def __init__(self, sql=CHAIN_SQL):
         def describe_table(source, parts):
             return TableDescription(get_schema(parts[0]), ROW_COUNTS[parts[0]])
 
         self.plan = plan_view("view", {"view": sql}, describe_table)
-        self.cluster = LocalCluster(self.plan, 3, min_patched_row_count)
+        self.cluster = LocalCluster(self.plan, 3)
 
     def run_step(self, is_exact=True, **changes):
         """Return how many view rows the step deletes and inserts."""
@@ -124,36 +124,8 @@ def test_rollback_undoes_several_steps_and_a_failed_one():
     view.cluster.commit()
     view.run_step(orders=[delete(1), upsert((3, 1, ""))])
     view.run_step(orders=[delete(3), upsert((4, 1, ""))])
-    with pytest.raises(DataError, match="Could not convert string 'ten'"):
-        view.run_step(tiers=[upsert((1, 0, "ten"))])
+    with pytest.raises(DataError, match="does not exist"):
+        view.run_step(orders=[delete(2)], tiers=[upsert((1, 0, "12")), update_without_body(9, 9, 0)])
     view.cluster.roll_back()
     assert view.run_step(tiers=[upsert((1, 0, "11"))]) == (2, 2)
     assert view.read_rows() == {(1, 11): 1, (2, 11): 1}
-
-
-def test_large_fanout_rewrites_no_row_unless_it_changes_a_join_key():
-    view = View(min_patched_row_count=30)
-    orders = upsert(*((key, 1, "o") for key in range(300)), (300, 2, "o"))
-    view.run_step(orders=[orders], tiers=[upsert((1, 1, "a"), (2, 1, "a"))], rates=[upsert((1, 0, "x"))])
-    assert view.run_step(tiers=[upsert((2, 1, "small"))]) == (1, 1)
-    assert view.run_step(orders=[delete(0)], tiers=[upsert((1, 1, "b"))], rates=[upsert((1, 0, "y"))]) == (
-        1,
-        0,
-    )
-    assert Counter(row[2:] for row in view.read_rows()) == {("b", "y"): 299, ("small", "y"): 1}
-    assert view.run_step(tiers=[upsert((1, 2, "c"))], rates=[upsert((1, 0, "z"))]) == (300, 300)
-    assert Counter(row[2:] for row in view.read_rows()) == {("c", None): 299, ("small", "z"): 1}
-
-
-def test_patch_is_rolled_back_and_a_failing_row_that_joins_nothing_is_harmless():
-    sql = "SELECT o.id, CAST(t.body AS INTEGER) AS number FROM db.orders o JOIN db.tiers t ON t.id = o.ref"
-    view = View(sql, min_patched_row_count=30)
-    view.run_step(
-        orders=[upsert(*((key, 1, "") for key in range(300)))], tiers=[upsert((1, 0, "1"), (2, 0, "2"))]
-    )
-    view.cluster.commit()
-    assert view.run_step(tiers=[upsert((1, 0, "3"))]) == (0, 0)
-    assert view.run_step(tiers=[upsert((1, 0, "4"))]) == (0, 0)
-    view.cluster.roll_back()
-    view.run_step(tiers=[upsert((1, 0, "5"), (2, 0, "not a number"))])
-    assert Counter(number for _, number in view.read_rows()) == {5: 300}

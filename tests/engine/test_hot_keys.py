@@ -41,7 +41,7 @@ WORKER_COUNT = 8
 
 
 def create_cluster(sql):
-    return LocalCluster(plan_sql(sql, TABLES), WORKER_COUNT, min_patched_row_count=80, hot_key_row_count=100)
+    return LocalCluster(plan_sql(sql, TABLES), WORKER_COUNT, hot_key_row_count=100)
 
 
 def apply_rows(cluster, operation=Operation.UPSERT, **columns_by_table):
@@ -108,31 +108,11 @@ def test_customer_is_padded_once_when_all_its_spread_orders_are_deleted():
     assert not cluster.hot_keys
 
 
-def test_update_of_a_partitioned_dimension_is_a_patch():
+def test_update_of_a_hot_key_is_rewritten_by_all_ranges():
     cluster = create_cluster(f"SELECT tier FROM {JOINS[1]} USING (customer_id)")
     apply_rows(cluster, orders=[range(1000), [7] * 1000], customers=[[7], [1]])
     results = apply_rows(cluster, customers=[[7], [2]])
-    assert [len(result.deltas["view"]) for result in results] == [1] * WORKER_COUNT
-    assert count_rows(cluster) == {(2,): 1000}
-
-
-def test_bulk_update_of_a_partitioned_dimension_patches_only_rows_with_many_matches():
-    cluster, keys = create_cluster(f"SELECT tier FROM {JOINS[1]} USING (customer_id)"), range(1000)
-    apply_rows(cluster, orders=[range(6000), [*keys] * 5 + [7] * 1000], customers=[keys, [1] * 1000])
-    results = apply_rows(cluster, customers=[keys, [2] * 1000])
-    patches = [table for result in results for table in result.deltas["view"].patches]
-    assert [table.num_rows for table in patches] == [1] * WORKER_COUNT
-    assert count_rows(cluster) == {(2,): 6000}
-
-
-def test_update_of_a_dimension_that_joins_through_another_is_a_patch():
-    cluster = create_cluster(
-        f"SELECT score FROM {JOINS[1]} c USING (customer_id) "
-        "LEFT JOIN db.profiles p ON p.customer_id = c.customer_id"
-    )
-    apply_rows(cluster, orders=[range(1000), [7] * 1000], customers=[[7]], profiles=[[7], [1]])
-    apply_rows(cluster, profiles=[[7], [2]])
-    assert cluster.patch_count == WORKER_COUNT
+    assert max(result.deltas["view"].inserted.num_rows for result in results) < 1500 / WORKER_COUNT
     assert count_rows(cluster) == {(2,): 1000}
 
 

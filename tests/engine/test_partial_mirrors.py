@@ -22,7 +22,7 @@ from tests.planner.catalog import build_table, plan_sql
 SPARSE_SQL = """SELECT a.id, b.id AS b_id, b.name, c.k FROM db.t0 a
     LEFT JOIN db.t1 b ON b.n = a.n AND b.raw = a.raw AND b.d > 0
     LEFT JOIN db.t2 c ON c.raw = b.raw AND c.n = b.k WHERE a.d = 1"""
-# `c` can have an overlay or a staged fan-out while `b` is looked up.
+# `c` can be a late-bound dimension while `b` is looked up.
 STAR_SQL = """SELECT a.id, b.name, c.name AS label, c.n + b.n AS total FROM db.t0 a
     LEFT JOIN db.t1 b ON b.k = a.id AND b.d > 1
     LEFT JOIN db.t2 c ON c.id = b.n AND c.d > 0 WHERE a.d > 0 AND a.raw <> 'x'"""

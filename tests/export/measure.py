@@ -23,7 +23,7 @@ from crossfeed.testbed.benchmark.lag import find_seen_times, read_commits, summa
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import ORDERS, FreightSize
 from crossfeed.testbed.load.generator import LoadRates
-from tests.export.views import StoredView, create_storage
+from tests.export.views import CommittedView, create_storage
 from tests.rebuild.support import ObservedPipeline
 
 BATCH_ROW_COUNT = 500_000
@@ -43,9 +43,9 @@ def measure_cost(row_count):
 
     def commit_rows(deleted_ids, ids):
         amounts[ids] = random.integers(10**6, size=len(ids))
-        texts = [pa.array(values).cast(pa.large_string()) for values in (ids * 7919 + 10**15, ids % 10)]
-        columns = {"c0": ids, "c1": amounts[ids], "c2": texts[0], "c3": ids % 50 / 8, "c4": texts[1]}
-        view.commit_delta(deleted_ids, ids, columns | {"ref0": ids % 10 + 1})
+        texts = pa.array(ids * 7919 + 10**15).cast(pa.large_string())
+        columns = {"c0": ids, "c1": amounts[ids], "c2": texts, "c3": ids % 50 / 8, "c4": ids % 10}
+        view.commit_delta(deleted_ids, ids, columns)
 
     def update_rows(count):
         for ids in np.split(random.choice(row_count, count, replace=False), 100):
@@ -65,7 +65,8 @@ def measure_cost(row_count):
     with tempfile.TemporaryDirectory() as directory:
         storage, export = create_storage(Path(directory)), ExportConfig(url=f"{directory}/table")
         set_arena_directory(Path(directory))
-        view = StoredView(storage, map(Column, TYPES, TYPES.values()), ((4,),))
+        view = CommittedView(storage, map(Column, TYPES, TYPES.values()), has_dimension=True)
+        view.commit_dimension({key: str(key) for key in range(10)})
         for start in range(0, row_count, BATCH_ROW_COUNT):
             commit_rows([], np.arange(start, min(start + BATCH_ROW_COUNT, row_count)))
         exporter = TableExporter(storage, "view", export, 1)
@@ -75,8 +76,7 @@ def measure_cost(row_count):
         for count in [10_000] * 3 + [1_000_000] * 6:
             update_rows(count)
             measure_export(f"{count:,} updates")
-        patches = pa.table({"ref0": [1], "sequence": [1], "c4": pa.array(["gold"], pa.large_string())})
-        view.commit_delta([], [], {}, [patches])
+        view.commit_dimension({0: "gold"})
         measure_export("fan-out")
         totals = polars.scan_delta(export.url).sql(
             "SELECT count(*), sum(amount), sum(tier = 'gold') FROM self"

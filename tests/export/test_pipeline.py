@@ -35,7 +35,6 @@ retention_seconds = 15
 [views.refused.export]
 url = "."
 """
-CLUSTER_SECTION = "[cluster]\noverlay_threshold_rows = 100\n"
 
 
 @pytest.fixture
@@ -43,7 +42,7 @@ def environment(minio, monkeypatch):
     monkeypatch.setenv("EXPORT_SECRET", minio.options["secret_access_key"])
     views = {"tiers": TIERS_SQL.format(""), "refused": "FROM crm.tiers"}
     with FreightEnvironment(extra_views=views) as environment:
-        environment.write_config(CLUSTER_SECTION)
+        environment.write_config()
         yield environment
 
 
@@ -64,7 +63,7 @@ def read_sample(export, read_rows):
 
 def test_tables_match_the_oracle_through_a_crash_an_edit_and_garbage_collection(environment, minio):
     def reload_config(sections):
-        environment.write_config(CLUSTER_SECTION + sections.format(**minio.options))
+        environment.write_config(sections.format(**minio.options))
         assert pipeline.reload()
         return load_config(environment.config_path)
 

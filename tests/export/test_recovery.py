@@ -61,7 +61,7 @@ def test_fault_before_each_write_changes_no_version(storage, view, export, monke
         return TableExporter(storage, "view", export, next(epochs), FileLimits(), lambda: next(times))
 
     def export_changes(exporter):
-        view.commit_changes(5, 45, 5, patched_customer=view.version % 5)
+        view.commit_changes(5, 45, 5, changed_customer=view.version % 5)
         exporter.export_latest_version()
 
     def put_after_fault(store, name, data):

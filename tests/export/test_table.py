@@ -24,7 +24,7 @@ def test_retained_versions_stay_exact_through_compaction_and_garbage_collection(
         if step % 7 == 0:
             exporter = TableExporter(storage, "view", export, step, FileLimits(500), lambda: now)  # noqa: B023
         now += 50
-        view.commit_changes(20, 100, 20, patched_customer=step % 5 if step % 3 == 0 else None)
+        view.commit_changes(20, 100, 20, changed_customer=step % 5 if step % 3 == 0 else None)
         view.commit_changes(5, 50, 5)
         assert exporter.export_latest_version()
         committed_at[view.version] = now

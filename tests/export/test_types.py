@@ -18,7 +18,7 @@ from tests.export.readers import (
     read_with_deltalake,
     read_with_polars,
 )
-from tests.export.views import StoredView
+from tests.export.views import CommittedView
 
 # A value in a view, and the type that a reader gets.
 VALUES = {
@@ -59,7 +59,7 @@ def query_duckdb(sql):
 
 
 def store_view(storage, sql):
-    """Commit the result of `sql`, with all columns in one overlay. Return the view and its rows."""
+    """Commit the result of `sql`. Return the view and its rows."""
     relation = query_duckdb(sql)
     columns = list(map(Column, relation.columns, map(str, relation.types)))
     casts = [f"#{index + 1}::{get_carried_type(column.type)}" for index, column in enumerate(columns)]
@@ -67,12 +67,12 @@ def store_view(storage, sql):
     arrays = {
         f"c{index}": rows[index].cast(get_arrow_type(column.type)) for index, column in enumerate(columns)
     }
-    view, ids = StoredView(storage, columns, (tuple(range(len(columns))),)), np.arange(rows.num_rows)
-    view.commit_delta([], ids, arrays | {"ref0": ids + 1})
+    view, ids = CommittedView(storage, columns), np.arange(rows.num_rows)
+    view.commit_delta([], ids, arrays)
     return view, pa.table(arrays)
 
 
-def test_every_type_survives_export_patching_and_compaction(storage, export):
+def test_every_type_survives_export_updates_and_compaction(storage, export):
     def build_query(expressions, presence):
         select_list = ", ".join(f"{text} AS value_{index}" for index, text in enumerate(expressions))
         return f"SELECT v.* FROM unnest({presence}) t(is_set) LEFT JOIN (SELECT {select_list}) v ON is_set"
@@ -80,8 +80,7 @@ def test_every_type_survives_export_patching_and_compaction(storage, export):
     view, rows = store_view(storage, build_query(VALUES, [True, False, False, False]) + " ORDER BY 1")
     exporter = TableExporter(storage, "view", export, 1)
     exporter.export_latest_version()
-    patches = rows[:1].add_column(0, "ref0", [[2]]).add_column(1, "sequence", [[1]])
-    view.commit_delta([2], [], {}, [patches])
+    view.commit_delta([1, 2], [1], {name: rows[name][:1] for name in rows.column_names})
     exporter.export_latest_version()
     assert next(open_table(export).history(1))["operation"] == "OPTIMIZE"
 
@@ -140,7 +139,7 @@ def test_infinite_dates_keep_their_order(storage, export):
 
 
 def test_value_that_cannot_be_converted_stops_the_export(storage, export):
-    view = StoredView(storage, [Column("codes", "INTEGER[]")])
+    view = CommittedView(storage, [Column("codes", "INTEGER[]")])
     view.commit_delta([], [1], {"c0": pa.array(["not a list"], pa.large_string())})
     with pytest.raises(DataError, match="cannot export column 'codes'"):
         TableExporter(storage, "view", export, 1).export_latest_version()

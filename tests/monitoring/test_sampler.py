@@ -5,6 +5,7 @@ from crossfeed.cluster.messages import CaptureReport
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import Column, TableSchema
+from crossfeed.model.stored_view import StoredView
 from crossfeed.monitoring.metrics import format_metrics
 from crossfeed.monitoring.report import BackfillProgress, PipelineStatus
 from crossfeed.monitoring.sampler import RateEstimator, StatusSampler, describe_build
@@ -14,7 +15,7 @@ from crossfeed.storage.segments import Stream
 
 SHARD_ID = ShardId("erp", 0)
 TABLE = TableSchema("erp", "orders", (Column("id", "BIGINT"),), ("id",))
-RECORD = ViewRecord("ids", 1, 1, "view", TABLE.columns, 1, ())
+RECORD = ViewRecord("ids", 1, 1, StoredView.from_flat_relation("view", 1, TABLE.columns))
 
 
 def create_published_record(complete_at):

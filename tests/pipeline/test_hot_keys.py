@@ -32,7 +32,7 @@ def test_views_with_hot_keys_stay_exact_through_restarts_and_resizes():
             log.read_new_versions(name, 4)
 
     with FreightEnvironment(FreightSize(orders=3_000, shipments=1_000), extra_views=VIEWS) as environment:
-        environment.write_config("[cluster]\nhot_key_rows = 20\nfan_out_slice_rows = 100\n")
+        environment.write_config("[cluster]\nhot_key_rows = 20\n")
         with ObservedPipeline(environment.config_path, query_node_count=2) as pipeline:
             log = SampleLog(environment, pipeline)
             log.read_view("freight")
@@ -67,7 +67,7 @@ def test_key_of_a_large_dimension_becomes_hot_and_cold(tmp_path):
         shop.views["tiers"] = "SELECT id, tier FROM shop.orders LEFT JOIN shop.customers USING (customer_id)"
         shop.write_config()
         with shop.pipeline.config_path.open("a") as file:
-            file.write("[cluster]\nhot_key_rows = 100\noverlay_threshold_rows = 100\n")
+            file.write("[cluster]\nhot_key_rows = 100\n")
         with shop.pipeline as pipeline:
             shop.wait_until_exact()
             for sql, expected_key_count in (

@@ -20,7 +20,7 @@ from tests.pipeline.checks import SampleLog, wait_until
 @pytest.fixture(scope="module")
 def environment():
     with FreightEnvironment(FreightSize(orders=20_000, shipments=6_000)) as environment:
-        environment.write_config("[cluster]\noverlay_threshold_rows = 1000")
+        environment.write_config()
         yield environment
 
 
@@ -59,7 +59,7 @@ def test_each_role_and_then_every_process_is_killed_under_load(environment):
 
 
 def test_compaction_and_garbage_collection_remove_old_objects(environment):
-    environment.write_config()  # Without overlays, each fan-out leaves dead rows.
+    environment.write_config()
     storage = open_storage(load_config(environment.config_path))
 
     def list_changing_objects():

@@ -19,7 +19,7 @@ VIEWS = {
 def environment():
     shard_counts = {"erp": 2, "tms": 2, "crm": 2, "warehouse": 2}
     with FreightEnvironment(shard_counts=shard_counts, extra_views=VIEWS) as environment:
-        environment.write_config("[cluster]\noverlay_threshold_rows = 100")
+        environment.write_config()
         yield environment
 
 

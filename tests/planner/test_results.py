@@ -6,7 +6,6 @@ import duckdb
 import pytest
 
 from crossfeed.model.changes import Changes
-from crossfeed.model.errors import DataError
 from crossfeed.model.schema import TableDescription
 from crossfeed.model.types import get_carried_type
 from tests.engine.local_cluster import LocalCluster
@@ -150,8 +149,9 @@ def test_guarded_cast_never_sees_the_removed_row(sql):
     "clause", ["WHERE CAST(s AS INTEGER) > 0", "JOIN db.b ON s = b.id", "LEFT JOIN db.b ON s = b.id"]
 )
 def test_unguarded_cast_stops_the_view_instead_of_dropping_the_row(clause):
-    with pytest.raises(DataError, match="aB"):
-        run_view(f"SELECT a.id FROM db.a {clause}", TABLE_VALUES)
+    cluster, _ = run_view(f"SELECT a.id FROM db.a {clause}", TABLE_VALUES)
+    [error] = cluster.errors.blocking.examples
+    assert (error.table, error.key) == ("db.a", "id = 2") and "aB" in error.cause
 
 
 def test_bare_null_column_is_stored_as_integer():

@@ -67,7 +67,7 @@ class RandomShop(Shop):
             self.execute(f"UPDATE pg_class SET reltuples = 1e8 WHERE relname = '{table}'")
 
     def write_config(self):
-        text = '[storage]\nurl = "data"\n[cluster]\noverlay_threshold_rows = 4\nfan_out_slice_rows = 2\n'
+        text = '[storage]\nurl = "data"\n'
         for name, settings in self._settings.items():
             text += f'[sources.{name}]\ntype = "postgres"\nurls = ["{self.url}"]\n{settings}\n'
         text += "".join(f"[views.{name}]\nsql = {json.dumps(sql)}\n" for name, sql in self.views.items())

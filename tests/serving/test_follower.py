@@ -9,6 +9,7 @@ import pytest
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import Column
+from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.store import build_follower
 from crossfeed.serving.store.follower import Follower
 from crossfeed.storage.layers import LayerWriter, PieceKind
@@ -33,7 +34,9 @@ class Writer:
     def __init__(self, storage, name, build):
         self._storage = storage
         self._manifest = Manifest(ManifestRef(), (), ())
-        record = ViewRecord(name, build, 1, "view", (Column("value", "INTEGER[]"),), 1, ())
+        record = ViewRecord(
+            name, build, 1, StoredView.from_flat_relation("view", 1, (Column("value", "INTEGER[]"),))
+        )
         self._record = OwnedRecord.acquire(
             storage.metadata, get_view_key(build), ViewRecord, lambda _: record
         )

@@ -7,6 +7,7 @@ import pytest
 
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import Column
+from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.sharding import served_views
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.store.version_ceilings import CeilingWriter
@@ -35,7 +36,13 @@ class CountingStore(SqliteMetadataStore):
     def set_versions(self, committed, served):
         for key, version in ((get_view_key(1), committed), (get_served_key("freight"), served)):
             columns = (Column("order_id", "BIGINT"),)
-            store_record(self, key, ViewRecord("freight", 1, 1, "view", columns, 1, (), version=version))
+            store_record(
+                self,
+                key,
+                ViewRecord(
+                    "freight", 1, 1, StoredView.from_flat_relation("view", 1, columns), version=version
+                ),
+            )
 
 
 @pytest.fixture

@@ -21,7 +21,6 @@ TOTALS_SQL = "SELECT count(*), sum(hash(f)), (SELECT max(version) FROM crossfeed
 SETTINGS = """
 [cluster]
 secret = "0123456789abcdef"
-overlay_threshold_rows = 100
 [gateway]
 shard_count = 2
 threads = 2

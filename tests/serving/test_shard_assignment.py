@@ -9,6 +9,7 @@ from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import QueryNodeReport, ShardAssignment, ViewReport
 from crossfeed.model.addresses import Address
 from crossfeed.model.plan import Plan
+from crossfeed.model.stored_view import StoredView
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.owned_record import read_record
@@ -79,7 +80,14 @@ def test_empty_node_that_reaches_a_new_coordinator_first_replaces_the_lost_repli
 
 def test_new_coordinator_does_not_serve_an_earlier_build_from_a_node_that_is_behind(metadata):
     def build_record(build, epoch):
-        return ViewRecord("freight", build, epoch, "view", (), 1, (), version=5, manifest=ManifestRef())
+        return ViewRecord(
+            "freight",
+            build,
+            epoch,
+            StoredView.from_flat_relation("view", 1, ()),
+            version=5,
+            manifest=ManifestRef(),
+        )
 
     key, membership = get_served_key("freight"), Membership(1, 0, 0.0)
     store_record(metadata, key, build_record(2, EPOCH - 1))

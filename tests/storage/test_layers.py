@@ -19,21 +19,20 @@ SCHEMA = pa.schema(
         ("id0", pa.int64()),
         ("id1", pa.int64()),
         ("c0", pa.int64()),
-        ("ref0", pa.int64()),
+        ("c1", pa.int64()),
     ]
 )
 EMPTY = Manifest(ManifestRef(), (), ())
 
 
-def write_layer(store, name, deleted, inserted, patches, ranges):
+def write_layer(store, name, deleted, inserted, ranges):
     pieces = []
     for index, partitions in enumerate(ranges):
         writer = LayerWriter(store, f"{name}-{index}", partitions)
         for rows, kind in ((deleted, PieceKind.DELETED), (inserted, PieceKind.INSERTED)):
             table = pa.Table.from_pylist([dict(zip(SCHEMA.names, row, strict=True)) for row in rows], SCHEMA)
-            table = table.drop_columns(["c0", "ref0"]) if kind == PieceKind.DELETED else table
+            table = table.drop_columns(["c0", "c1"]) if kind == PieceKind.DELETED else table
             writer.add_tables("view", kind, [partitions.filter_rows(table)])
-        writer.add_tables("view", PieceKind.PATCHES, patches.get(partitions, []))
         pieces += writer.finish()
     return tuple(pieces)
 
@@ -46,30 +45,17 @@ def read_rows(store, layers, partitions):
 @pytest.mark.parametrize("seed", range(12))
 def test_rows_survive_merges_of_any_slice_and_changes_of_range_count(tmp_path, seed):
     generator, store, manifest, expected = random.Random(seed), LocalObjectStore(tmp_path), EMPTY, {}
-    values = [-1, -1, -1]
     for step in range(25):
         keys = generator.sample(list(itertools.product(range(6), range(6))), 10)
         deleted = [expected.pop(key) for key in keys if key in expected]
         # A key that is inserted again may land in another partition.
         inserted = {
-            key: (generator.randrange(PARTITION_COUNT), *key, None, generator.randrange(3))
+            key: (generator.randrange(PARTITION_COUNT), *key, step, generator.randrange(3))
             for key in keys[:7]
         }
-        # One reference gets a new value. Each range publishes that as a patch, or rewrites its rows.
-        reference, ranges = generator.randrange(3), split_partitions(generator.randint(1, 3))
-        values[reference] = step
-        patch = pa.table({"ref0": [reference], "sequence": [step], "c0": [step]})
-        patches = {partitions: [patch] for partitions in ranges if generator.random() < 0.6}
-        for key, row in expected.items():
-            if row[4] == reference and not any(item.start <= row[0] < item.end for item in patches):
-                deleted.append(row)
-                inserted[key] = row
-        inserted, expected = (
-            {key: (*row[:3], values[row[4]], row[4]) for key, row in rows.items()}
-            for rows in (inserted, expected)
-        )
+        ranges = split_partitions(generator.randint(1, 3))
         expected |= inserted
-        layer = write_layer(store, f"step{step}", deleted, inserted.values(), patches, ranges)
+        layer = write_layer(store, f"step{step}", deleted, inserted.values(), ranges)
         manifest = manifest.append_layers(store, f"node{step}", [layer])
         if step % 4 == 3:
             start, end = sorted(generator.sample(range(len(manifest.layers) + 1), 2))
@@ -79,7 +65,6 @@ def test_rows_survive_merges_of_any_slice_and_changes_of_range_count(tmp_path, s
                     manifest.layers[start:end],
                     partitions,
                     f"merge{step}-{partitions.start}",
-                    start > 0,
                 )
                 for partitions in split_partitions(generator.randint(1, 3))
             ]
@@ -154,7 +139,7 @@ def test_merge_of_many_small_pieces_reads_each_object_once(tmp_path):
             rows = pa.Table.from_pylist([dict.fromkeys(SCHEMA.names, index)], SCHEMA)
             writer.add_tables(relation, PieceKind.INSERTED, [rows])
         layers.append(writer.finish())
-    merged = merge_layers(store, layers, PartitionRange(), "merged", has_older_layers=False)
+    merged = merge_layers(store, layers, PartitionRange(), "merged")
     assert sorted(read_names) == [f"step{index}-0" for index in range(5)]
     assert read_rows(store, [merged], PartitionRange()) == [(index,) * 5 for index in range(5)]
 

@@ -19,7 +19,7 @@ start_delay_seconds = 3
 analyst_count = 20
 size = { orders = 20000, shipments = 6000 }
 load = { orders = 300, shipments = 100, fanout_interval_seconds = 10, rate_card_interval_seconds = 20 }
-settings.cluster = { version_interval_seconds = 0.5, overlay_threshold_rows = 1000 }
+settings.cluster = { version_interval_seconds = 0.5 }
 settings.gateway = { shard_count = 2 }
 limits.warehouse = { queries_per_second = 5500 }
 groups = [

@@ -23,13 +23,7 @@ async def run_compactor(node: Node) -> None:
         if isinstance(message, CopyMirror):
             return MirrorCopied(await asyncio.to_thread(copy_mirror, node.storage.objects, message))
         assert isinstance(message, MergeLayers)
-        arguments = (
-            node.storage.objects,
-            message.layers,
-            message.partitions,
-            message.name_prefix,
-            message.has_older_layers,
-        )
+        arguments = (node.storage.objects, message.layers, message.partitions, message.name_prefix)
         return LayersMerged(await asyncio.to_thread(merge_layers, *arguments))
 
     compile_kernels()

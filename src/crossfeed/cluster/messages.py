@@ -4,14 +4,15 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from crossfeed.engine.dataflow import Step
 from crossfeed.engine.routing import Channel
+from crossfeed.engine.step import Step
 from crossfeed.model.access import AccessReport, LookupTotals
 from crossfeed.model.addresses import Address
 from crossfeed.model.hot_keys import HotKeyReport
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.positions import LogOffset, Position
+from crossfeed.model.row_errors import NO_ERRORS, ViewErrors
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.status import EgressTotal, SnapshotId, ViewStatus
 from crossfeed.storage.encoding import Extent
@@ -279,6 +280,7 @@ class RunStep(_Message, frozen=True):
         peers: By range index, the workers to which this range sends.
         reads: The segment parts that this range reads and distributes, in log order.
         lookup_targets: By mirror name, for the range that makes its lookups.
+        committed_sequence: That of the newest committed manifest, if `base` is not committed yet.
     """
 
     replica_id: ReplicaId
@@ -290,6 +292,7 @@ class RunStep(_Message, frozen=True):
     step: Step
     reads: list[tuple[Channel, Extent]]
     lookup_targets: dict[str, LookupTarget] = {}
+    committed_sequence: int | None = None
 
 
 class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):
@@ -308,9 +311,8 @@ class StepDone(_Message, frozen=True):
     pieces: Layer
     next_row_id: int
     mirrors: dict[str, MirrorActivity] = {}
-    rejected_relation: str | None = None
-    watermark_limit: int = 0
     hot_key_reports: dict[str, HotKeyReport] = {}
+    errors: ViewErrors = NO_ERRORS
 
 
 class QueryReplica(_Message, frozen=True):
@@ -342,7 +344,6 @@ class MergeLayers(_Message, frozen=True):
     layers: tuple[Layer, ...]
     partitions: PartitionRange
     name_prefix: str
-    has_older_layers: bool
 
 
 class LayersMerged(_Message, frozen=True):

@@ -17,9 +17,10 @@ from crossfeed.cluster.messages import CopyMirror, DonorColumns
 from crossfeed.columnar.arrays import get_arrays
 from crossfeed.columnar.hashing import compute_partitions
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
-from crossfeed.engine.layout import SHARD_COLUMN, build_layouts
+from crossfeed.engine.layout import SHARD_COLUMN
 from crossfeed.model.changes import Changes
 from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.deltas import get_data_name
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import TableSchema
@@ -39,9 +40,15 @@ def read_mirror_rows(
     store: ObjectStore, plan: Plan, manifest: ManifestRef, mirror_name: str, partitions: PartitionRange
 ) -> Iterator[RowsByShard]:
     """Yield the rows of a stored mirror in batches, with the column names of its table."""
-    stored_names = build_layouts(plan)[mirror_name].stored_names
+    table = next(mirror.table for mirror in plan.mirrors if mirror.name == mirror_name)
     fold = LayerFold(store, read_manifest(store, manifest).layers, mirror_name, partitions)
-    for table in coalesce_tables(fold.read_all_rows()):
+    return split_mirror_rows(table, fold.read_all_rows())
+
+
+def split_mirror_rows(schema: TableSchema, tables: Iterable[pa.Table]) -> Iterator[RowsByShard]:
+    """Convert a mirror's stored `tables` to batches with the column names of `schema`."""
+    stored_names = {column.name: get_data_name(index) for index, column in enumerate(schema.columns)}
+    for table in coalesce_tables(tables):
         for start in range(0, table.num_rows, _BATCH_ROW_COUNT):
             stored = table.slice(start, _BATCH_ROW_COUNT)
             rows = stored.select(list(stored_names.values())).rename_columns(list(stored_names))

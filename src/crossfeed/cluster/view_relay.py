@@ -8,6 +8,7 @@ such a one, so snapshots are ordered by the store's revisions. In any doubt, cap
 """
 
 import asyncio
+import dataclasses
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -17,6 +18,8 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.messages import ReadViews, ViewsRead
 from crossfeed.model.errors import TransientError
+from crossfeed.model.row_errors import NO_ERRORS
+from crossfeed.model.stored_view import StoredView
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import (
     Cursor,
@@ -38,6 +41,7 @@ class _Reading(NamedTuple):
 
 def _read_store(metadata: MetadataStore) -> _Reading:
     views = read_view_snapshot(metadata)
+    views = dataclasses.replace(views, records={build: item.latest for build, item in views.records.items()})
     return _Reading(views, max([views.catalog_revision, *views.record_revisions.values()]))
 
 
@@ -99,14 +103,13 @@ def _select_shard(record: ViewRecord, shard_id: ShardId) -> ViewRecord:
 
     return replace(
         record,
-        columns=(),
+        stored_view=StoredView.from_flat_relation("", 0, ()),
+        errors=NO_ERRORS,
         loaded_chunk_counts={},
         previewed_sequences={},
         mirror_sizes={},
         path_reasons={},
         cursors=select_cursors(record.cursors),
-        held_cursors=(),
-        unstaged=record.unstaged and _select_shard(record.unstaged, shard_id),
         hot_keys={},
         seeds={
             name: replace(seed, segment_counts=(), cursors=select_cursors(seed.cursors))

@@ -94,10 +94,6 @@ class ClusterConfig(Section):
         silence_timeout_seconds: When a silent node counts as lost. It also sets the rate of heartbeats.
         shrink_delay_seconds: How long lost workers are awaited before views are split into fewer ranges.
         version_interval_seconds: The shortest time between two versions of a view.
-        overlay_threshold_rows: The fan-out from which a dimension's update is published as an overlay,
-            instead of by rewriting the joined rows (journal/fan-out.md).
-        fan_out_slice_rows: The rows that each worker rewrites per version while a fan-out is staged. With 0,
-            every fan-out is rewritten in one version, which costs less in total but delays all sources.
         hot_key_rows: The rows from which those of one join key are spread over all workers, where a table is
             partitioned by that key (journal/hot-keys.md).
     """
@@ -110,8 +106,6 @@ class ClusterConfig(Section):
     silence_timeout_seconds: float = Field(default=3.0, ge=1, le=20)
     shrink_delay_seconds: float = Field(default=300.0, ge=0)
     version_interval_seconds: float = Field(default=0.2, ge=0.01, le=30)
-    overlay_threshold_rows: int = Field(default=200_000, ge=1)
-    fan_out_slice_rows: int = Field(default=30_000, ge=0)
     hot_key_rows: int = Field(default=100_000, ge=1, le=10**12)
 
     @model_validator(mode="after")

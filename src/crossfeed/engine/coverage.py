@@ -10,10 +10,12 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows, get_arrays
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
+from crossfeed.engine.error_causes import find_error_cells
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_STEP, UNCHANGED, Relation, Slice
 from crossfeed.model.plan import Semijoin
+from crossfeed.model.predicates import list_predicate_columns
 
 _MAX_CACHED_KEY_COUNT = 2_000_000
 
@@ -29,7 +31,8 @@ class KeyCoverage:
         evaluator: ExpressionEvaluator,
     ) -> None:
         self._relation = relation
-        self._stored_names = layout.stored_names
+        self._layout = layout
+        self._fallible_names = layout.select_blocking_columns(list_predicate_columns(semijoin.predicate))
         self._filter = PredicateFilter(semijoin.predicate, evaluator)
         self._names = layout.get_stored_names(semijoin.relation_columns)
         self.key_schema = pa.schema(map(layout.schema.field, self._names))
@@ -69,9 +72,12 @@ class KeyCoverage:
         return self._relation.read_rows(self._names, slots[self._test_slots(slots)]).drop_null()
 
     def _test_slots(self, slots: Indexes) -> Mask:
-        return self._filter.test_rows(
-            lambda name: self._relation.read_column(self._stored_names[name], slots), len(slots)
+        is_passing = self._filter.test_rows(
+            lambda name: self._relation.read_column(self._layout.stored_names[name], slots), len(slots)
         )
+        for name in self._fallible_names if len(self._relation.error_slots) else ():
+            is_passing = is_passing | find_error_cells(self._relation, self._layout, name, slots)
+        return is_passing
 
     def _has_reference(self, keys: pa.Table, states: Mask) -> Mask:
         return self._relation.has_match(

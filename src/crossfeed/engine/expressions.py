@@ -1,20 +1,37 @@
 """Evaluation of a plan's scalar expressions in DuckDB."""
 
-from collections.abc import Callable, Sequence
+import re
+from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 from functools import cached_property
 
 import duckdb
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Mask, get_arrays
+from crossfeed.columnar.arrays import Indexes, Mask, get_arrays, get_validity
+from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Expression, InputColumn, Output
-from crossfeed.model.predicates import Predicate, format_predicate, list_predicate_columns
+from crossfeed.model.predicates import Comparison, Predicate, format_predicate, list_predicate_columns
 from crossfeed.model.private_database import open_private_database
+from crossfeed.model.row_errors import MAX_EXAMPLE_COUNT
 from crossfeed.model.types import get_arrow_type
 
 ColumnReader = Callable[[InputColumn], pa.Array]
+
+
+_FAILURE_MESSAGE = "an expression failed"
+
+
+def convert_condition(condition: Expression) -> Expression:
+    """Return an expression that is false where `condition` is NULL."""
+    return Expression(f"CASE WHEN ({condition.sql}) THEN true ELSE false END", condition.arguments)
+
+
+def scatter_values(values: pa.Array, is_selected: Mask) -> pa.Array:
+    """Return `values` at the selected positions, and NULL at the others."""
+    return values.take(pa.array(np.cumsum(is_selected) - 1, mask=~is_selected))
 
 
 class ExpressionEvaluator:
@@ -36,26 +53,49 @@ class ExpressionEvaluator:
         types = [get_arrow_type(output.column.type) for output in outputs]
         if row_count == 0:
             return [pa.nulls(0, arrow_type) for arrow_type in types]
-        arrays = self._evaluate([output.expression for output in outputs], read_column, row_count)
+        arrays = self.evaluate([output.expression for output in outputs], read_column, row_count)
         return [
             array if array.type == arrow_type else array.cast(arrow_type)
             for array, arrow_type in zip(arrays, types, strict=True)
         ]
 
-    def _evaluate(
+    def evaluate(
         self, expressions: Sequence[Expression], read_column: ColumnReader, row_count: int
     ) -> list[pa.Array]:
-        """Return the value of each expression, in one DuckDB query at most."""
+        """Return the value of each expression, in one DuckDB query at most. Raises `DataError`."""
         arguments = dict.fromkeys(argument for item in expressions for argument in item.arguments)
         columns = {argument: read_column(argument) for argument in arguments}
-        computed = [expression for expression in expressions if expression.sql != "a0"]
+        computed = [expression for expression in expressions if not expression.is_column]
         results = iter(self._run_query(computed, columns, row_count) if computed else [])
-        return [columns[item.arguments[0]] if item.sql == "a0" else next(results) for item in expressions]
+        return [columns[item.arguments[0]] if item.is_column else next(results) for item in expressions]
 
     def evaluate_condition(self, condition: Expression, read_column: ColumnReader, row_count: int) -> Mask:
         """Return where `condition` is true. As in a WHERE clause, AND and OR skip decided rows."""
-        expression = Expression(f"CASE WHEN ({condition.sql}) THEN true ELSE false END", condition.arguments)
-        return self._evaluate([expression], read_column, row_count)[0].to_numpy(zero_copy_only=False)
+        [values] = self.evaluate([convert_condition(condition)], read_column, row_count)
+        return values.to_numpy(zero_copy_only=False)
+
+    def evaluate_with_failures(
+        self, expression: Expression, columns: Mapping[InputColumn, pa.Array], row_count: int
+    ) -> tuple[pa.Array, pa.Array]:
+        """Return the values, which are NULL where `expression` fails, and a message for each failure."""
+
+        def evaluate_rows(rows: Indexes) -> pa.Array:
+            return self.evaluate([expression], lambda argument: columns[argument].take(rows), len(rows))[0]
+
+        with suppress(DataError):
+            [values] = self.evaluate([expression], columns.__getitem__, row_count)
+            return values, pa.nulls(row_count, pa.large_string())
+        guarded = Expression(f"TRY(struct_pack(value := ({expression.sql})))", expression.arguments)
+        [results] = self.evaluate([guarded], columns.__getitem__, row_count)
+        is_failed = ~get_validity(results)
+        messages = [_FAILURE_MESSAGE] * results.null_count
+        # Each of DuckDB's messages costs a query.
+        for index, row in enumerate(np.flatnonzero(is_failed)[:MAX_EXAMPLE_COUNT]):
+            try:
+                evaluate_rows(np.array([row]))
+            except DataError as error:
+                messages[index] = error.message
+        return results.flatten()[0], scatter_values(pa.array(messages, pa.large_string()), is_failed)
 
     def _run_query(
         self, expressions: Sequence[Expression], columns: dict[InputColumn, pa.Array], row_count: int
@@ -72,7 +112,11 @@ class ExpressionEvaluator:
         except duckdb.OutOfMemoryException:
             raise
         except duckdb.Error as error:
-            raise DataError(f"an expression failed: {str(error).splitlines()[0]}") from None
+            column_names = {name: argument.name for argument, name in names.items()}
+            message = re.sub(
+                r"\bargument\d+\b", lambda match: column_names.get(match[0], match[0]), str(error)
+            )
+            raise DataError(f"{_FAILURE_MESSAGE}: {message.splitlines()[0]}") from None
         return get_arrays(result, result.column_names)
 
     def _define_macro(self, expression: Expression) -> str:
@@ -86,7 +130,19 @@ class ExpressionEvaluator:
 
 
 class PredicateFilter:
-    def __init__(self, predicate: Predicate, evaluator: ExpressionEvaluator) -> None:
+    """A clause also passes if one of its columns has an error in a companion that is in `column_names`."""
+
+    def __init__(
+        self, predicate: Predicate, evaluator: ExpressionEvaluator, column_names: Collection[str] = ()
+    ) -> None:
+        def accept_errors(clause: tuple[Comparison, ...]) -> tuple[Comparison, ...]:
+            companions = dict.fromkeys(get_error_column_name(comparison.column) for comparison in clause)
+            return (
+                *clause,
+                *(Comparison(name, "IS NOT NULL") for name in companions if name in column_names),
+            )
+
+        predicate = tuple(map(accept_errors, predicate))
         names = list_predicate_columns(predicate)
         sql = format_predicate(predicate, lambda name: f"a{names.index(name)}")
         self._condition = Expression(sql, tuple(InputColumn(0, name) for name in names))

@@ -16,7 +16,6 @@ a delete and an insert. Which keys are hot affects only the balance (journal/hot
 
 from collections.abc import Collection, Generator, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -24,11 +23,11 @@ import pyarrow as pa
 from crossfeed.columnar.arrays import Indexes, Mask, get_arrays
 from crossfeed.columnar.hashing import Hashes, compute_partitions, hash_columns
 from crossfeed.columnar.indexed_table import NO_LIMIT, NO_SLOTS
-from crossfeed.engine.delta_join import Tuples, take_tuples
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.partitioning import assign_partitions, compute_key_digests, find_spreadable_relations
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED, Relation
-from crossfeed.engine.routing import ALL_RANGES, Delivery, Received, Round, Router
+from crossfeed.engine.routing import ALL_RANGES, Delivery, Received, Router
+from crossfeed.engine.tuples import Tuples, take_tuples
 from crossfeed.model.hot_keys import NO_HOT_KEYS, HotKeyReport, HotKeys, KeyDigests
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Plan, Stage
@@ -73,7 +72,24 @@ class _PartitionKeyIndex:
         return np.bincount(rows, minlength=len(hashes)) == row_count
 
 
-class HotKeyOperator:
+def move_rows(
+    relation: Relation, key_names: tuple[str, ...], keys: HotKeys, router: Router
+) -> Generator[list[Delivery], Received, None]:
+    """Move the rows whose partition key becomes hot or cold, once the relation's delta is applied."""
+    if keys.before == keys.after:
+        return
+    index, channel = _PartitionKeyIndex(relation, key_names), ("moved", 0)
+    slots = index.find_slots(keys.before.keys() ^ keys.after.keys(), UNCHANGED)
+    rows = relation.read_rows([name for name in relation.schema.names if name != PARTITION_COLUMN], slots)
+    relation.delete_slots(slots)
+    row_ids = get_arrays(rows, relation.key_names)
+    partitions = assign_partitions(get_arrays(rows, key_names), row_ids, keys.after)
+    owners = router.find_owners(partitions.to_numpy())
+    for table in (yield [(channel, rows.append_column(PARTITION_COLUMN, partitions), owners)])[channel]:
+        relation.add_rows(table)
+
+
+class HotKeyJoin:
     """Handles the hot keys of the inputs of `stage`. Arguments named `hot_keys` are by relation name."""
 
     def __init__(
@@ -96,22 +112,9 @@ class HotKeyOperator:
         }
         self._spread_right_names: list[str] = []
 
-    def move_rows(self, name: str, keys: HotKeys) -> Generator[Round, Any, None]:
-        """Move the rows of the input `name` whose key becomes hot or cold, once its delta is applied."""
-        if keys.before == keys.after:
-            return
-        index, channel = self._inputs[name], (name, 0)
-        relation, slots = index.relation, index.find_slots(keys.before.keys() ^ keys.after.keys(), UNCHANGED)
-        rows = relation.read_rows([n for n in relation.schema.names if n != PARTITION_COLUMN], slots)
-        relation.delete_slots(slots)
-        row_ids = get_arrays(rows, relation.key_names)
-        partitions = assign_partitions(get_arrays(rows, index.names), row_ids, keys.after)
-        owners = self._router.find_owners(partitions.to_numpy())
-        delivery = channel, rows.append_column(PARTITION_COLUMN, partitions), owners
-        for table in (yield from self._router.exchange_rows([delivery]))[channel]:
-            relation.add_rows(table)
-
-    def exchange_copies(self, hot_keys: Mapping[str, HotKeys]) -> Generator[Round, Any, Received]:
+    def exchange_copies(
+        self, hot_keys: Mapping[str, HotKeys]
+    ) -> Generator[list[Delivery], Received, Received]:
         """Return the copies and the witnesses for this range, to pass to `include_copies`."""
         deliveries: list[Delivery] = []
         if not (spread_names := [name for name in self._spreadable_indexes if name in hot_keys]):
@@ -126,7 +129,7 @@ class HotKeyOperator:
                     slots = np.union1d(*(index.find_slots(hashes, s, 1) for s in (BEFORE_STEP, AFTER_STEP)))
                     owners = self._router.find_owners(compute_partitions(index.read_keys(slots)))
                     deliveries.append(((name, 1), index.relation.read_copies(slots), owners))
-        return (yield from self._router.exchange_rows(deliveries))
+        return (yield deliveries)
 
     @contextmanager
     def include_copies(self, hot_keys: Mapping[str, HotKeys], copies: Received) -> Iterator[None]:

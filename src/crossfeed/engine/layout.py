@@ -1,32 +1,29 @@
-"""The stored columns of each relation in a plan. See `crossfeed.model.deltas` for their names."""
+"""The stored relations of a plan, and their columns. See `crossfeed.model.deltas` for their names."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
+import msgspec
 import pyarrow as pa
 
-from crossfeed.engine.dimensions import find_dimension_groups
-from crossfeed.engine.partitioning import find_spreadable_relations
-from crossfeed.model.deltas import OverlayColumns, get_data_name, get_reference_name
-from crossfeed.model.fan_outs import TAG_COLUMN
+from crossfeed.engine.binding import split_view
+from crossfeed.model.cell_errors import get_error_column_name
+from crossfeed.model.deltas import get_data_name
 from crossfeed.model.partitions import PARTITION_COLUMN
-from crossfeed.model.plan import Plan
-from crossfeed.model.schema import Column
+from crossfeed.model.plan import Mirror, Plan, Stage
+from crossfeed.model.schema import Column, TableSchema
+from crossfeed.model.stored_view import Dimension, StoredRelation, StoredView
 from crossfeed.model.types import get_arrow_type
 
 SHARD_COLUMN = "shard"
+ERROR_MASK_COLUMN = "error_mask"
+ERROR_CAUSE_COLUMN = "error_cause"
+FACT_ERRORS_NAME = "errors.fact"
+"""The relation with a row for each of the view's stored rows that has an error."""
+FLAT_ERRORS_NAME = "errors.flat"
+"""The same for the flat rows of a view with late-bound dimensions."""
 
-
-@dataclass(frozen=True)
-class OverlayLayout:
-    """The outputs of a view that depend on one dimension alone.
-
-    `fixed_columns` are that input's columns with any other use: in a join, a filter or another output.
-    """
-
-    input_index: int
-    output_indexes: tuple[int, ...]
-    fixed_columns: tuple[str, ...]
+_CAUSE_FIELD = pa.field(ERROR_CAUSE_COLUMN, pa.large_string())
 
 
 @dataclass(frozen=True)
@@ -39,101 +36,130 @@ class RelationLayout:
     Attributes:
         stored_names: The stored name of each data column, by its name in the plan.
         is_replicated: Whether every worker holds all partitions.
+        error_names: The stored columns that are all NULL unless the row has an error.
+        table: A mirror's table.
+        companion_names: For each column of a mirror that can have errors, its companion's stored name.
     """
 
     schema: pa.Schema
     key_count: int
     stored_names: dict[str, str]
-    is_replicated: bool
-    overlays: tuple[OverlayLayout, ...]
-
-    @property
-    def overlay_columns(self) -> OverlayColumns:
-        return tuple(overlay.output_indexes for overlay in self.overlays)
-
-    @property
-    def has_tags(self) -> bool:
-        return TAG_COLUMN in self.schema.names
+    is_replicated: bool = False
+    error_names: tuple[str, ...] = ()
+    table: TableSchema | None = None
+    companion_names: dict[str, str] = field(default_factory=dict)
 
     def get_stored_names(self, names: Iterable[str]) -> tuple[str, ...]:
         return tuple(self.stored_names[name] for name in names)
 
+    def select_blocking_columns(self, names: Iterable[str]) -> list[str]:
+        """Return those of `names` that can have an error which does not count as NULL."""
+        if table := self.table:
+            return [
+                name for name in names if name in self.companion_names and name not in table.null_on_error
+            ]
+        return list(names) if self.error_names else []
 
-def _build_layout(
-    columns: Sequence[Column],
-    key_count: int,
-    *,
-    has_shards: bool = False,
-    has_tags: bool = False,
-    is_replicated: bool = False,
-    overlays: tuple[OverlayLayout, ...] = (),
+
+def build_layout(
+    columns: Sequence[Column], key_count: int, extra_fields: Sequence[pa.Field] = ()
 ) -> RelationLayout:
     fields = [(PARTITION_COLUMN, pa.uint16()), *((f"id{index}", pa.int64()) for index in range(key_count))]
+    fields += [(get_data_name(index), get_arrow_type(column.type)) for index, column in enumerate(columns)]
     stored_names = {column.name: get_data_name(index) for index, column in enumerate(columns)}
-    fields += [(stored_names[column.name], get_arrow_type(column.type)) for column in columns]
-    fields += [(get_reference_name(index), pa.int64()) for index in range(len(overlays))]
-    if has_tags:
-        fields.append((TAG_COLUMN, pa.int64()))
-    if has_shards:
-        fields.append((SHARD_COLUMN, pa.uint16()))
-    return RelationLayout(pa.schema(fields), key_count, stored_names, is_replicated, overlays)
-
-
-def _find_overlays(plan: Plan, layouts: Mapping[str, RelationLayout]) -> tuple[OverlayLayout, ...]:
-    """A dimension is replicated, or the view's input 0 has been partitioned by its key."""
-    stage, spreadable, overlays = plan.stages[-1], find_spreadable_relations(plan), []
-    for input_index, join in enumerate(stage.joins, start=1):
-        name = stage.inputs[input_index]
-        is_dimension = layouts[name].is_replicated or (
-            stage.inputs[0] in spreadable and name not in spreadable
-        )
-        if not is_dimension or layouts[name].key_count > 1 or stage.inputs.count(name) > 1:
-            continue
-        output_indexes = tuple(
-            index
-            for index, output in enumerate(stage.outputs)
-            if {argument.input_index for argument in output.expression.arguments} == {input_index}
-        )
-        other_uses = [
-            stage.filter,
-            *(item.condition for item in stage.joins),
-            *(output.expression for index, output in enumerate(stage.outputs) if index not in output_indexes),
-        ]
-        fixed_columns = {
-            *join.right_columns,
-            *(
-                column
-                for item in stage.joins
-                if item.left_input == input_index
-                for column in item.left_columns
-            ),
-            *(a.name for use in other_uses if use for a in use.arguments if a.input_index == input_index),
-        }
-        output_indexes = tuple(
-            index
-            for index in output_indexes
-            if any(
-                argument.name not in fixed_columns for argument in stage.outputs[index].expression.arguments
-            )
-        )
-        if output_indexes:
-            overlays.append(OverlayLayout(input_index, output_indexes, tuple(sorted(fixed_columns))))
-    return tuple(overlays)
+    return RelationLayout(pa.schema([*fields, *extra_fields]), key_count, stored_names)
 
 
 def build_layouts(plan: Plan) -> dict[str, RelationLayout]:
-    """Return the layout of each mirror and stage, by name."""
-    layouts = {
-        mirror.name: _build_layout(mirror.table.columns, 1, has_shards=mirror.shard_count > 1)
-        for mirror in plan.mirrors
-    }
-    dimensions = {name for group in find_dimension_groups(plan) for name in group.relations}
-    for stage in plan.stages:
-        layouts[stage.name] = _build_layout(
-            [output.column for output in stage.outputs],
-            sum(layouts[stage.inputs[index]].key_count for index in stage.key_inputs),
-            has_tags=bool(dimensions) if stage is plan.stages[-1] else stage.name in dimensions,
-            is_replicated=not stage.partition_by and stage is not plan.stages[-1],
-            overlays=_find_overlays(plan, layouts) if stage is plan.stages[-1] else (),
+    """Return the layout of each mirror, stage output and operator's state, by name."""
+    layouts = {mirror.name: _build_mirror_layout(mirror) for mirror in plan.mirrors}
+    fact_stage = split_view(plan).fact_stage
+    for stage in (*plan.stages[:-1], fact_stage):
+        key_count = _count_keys(stage, stage.key_inputs, layouts)
+        layout = build_layout(stage.columns, key_count)
+        if _can_have_errors(stage, layouts) and stage is fact_stage:
+            layouts[FACT_ERRORS_NAME] = _build_errors_layout(key_count)
+        elif _can_have_errors(stage, layouts):
+            fields = [pa.field(ERROR_MASK_COLUMN, pa.int64()), _CAUSE_FIELD]
+            layout = replace(build_layout(stage.columns, key_count, fields), error_names=(ERROR_MASK_COLUMN,))
+        layouts[stage.name] = replace(
+            layout, is_replicated=not stage.partition_by and stage is not fact_stage
         )
+        if lineage := _build_lineage_layout(stage, layouts):
+            layouts[get_lineage_name(stage.name)] = lineage
+    if plan.binding and _can_have_errors(stage := get_checked_stage(plan), layouts):
+        layouts[FLAT_ERRORS_NAME] = _build_errors_layout(_count_keys(stage, stage.key_inputs, layouts))
     return layouts
+
+
+def build_stored_view(plan: Plan) -> StoredView:
+    layouts, stage, split = build_layouts(plan), plan.stages[-1], split_view(plan)
+    input_count = len(split.fact_stage.inputs)
+    dimensions = tuple(
+        Dimension(
+            StoredRelation(name, layouts[name].key_count, plan.get_columns(name)),
+            join.kind,
+            fact_key,
+            join.right_columns,
+        )
+        for name, join, fact_key in zip(
+            stage.inputs[input_count:], stage.joins[input_count - 1 :], split.fact_keys, strict=True
+        )
+    )
+    fact = StoredRelation(stage.name, layouts[stage.name].key_count, split.fact_stage.columns)
+    return StoredView(fact, split.outputs, dimensions, split.filters)
+
+
+def get_lineage_name(stage_name: str) -> str:
+    return f"{stage_name}.lineage"
+
+
+def get_checked_stage(plan: Plan) -> Stage:
+    """Return the view's whole stage, with the rows of all inputs in its key."""
+    stage = plan.stages[-1]
+    return msgspec.structs.replace(stage, key_inputs=tuple(range(len(stage.inputs))))
+
+
+def list_conditional_inputs(stage: Stage) -> list[int]:
+    """Return the inputs whose row the output's key determines only through a join's condition."""
+    joins = enumerate(stage.joins, start=1)
+    return [right for right, join in joins if join.condition and right not in stage.key_inputs]
+
+
+def _count_keys(stage: Stage, input_indexes: Iterable[int], layouts: Mapping[str, RelationLayout]) -> int:
+    return sum(layouts[stage.inputs[index]].key_count for index in input_indexes)
+
+
+def _can_have_errors(stage: Stage, layouts: Mapping[str, RelationLayout]) -> bool:
+    return (
+        stage.has_conditions
+        or not all(output.expression.is_column for output in stage.outputs)
+        or any(layouts[name].error_names for name in stage.inputs)
+    )
+
+
+def _build_mirror_layout(mirror: Mirror) -> RelationLayout:
+    shard_fields = [pa.field(SHARD_COLUMN, pa.uint16())] if mirror.shard_count > 1 else []
+    layout = build_layout(mirror.table.columns, 1, shard_fields)
+    companions = {
+        name: stored_name
+        for name in layout.stored_names
+        if (stored_name := layout.stored_names.get(get_error_column_name(name)))
+    }
+    return replace(
+        layout, error_names=tuple(companions.values()), table=mirror.table, companion_names=companions
+    )
+
+
+def _build_errors_layout(key_count: int) -> RelationLayout:
+    return replace(build_layout((), key_count, [_CAUSE_FIELD]), error_names=(ERROR_CAUSE_COLUMN,))
+
+
+def _build_lineage_layout(stage: Stage, layouts: Mapping[str, RelationLayout]) -> RelationLayout | None:
+    """Return None if no expression decides which rows the stage has, or where they are stored."""
+    outputs = {output.column.name: output for output in stage.outputs}
+    partition_key = [outputs[name] for name in stage.partition_by]
+    if not stage.has_conditions and all(output.expression.is_column for output in partition_key):
+        return None
+    row_ids = [Column("", "BIGINT")] * _count_keys(stage, list_conditional_inputs(stage), layouts)
+    return build_layout([*row_ids, *(item.column for item in partition_key)], layouts[stage.name].key_count)

@@ -2,7 +2,8 @@
 
 Invariant: every row in the mirror equals the source's at the version's position, and the mirror has every
 row that is *needed*: one that passes the predicate and, on the `lookup` path, has a referenced key. Joins
-therefore give the same result as with the whole table, and know nothing of partial mirrors.
+therefore give the same result as with the whole table, and know nothing of partial mirrors. An error in a
+column of the predicate or of the key counts as passing that test.
 
 The log keeps the stored rows current. A row that is not stored becomes needed in three ways:
 
@@ -27,11 +28,12 @@ from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, find_distin
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.hashing import compute_partitions, hash_columns
 from crossfeed.engine.coverage import KeyCoverage
+from crossfeed.engine.error_causes import find_error_cells
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import UNCHANGED, Relation, Slice
 from crossfeed.engine.resolve import MirrorResolver
-from crossfeed.engine.routing import ALL_RANGES, Channel, Delivery, Received, Round, Router
+from crossfeed.engine.routing import ALL_RANGES, Channel, Delivery, Received, Router
 from crossfeed.model.access import LookupTotals
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
 from crossfeed.model.hot_keys import NO_HOT_KEYS, HotKeys
@@ -85,7 +87,7 @@ def _convert_keys(keys: pa.Table, schema: pa.Schema) -> tuple[pa.Table, Mask]:
     return pa.table(converted, schema=schema), np.logical_and.reduce(fits)
 
 
-class PartialMirrorOperator:
+class PartialResolver:
     def __init__(
         self,
         mirror: Mirror,
@@ -99,18 +101,19 @@ class PartialMirrorOperator:
         self._table = mirror.table
         self._resolver = resolver
         self._relation = relations[mirror.name]
-        self._stored_names = layouts[mirror.name].stored_names
+        self._layout = layouts[mirror.name]
+        self._stored_names = self._layout.stored_names
         self._router = router
-        self._filter = PredicateFilter(mirror.predicate, evaluator)
+        self._filter = PredicateFilter(mirror.predicate, evaluator, self._stored_names)
         self._join_names = list(mirror.semijoin.columns) if mirror.semijoin else []
-        self._coverage = None
+        self.coverage = None
         if semijoin := mirror.semijoin:
             name = semijoin.relation
-            self._coverage = KeyCoverage(semijoin, relations[name], layouts[name], evaluator)
+            self.coverage = KeyCoverage(semijoin, relations[name], layouts[name], evaluator)
 
     def clear_cache(self) -> None:
-        if self._coverage:
-            self._coverage.clear_cache()
+        if self.coverage:
+            self.coverage.clear_cache()
 
     def resolve_changes(
         self,
@@ -118,7 +121,7 @@ class PartialMirrorOperator:
         logged: Mapping[int, Changes],
         allocate_row_ids: Callable[[int], Indexes],
         hot_keys_by_relation: Mapping[str, HotKeys],
-    ) -> Generator[Round | Lookups, Any, LookupTotals]:
+    ) -> Generator[list[Delivery] | Lookups, Any, LookupTotals]:
         """Apply this range's collapsed changes by shard, with the rounds of eviction and of lookups."""
         parts: dict[int, list[Changes]] = defaultdict(list)
         requests: list[tuple[Channel, pa.Table]] = []
@@ -135,7 +138,7 @@ class PartialMirrorOperator:
             parts[shard].append(admitted)
             requests.append(((_PRIMARY_KEYS, shard), missing_keys))
 
-        coverage, totals = self._coverage if access.is_keyed else None, LookupTotals()
+        coverage, totals = self.coverage if access.is_keyed else None, LookupTotals()
         semijoin = self._mirror.semijoin
         hot_keys = hot_keys_by_relation.get(semijoin.relation, NO_HOT_KEYS) if semijoin else NO_HOT_KEYS
         # Only its owner learns of a cold key's eviction, so no other range may keep it in its cache.
@@ -195,9 +198,9 @@ class PartialMirrorOperator:
 
     def _evict_rows(
         self, slots: Indexes, coverage: KeyCoverage | None, hot_keys: HotKeys
-    ) -> Generator[Round, Any, None]:
+    ) -> Generator[list[Delivery], Any, None]:
         """Delete the unneeded rows in `slots`. Their keys go to the ranges that may reference them."""
-        is_needed = self._filter.test_rows(
+        is_needed = is_passing = self._filter.test_rows(
             lambda name: get_array(self._read_rows([name], slots), name), len(slots)
         )
         if coverage:
@@ -213,23 +216,25 @@ class PartialMirrorOperator:
                 partitions = compute_partitions(get_arrays(asked, [asked.column_names[i] for i in indexes]))
                 owners = self._router.find_owners(partitions)
             channel = (_JOIN_KEYS, 0)
-            received = yield from self._router.exchange_rows([(channel, asked, owners)])
+            received = yield [(channel, asked, owners)]
             needed = [table.filter(coverage.release_keys(table)) for table in received[channel]]
-            answers = yield from self._router.exchange_rows(
+            answers = yield [
                 (channel, table.select(["row"]), table.column("sender").to_numpy()) for table in needed
-            )
+            ]
             is_needed = is_needed & is_hot  # Any range may reference a hot key.
             for table in answers[channel]:
                 is_needed[table.column("row").to_numpy()] = True
+            for name in self._layout.select_blocking_columns(self._join_names):
+                is_needed |= is_passing & find_error_cells(self._relation, self._layout, name, slots)
         self._relation.delete_slots(slots[~is_needed])
 
     def _look_up_rows(
         self, requests: Sequence[tuple[Channel, pa.Table]]
-    ) -> Generator[Round | Lookups, Any, Received]:
+    ) -> Generator[list[Delivery] | Lookups, Any, Received]:
         """One range merges the keys of all, so that each shard gets one batch. Return this range's rows."""
         name, schema = self._mirror.name, self._table.arrow_schema
         leader_index = get_lookup_range(name, self._router.range_count)
-        received = yield from self._router.exchange_rows((*request, leader_index) for request in requests)
+        received = yield [(*request, leader_index) for request in requests]
         deliveries: list[Delivery] = []
         if self._router.range_index == leader_index:
             batches = []
@@ -245,4 +250,4 @@ class PartialMirrorOperator:
                 rows = rows.filter(self._test_rows(rows)) if self._table.predicate else rows
                 owners = self._router.find_owners(self._resolver.compute_partitions(rows))
                 deliveries.append(((name, shard), rows, owners))
-        return (yield from self._router.exchange_rows(deliveries))
+        return (yield deliveries)

@@ -1,27 +1,26 @@
-"""A worker's rows of one mirror or stage output, in up to three states at once."""
+"""A worker's rows of one mirror or stage output, before and after a step, and in uncommitted versions."""
 
-import copy
+import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, get_arrays
+from crossfeed.columnar.arrays import Indexes, Mask, get_arrays, get_validity
 from crossfeed.columnar.indexed_table import NO_SLOTS, IndexedTable
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PARTITION_COLUMN
 
-# A slot's state says whether its row exists before the step, after it, and in the committed version.
-# `_HIDDEN` keeps a slot occupied that has none of these.
-_OLD, _NEW, _COMMITTED, _HIDDEN = 1, 2, 4, 8
-_STATES = np.arange(16)
-_STATES_AFTER_COMMIT, _STATES_AFTER_ROLLBACK = (
-    np.where(_STATES & required, _OLD | _NEW | _COMMITTED, 0).astype(np.uint8)
-    for required in (_NEW, _COMMITTED)
-)
+# A slot's state says whether its row exists before the step, after it, and in a version that has ended.
+_OLD, _NEW, _VERSIONED = 1, 2, 4
+_LIVE = _OLD | _NEW | _VERSIONED
+_STATES = np.arange(8)
+_STATES_AFTER_VERSION = np.where(_STATES & _NEW, _LIVE, _STATES).astype(np.uint8)
+_FREE_STATES = np.zeros(8, np.uint8)
 _SLICE_BLOCK_SIZE = 1024
 _STATE_COLUMN = "state"
 
@@ -38,29 +37,62 @@ class Slice(NamedTuple):
     total: int
 
 
+@dataclass
+class _Version:
+    """The slots that a version has added, and those of earlier versions that it has deleted.
+
+    An added slot may have been freed in the same version, and been used again in it or in a later one.
+    """
+
+    number: float = math.inf
+    added: list[Indexes] = field(default_factory=list)
+    deleted: list[Indexes] = field(default_factory=list)
+
+
 class Relation(IndexedTable):
-    """A version is built in one or more steps, and then committed or rolled back.
+    """A version is built in one or more steps and then numbered. It can be rolled back until its commit.
 
     Rows are immutable: an update deletes one row and adds another. A deleted row keeps its slot until no
-    state has it, so joins can read the relation both before and after the current step.
+    version has it, so joins can read the relation both before and after the current step.
 
     Attributes:
         added: The slots that the current step has added.
         deleted: The slots that the current step has deleted.
-        copied: The slots that hold another range's rows, within `include_copies`.
+        error_slots: Includes each occupied slot in which one of the columns `error_names` is not NULL.
+        insert_listeners: Called with the columns of all rows that are stored, for whatever reason.
     """
 
-    def __init__(self, schema: pa.Schema) -> None:
+    def __init__(self, schema: pa.Schema, error_names: Sequence[str] = ()) -> None:
         super().__init__(schema)
         self.key_names = tuple(get_key_names(schema))
-        self.added = self.deleted = self.copied = NO_SLOTS
-        self._uncommitted: list[Indexes] = []
+        self.added = self.deleted = self.error_slots = NO_SLOTS
+        self.insert_listeners: list[Callable[[dict[str, pa.Array]], None]] = []
+        self._error_names = error_names
+        self._versions = [_Version()]
         # The slots and the rows of the step's last insert, which are read again without decoding.
         self._last_insert: tuple[Indexes, dict[str, pa.Array]] | None = None
 
     def load_rows(self, rows: pa.Table) -> None:
         """Add rows of the committed version."""
-        self.insert(rows, _OLD | _NEW | _COMMITTED)
+        self.insert(rows, _LIVE)
+
+    def insert_arrays(self, arrays: dict[str, pa.Array], state: int) -> Indexes:
+        for listener in self.insert_listeners:
+            listener(arrays)
+        if len(self.error_slots):  # A freed slot is about to be used again.
+            self.error_slots = self.error_slots[self.states[self.error_slots] != 0]
+        slots = super().insert_arrays(arrays, state)
+        if masks := [get_validity(arrays[n]) for n in self._error_names if arrays[n].null_count < len(slots)]:
+            self.error_slots = np.concatenate([self.error_slots, slots[np.logical_or.reduce(masks)]])
+        return slots
+
+    def list_error_slots(self) -> Indexes:
+        """Return the rows that have an error and exist after the step."""
+        return self.error_slots[AFTER_STEP[self.states[self.error_slots]]]
+
+    def has_errors(self, slots: Indexes) -> bool:
+        arrays = self.read_columns(self._error_names, slots) if len(self.error_slots) else ()
+        return any(array.null_count < len(slots) for array in arrays)
 
     def add_rows(self, rows: pa.Table) -> None:
         if rows.num_rows:
@@ -81,7 +113,7 @@ class Relation(IndexedTable):
 
     def delete_slots(self, slots: Indexes) -> None:
         """Delete distinct rows that the current step has not changed yet."""
-        self.states[slots] &= np.uint8(_OLD | _COMMITTED)
+        self.states[slots] &= np.uint8(_OLD | _VERSIONED)
         self.deleted = np.concatenate([self.deleted, slots])
 
     def apply_delta(self, delta: Delta) -> None:
@@ -122,19 +154,6 @@ class Relation(IndexedTable):
             undecided, keys, limit = undecided[remaining], [key.take(remaining) for key in keys], limit * 8
         return is_matched
 
-    def hide_updates(self, old_slots: Indexes, new_slots: Indexes) -> None:
-        """Let joins see the added `new_slots` as unchanged rows, in place of the deleted `old_slots`."""
-        self.states[old_slots] = self.states[old_slots] & _COMMITTED | _HIDDEN
-        self.states[new_slots] = _OLD | _NEW
-
-    def mask_rows(self, is_before_step: Mask, is_after_step: Mask) -> "Relation":
-        """Return a read-only relation that shares this one's slots, and has only the selected ones."""
-        masked = copy.copy(self)
-        states = np.array([_HIDDEN, _OLD, _NEW, _OLD | _NEW], np.uint8)
-        masked.states = states[is_before_step + 2 * is_after_step]
-        masked.deleted, masked.added = (np.flatnonzero(masked.states == state) for state in (_OLD, _NEW))
-        return masked
-
     def read_copies(self, slots: Indexes) -> pa.Table:
         """Return the rows in `slots`, and whether each exists before and after the step."""
         states = pa.array(self.states[slots] & np.uint8(_OLD | _NEW))
@@ -143,26 +162,21 @@ class Relation(IndexedTable):
     @contextmanager
     def include_copies(self, copies: pa.Table) -> Iterator[None]:
         """Within the block, joins also see `copies`, which come from another range's `read_copies`."""
-        own_slots, states = (self.deleted, self.added, self.copied), copies.column(_STATE_COLUMN).to_numpy()
-        slots = self.insert(copies, _HIDDEN)
+        own_slots, states = (self.deleted, self.added), copies.column(_STATE_COLUMN).to_numpy()
+        slots = self.insert(copies, _VERSIONED)
         try:
             self.states[slots] = states
             self.deleted = np.concatenate([self.deleted, slots[states == _OLD]])
             self.added = np.concatenate([self.added, slots[states == _NEW]])
-            self.copied = np.concatenate([self.copied, slots])
             yield
         finally:
             self.remove(slots)
-            self.deleted, self.added, self.copied = own_slots
+            self.deleted, self.added = own_slots
 
-    def get_visible_changes(self) -> tuple[Indexes, Indexes]:
-        """Return the deleted and the added slots, without hidden updates."""
-        return self.deleted[BEFORE_STEP[self.states[self.deleted]]], self.added[
-            self.states[self.added] == _NEW
-        ]
-
-    def read_delta(self) -> Delta:
-        """Return the current step's changes."""
+    def read_delta(self) -> Delta | None:
+        """Return the current step's changes, or None if it has none."""
+        if len(self.added) == 0 and len(self.deleted) == 0:
+            return None
         deleted = self.read_rows([PARTITION_COLUMN, *self.key_names], self.deleted)
         return Delta(deleted, self.read_rows(self.schema.names, self.added))
 
@@ -171,23 +185,34 @@ class Relation(IndexedTable):
         if len(self.added) == 0 and len(self.deleted) == 0:
             return
         self.states[self.added] = _OLD | _NEW
-        self.states[self.deleted] &= np.uint8(_COMMITTED)
-        is_committed = self.states[self.deleted] != 0
-        self.remove(self.deleted[~is_committed])
-        self._uncommitted += [self.added, self.deleted[is_committed]]
+        self.states[self.deleted] &= np.uint8(_VERSIONED)
+        is_versioned = self.states[self.deleted] != 0
+        self.remove(self.deleted[~is_versioned])
+        self._versions[-1].added.append(self.added)
+        self._versions[-1].deleted.append(self.deleted[is_versioned])
         self.added = self.deleted = NO_SLOTS
 
-    def commit(self) -> None:
-        """Make the result of the ended steps the committed version."""
-        self._retain_rows(self._uncommitted, _STATES_AFTER_COMMIT)
+    def end_version(self, number: int) -> None:
+        """Give `number` to the result of the ended steps."""
+        if (version := self._versions[-1]).added:
+            for slots in version.added:
+                self.map_states(slots, _STATES_AFTER_VERSION)
+            version.number = number
+            self._versions.append(_Version())
 
-    def roll_back(self) -> None:
-        """Return to the committed version, also from the middle of a step."""
-        self._retain_rows([*self._uncommitted, self.added, self.deleted], _STATES_AFTER_ROLLBACK)
-        self.added = self.deleted = NO_SLOTS
+    def commit(self, number: int) -> None:
+        """Free the rows that only versions before `number` have."""
+        while self._versions[0].number <= number:
+            for slots in self._versions.pop(0).deleted:
+                self.remove(slots)
 
-    def _retain_rows(self, slot_lists: Sequence[Indexes], new_states: np.ndarray) -> None:
-        self._uncommitted = []
-        for slots in slot_lists:
-            # A slot can be in several lists, and may have been freed through an earlier one.
-            self.map_states(slots, new_states)
+    def roll_back(self, number: int) -> None:
+        """Undo all versions after `number`, and the open one, also from the middle of a step."""
+        self.end_step()
+        while self._versions and self._versions[-1].number > number:
+            version = self._versions.pop()
+            for slots in version.added:
+                self.map_states(slots, _FREE_STATES)
+            for slots in version.deleted:
+                self.states[slots] = _LIVE
+        self._versions.append(_Version())

@@ -1,8 +1,7 @@
 """A table's Parquet files and deletion vectors.
 
-A Parquet file holds exactly the view's columns. The hidden keys and overlay references of its rows are in a
-*key file* of their own, in the same order. In memory, rows have the stored names (`id0`, `c0`, `ref0`) and
-the exported types.
+A Parquet file holds exactly the view's columns. The hidden keys of its rows are in a *key file* of their own,
+in the same order. In memory, rows have the stored names (`id0`, `c0`) and the exported types.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence

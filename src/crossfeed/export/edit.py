@@ -1,18 +1,15 @@
 """The computation of a table's next list of files. Nothing here commits."""
 
 import array
-import functools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from crossfeed.columnar.arrays import Indexes, get_validity
-from crossfeed.columnar.patches import apply_patches, find_patches
+from crossfeed.columnar.arrays import Indexes
 from crossfeed.export.data_files import (
     THREAD_COUNT,
     DataFile,
@@ -22,7 +19,6 @@ from crossfeed.export.data_files import (
     read_rows,
 )
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.storage.encoding import read_table
 
 _MIN_LIVE_SHARE = 0.6
 _SMALL_FILL = 0.5
@@ -31,7 +27,7 @@ _VECTOR_THREAD_COUNT = 16
 
 
 class TableEdit:
-    """Changes to `files`, in the order of a `Delta`: patches apply to the old rows that are not deleted."""
+    """Changes to `files`."""
 
     def __init__(self, writer: FileWriter, files: Sequence[DataFile]) -> None:
         self._writer = writer
@@ -45,23 +41,6 @@ class TableEdit:
     def delete_rows(self, locations: Iterable[tuple[str, Indexes]]) -> None:
         """Delete rows of old files, given as a path and row indexes for each file."""
         list(map_in_threads(lambda item: self._delete_indexes(*item), locations, _VECTOR_THREAD_COUNT))
-
-    def patch_rows(self, patches: Sequence[pa.Table]) -> None:
-        """Delete the rows that `patches` refer to, and insert them with their new values."""
-
-        def extract_patched_rows(file: DataFile) -> pa.Table | None:
-            keys = read_table(self._writer.store, file.keys)
-            is_patched = np.logical_or.reduce([get_validity(find_patches(keys, item)) for item in patches])
-            is_patched &= build_live_mask(file, self._get_deleted_indexes(file.path))
-            if not is_patched.any():
-                return None
-            self._delete_indexes(file.path, np.flatnonzero(is_patched))
-            rows = read_rows(self._writer.store, self._writer.schema, file, is_patched)
-            return functools.reduce(apply_patches, patches, rows)
-
-        if patches:
-            tables = map_in_threads(extract_patched_rows, self._old_files.values(), THREAD_COUNT)
-            self.insert_rows(rows for rows in tables if rows is not None)
 
     def rewrite_files(self, files: Sequence[DataFile]) -> None:
         """Replace `files` by as few as hold their live rows."""

@@ -8,7 +8,7 @@ from uuid import uuid4
 import pyarrow as pa
 from msgspec.structs import replace
 
-from crossfeed.columnar.patches import is_deletion_patch
+from crossfeed.cluster.stored_flat_view import StoredFlatView
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.data_files import DataFile, FileLimits, FileWriter
 from crossfeed.export.edit import TableEdit, choose_files_to_rewrite
@@ -17,10 +17,8 @@ from crossfeed.export.row_index import RowIndex
 from crossfeed.export.schema import ExportSchema
 from crossfeed.export.table_log import TableLog
 from crossfeed.model.errors import FencedError, TransientError
-from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
 from crossfeed.storage.export_record import ExportRecord, get_export_key
-from crossfeed.storage.layers import Layer, LayerFold
-from crossfeed.storage.manifest import read_added_layers, read_manifest
+from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -56,6 +54,7 @@ class TableExporter:
         self._record = OwnedRecord.acquire(storage.metadata, get_export_key(config.url), ExportRecord, claim)
         self._log: TableLog | None = None
         self._index: RowIndex | None = None
+        self._flat_view: StoredFlatView | None = None
         self._failing_since: float | None = None
 
     def export_latest_version(self) -> bool:
@@ -63,10 +62,6 @@ class TableExporter:
         log, started_at = self._open_log(), self._clock()
         if (view := self._read_view()) is None:
             return False
-        if view.unstaged:
-            # Every later version was committed after the times in this one's cursors.
-            view = view.unstaged
-            started_at = min(started_at, max(cursor.complete_at for cursor in view.cursors))
         _check_not_behind(log, view)
         writer = FileWriter(log.store, ExportSchema(view.columns), self._limits, log.create_file_id)
         old_dead_fill = _sum_dead_fill(log)
@@ -105,7 +100,7 @@ class TableExporter:
 
     def _open_log(self) -> TableLog:
         if self._log is None or not self._log.is_intact():
-            self._log = self._index = None
+            self._log = self._index = self._flat_view = None
             self._log = TableLog(
                 TableLocation(self.config), self._record, self.config.retention_seconds, self._clock
             )
@@ -123,30 +118,37 @@ class TableExporter:
         if head is None or head.build != view.build:
             return False
         assert log.head is not None
+        # After a failure from here on, the view would not match the head, and is loaded again.
+        flat_view, self._flat_view = self._flat_view, None
         try:
-            edit = TableEdit(writer, log.head.files)
+            edit, deleted = TableEdit(writer, log.head.files), []
             _, layers = read_added_layers(self._storage.objects, view.manifest, [head.manifest])
-            fold = self._fold_layers(view, layers)
-            edit.insert_rows(_convert_rows(writer, rows) for rows in fold.read_inserted())
-            deleted = list(fold.read_deleted())
+            if layers:
+                flat_view = flat_view or StoredFlatView(
+                    self._storage.objects, view.stored_view, head.manifest
+                )
+                edit.insert_rows(map(writer.schema.convert_rows, flat_view.read_inserted(layers)))
+                deleted = flat_view.deleted_keys
             for keys in deleted:
-                edit.delete_rows(self._load_index(log, view).locate_rows(keys))
-            patches = [table for table in fold.get_patches() if not is_deletion_patch(table)]
-            edit.patch_rows([writer.schema.convert_rows(table) for table in patches])
+                index = self._load_index(log, view)
+                edit.delete_rows(index.locate_rows(keys, allows_missing=bool(view.stored_view.filters)))
             files = edit.finish()
         except ObjectNotFoundError as error:
             _logger.warning("the export of view %r rewrites all rows: %s", view.name, error)
             return False
         if view.version != head.view_version or set(files) != set(log.head.files):
             self._commit_files(log, writer, view, files, deleted)
+        self._flat_view = flat_view
         return True
 
     def _export_all_rows(self, log: TableLog, writer: FileWriter, view: ViewRecord) -> None:
-        self._index = None
+        self._index = self._flat_view = None
         self._record.write(replace(self._record.value, pins={view.build: view.manifest.sequence}))
-        fold = self._fold_layers(view, read_manifest(self._storage.objects, view.manifest).layers)
-        files = writer.write_rows(_convert_rows(writer, rows) for rows in fold.read_all_rows())
+        flat_view = StoredFlatView(self._storage.objects, view.stored_view, ManifestRef())
+        tables = flat_view.read_all_rows(read_manifest(self._storage.objects, view.manifest).layers)
+        files = writer.write_rows(map(writer.schema.convert_rows, tables))
         self._commit_files(log, writer, view, files)
+        self._flat_view = flat_view
         row_count = sum(file.row_count for file in files)
         _logger.info("exported all %d rows of view %r to %s", row_count, view.name, self.config.url)
 
@@ -172,17 +174,10 @@ class TableExporter:
     def _load_index(self, log: TableLog, view: ViewRecord) -> RowIndex:
         if self._index is None:
             assert log.head is not None
-            index = RowIndex(log.store, view.key_count)
+            index = RowIndex(log.store, view.stored_view.flat_key_count)
             index.update_files(log.head.files)
             self._index = index
         return self._index
-
-    def _fold_layers(self, view: ViewRecord, layers: Sequence[Layer]) -> LayerFold:
-        return LayerFold(self._storage.objects, layers, view.relation, PartitionRange())
-
-
-def _convert_rows(writer: FileWriter, rows: pa.Table) -> pa.Table:
-    return writer.schema.convert_rows(rows.drop_columns(PARTITION_COLUMN))
 
 
 def _sum_dead_fill(log: TableLog) -> float:

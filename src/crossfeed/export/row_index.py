@@ -34,11 +34,11 @@ class RowIndex:
             table.create_index(self._key_names)
         self._paths: dict[int, str] = {}
 
-    def locate_rows(self, keys: pa.Table) -> Iterator[tuple[str, Indexes]]:
+    def locate_rows(self, keys: pa.Table, allows_missing: bool) -> Iterator[tuple[str, Indexes]]:
         """Yield the path of each file that has rows with `keys`, and their indexes in it."""
         parts = [table.read_column(_ADDRESS_COLUMN, slots) for table, slots in self._find_slots(keys)]
         addresses = np.sort(np.concatenate(parts))
-        if (count := len(addresses)) != keys.num_rows:
+        if (count := len(addresses)) != keys.num_rows and not allows_missing:
             raise DataError(f"the table has {count} rows for {keys.num_rows} deleted keys", RESET_HINT)
         numbers, indexes = np.divmod(addresses, 1 << _ROW_INDEX_BITS)
         starts = np.flatnonzero(np.diff(numbers, prepend=-1))

@@ -9,8 +9,6 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from crossfeed.model.fan_outs import FanOut
-
 KeyDigests = dict[int, bytes]
 """A set of keys: by the 64-bit hash of each, a digest that tells it from other keys with that hash."""
 
@@ -36,21 +34,14 @@ class HotKeyReport(msgspec.Struct, frozen=True):
 NO_HOT_KEYS = HotKeys()
 
 
-def get_step_hot_keys(hot_keys: Mapping[str, HotKeys], fan_out: FanOut | None) -> Mapping[str, HotKeys]:
-    """Return the keys that a step applies. A move could change a relation that `fan_out` holds."""
-    if fan_out is None or fan_out.is_starting:
-        return hot_keys
-    return {name: HotKeys(keys.before, keys.before) for name, keys in hot_keys.items()}
-
-
 def advance_hot_keys(
-    hot_keys: Mapping[str, HotKeys], fan_out: FanOut | None, reports: Sequence[Mapping[str, HotKeyReport]]
+    hot_keys: Mapping[str, HotKeys], reports: Sequence[Mapping[str, HotKeyReport]]
 ) -> dict[str, HotKeys]:
     """Return the successor of a step's `hot_keys`. `reports` has an item for each range, by relation name."""
-    applied, results = get_step_hot_keys(hot_keys, fan_out), {}
+    results = {}
     for name in reports[0]:
         keys = ChainMap(hot_keys.get(name, NO_HOT_KEYS).after, *(report[name].hot for report in reports))
         cold = set(keys).intersection(*(report[name].cold for report in reports))
         after = {key_hash: keys[key_hash] for key_hash in sorted(keys.keys() - cold)}
-        results[name] = HotKeys(applied.get(name, NO_HOT_KEYS).after, after)
+        results[name] = HotKeys(hot_keys.get(name, NO_HOT_KEYS).after, after)
     return {name: item for name, item in results.items() if item != NO_HOT_KEYS}

@@ -10,12 +10,16 @@ The engine identifies rows by hidden ids, so a relation may hold duplicates and 
 A plan is stored with its view and stays fixed until the view's definition changes.
 """
 
+import re
+from collections.abc import Callable, Sequence
 from typing import Literal
 
 import msgspec
 
 from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import Column, TableSchema
+
+_ARGUMENT_PATTERN = re.compile(r"""'[^']*'|"[^"]*"|(?<![\w.])a([0-9]+)\b(?! :=)""")
 
 
 class InputColumn(msgspec.Struct, frozen=True):
@@ -30,10 +34,40 @@ class Expression(msgspec.Struct, frozen=True):
 
     `sql` refers to `arguments[i]` by the identifier `a{i}`, whose type is the column's carried type.
     The engine copies the column without calling DuckDB when `sql` is exactly `a0`.
+    A condition that is a conjunction also lists its `conjuncts`, in the order of their evaluation.
     """
 
     sql: str
     arguments: tuple[InputColumn, ...]
+    conjuncts: tuple["Expression", ...] = ()
+
+    @property
+    def is_column(self) -> bool:
+        return self.sql == "a0"
+
+    def list_conjuncts(self) -> tuple["Expression", ...]:
+        return self.conjuncts or (self,)
+
+    def format_sql(self, format_argument: Callable[[InputColumn], str]) -> str:
+        def replace_match(match: re.Match[str]) -> str:
+            is_argument = match[1] is not None and int(match[1]) < len(self.arguments)
+            return format_argument(self.arguments[int(match[1])]) if is_argument else match[0]
+
+        return _ARGUMENT_PATTERN.sub(replace_match, self.sql)
+
+    def map_arguments(self, convert: Callable[[InputColumn], InputColumn]) -> "Expression":
+        conjuncts = tuple(conjunct.map_arguments(convert) for conjunct in self.conjuncts)
+        return Expression(self.sql, tuple(map(convert, self.arguments)), conjuncts)
+
+
+def conjoin_expressions(conjuncts: Sequence[Expression]) -> Expression | None:
+    """Return the conjunction in which each of `conjuncts` is evaluated only where the earlier are true."""
+    if len(conjuncts) <= 1:
+        return conjuncts[0] if conjuncts else None
+    arguments = tuple(dict.fromkeys(argument for item in conjuncts for argument in item.arguments))
+    *guards, last = (item.format_sql(lambda column: f"a{arguments.index(column)}") for item in conjuncts)
+    branches = " ".join(f"WHEN ({guard}) IS NOT TRUE THEN false" for guard in guards)
+    return Expression(f"CASE {branches} ELSE {last} END", arguments, tuple(conjuncts))
 
 
 class Join(msgspec.Struct, frozen=True):
@@ -113,6 +147,28 @@ class Stage(msgspec.Struct, frozen=True):
     key_inputs: tuple[int, ...]
     partition_by: tuple[str, ...] = ()
 
+    @property
+    def columns(self) -> tuple[Column, ...]:
+        return tuple(output.column for output in self.outputs)
+
+    @property
+    def has_conditions(self) -> bool:
+        return bool(self.filter) or any(join.condition for join in self.joins)
+
+
+class Binding(msgspec.Struct, frozen=True):
+    """The last stage's inputs from `fact_input_count` on are dimensions, which are joined when it is read.
+
+    Attributes:
+        terms: Numeric expressions, each of one input.
+        safety_condition: SQL in which `a{i}` is the largest magnitude of `terms[i]`, as a DOUBLE. If it is
+            true and no term fails, neither does an expression that reads a dimension. None if unknown.
+    """
+
+    fact_input_count: int
+    terms: tuple[Expression, ...] = ()
+    safety_condition: str | None = None
+
 
 class Plan(msgspec.Struct, frozen=True):
     """A view's dataflow.
@@ -125,6 +181,7 @@ class Plan(msgspec.Struct, frozen=True):
 
     mirrors: tuple[Mirror, ...]
     stages: tuple[Stage, ...]
+    binding: Binding | None = None
 
     @property
     def columns(self) -> tuple[Column, ...]:
@@ -134,7 +191,7 @@ class Plan(msgspec.Struct, frozen=True):
     def get_columns(self, relation: str) -> tuple[Column, ...]:
         """Return the columns of the mirror or the stage named `relation`."""
         columns = {mirror.name: mirror.table.columns for mirror in self.mirrors}
-        columns |= {stage.name: tuple(output.column for output in stage.outputs) for stage in self.stages}
+        columns |= {stage.name: stage.columns for stage in self.stages}
         return columns[relation]
 
     def get_partition_key(self, relation: str) -> tuple[str, ...]:

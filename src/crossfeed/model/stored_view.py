@@ -56,6 +56,11 @@ class StoredView(msgspec.Struct, frozen=True):
         return tuple(output.column for output in self.outputs)
 
     @property
+    def flat_key_count(self) -> int:
+        """A flat row is identified by the keys of its rows in all `relations`."""
+        return sum(relation.key_count for relation in self.relations)
+
+    @property
     def relations(self) -> tuple[StoredRelation, ...]:
         """The inputs of the expressions, in order."""
         return (self.fact, *(dimension.relation for dimension in self.dimensions))

@@ -52,7 +52,7 @@ def describe_build(
     if record.version is None:
         return BuildStatus(record.name, record.build, None, "backfilling", error, backfill, ())
     positions = []
-    for cursor in record.published_cursors:
+    for cursor in record.cursors:
         lag = round(max(now - cursor.complete_at, 0.0), 3)
         positions.append(
             ShardPosition(

@@ -133,7 +133,8 @@ def _build_expression(scalar: Scalar, columns: dict[Variable, InputColumn]) -> E
         for index, variable in enumerate(scalar.variables)
     }
     sql = scalar.format_sql(argument_sql.__getitem__)
-    return Expression(sql if _is_flat(scalar.type) else f"CAST({sql} AS VARCHAR)", arguments)
+    conjuncts = tuple(_build_expression(conjunct, columns) for conjunct in scalar.conjuncts)
+    return Expression(sql if _is_flat(scalar.type) else f"CAST({sql} AS VARCHAR)", arguments, conjuncts)
 
 
 def _is_flat(sql_type: str) -> bool:

@@ -1,13 +1,10 @@
 """Formats a plan for `crossfeed explain`."""
 
-import re
 from collections.abc import Sequence
 
 from crossfeed.model.plan import Expression, Mirror, Plan, Stage
 from crossfeed.model.predicates import format_predicate
 from crossfeed.model.types import quote_identifier
-
-_ARGUMENT_PATTERN = re.compile(r"""'[^']*'|"[^"]*"|(?<![\w.])a([0-9]+)\b(?! :=)""")
 
 
 def format_plan(plan: Plan) -> str:
@@ -64,13 +61,7 @@ def _format_partitioning(column_names: Sequence[str]) -> str:
 
 
 def _format_expression(expression: Expression) -> str:
-    def format_argument(match: re.Match[str]) -> str:
-        if match[1] is None or int(match[1]) >= len(expression.arguments):
-            return match[0]
-        column = expression.arguments[int(match[1])]
-        return f"t{column.input_index}.{_format_name(column.name)}"
-
-    return _ARGUMENT_PATTERN.sub(format_argument, expression.sql)
+    return expression.format_sql(lambda column: f"t{column.input_index}.{_format_name(column.name)}")
 
 
 def _format_name(name: str) -> str:

@@ -1,7 +1,7 @@
 """Scalar expressions over variables, as SQL text that composes by concatenation."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from crossfeed.model.errors import ConfigError
 
@@ -26,12 +26,14 @@ class Scalar:
     Attributes:
         is_fallible: False only if evaluation cannot raise an error for any values of the variables.
         is_collated: Whether the expression contains `COLLATE`, so that it may not compare by bytes.
+        conjuncts: Of a conjunction that `conjoin_scalars` has built, in the order of their evaluation.
     """
 
     parts: tuple[str | Variable, ...]
     type: str
     is_fallible: bool = False
     is_collated: bool = False
+    conjuncts: tuple["Scalar", ...] = ()
 
     @staticmethod
     def from_variable(variable: Variable) -> "Scalar":
@@ -90,13 +92,18 @@ def conjoin_scalars(conditions: Sequence[Scalar]) -> Scalar | None:
     A fallible condition is evaluated only where all infallible and all earlier conditions are true.
     `AND` would not ensure that, because DuckDB reorders its operands.
     """
+    if len(conditions) <= 1:
+        return conditions[0] if conditions else None
+    conjuncts = tuple(sorted(conditions, key=lambda condition: condition.is_fallible))
     pieces: list[str | Scalar] = []
     for condition in conditions:
         if not condition.is_fallible:
             pieces += [" AND ", condition]
     ordered = [compose_scalar("BOOLEAN", *pieces[1:])] if pieces else []
     ordered += [condition for condition in conditions if condition.is_fallible]
-    if len(ordered) <= 1:
-        return ordered[0] if ordered else None
+    if len(ordered) == 1:
+        return replace(ordered[0], conjuncts=conjuncts)
     branches = [piece for guard in ordered[:-1] for piece in (" WHEN (", guard, ") IS NOT TRUE THEN false")]
-    return compose_scalar("BOOLEAN", "CASE", *branches, " ELSE ", ordered[-1], " END")
+    return replace(
+        compose_scalar("BOOLEAN", "CASE", *branches, " ELSE ", ordered[-1], " END"), conjuncts=conjuncts
+    )

@@ -54,7 +54,6 @@ def merge_layers(
     layers: Sequence[Layer],
     partitions: PartitionRange,
     name_prefix: str,
-    has_older_layers: bool,
 ) -> Layer:
     """Write the net effect of consecutive `layers` on `partitions`, and return its pieces."""
     writer = LayerWriter(store, name_prefix, partitions)
@@ -62,8 +61,6 @@ def merge_layers(
     prefetched = prefetch_layers(store, layers, ranges)
     for relation in sorted(ranges):
         fold = LayerFold(store, layers, relation, partitions, prefetched)
-        writer.add_inserted_rows(relation, fold.read_inserted())
+        writer.add_tables(relation, PieceKind.INSERTED, fold.read_inserted())
         writer.add_tables(relation, PieceKind.DELETED, fold.read_deleted())
-        for patches in fold.get_patches() if has_older_layers else ():
-            writer.add_tables(relation, PieceKind.PATCHES, [patches])
     return writer.finish()

@@ -4,7 +4,6 @@ A view's state is a list of layers, oldest first. A layer holds a `Delta` of eac
 step writes one layer, and compaction replaces consecutive layers by their net effect.
 """
 
-import functools
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
 
@@ -12,11 +11,9 @@ import msgspec
 import pyarrow as pa
 
 from crossfeed.columnar.cancellation import DeletedKeys
-from crossfeed.columnar.patches import apply_patches, keep_last_patches
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.deltas import PATCH_SEQUENCE_COLUMN
+from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import DataError
-from crossfeed.model.fan_outs import TAG_COLUMN
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
 from crossfeed.storage.object_store import ObjectStore
@@ -30,14 +27,9 @@ _READ_THREAD_COUNT = 4
 
 
 class PieceKind(IntEnum):
-    """The parts of a `Delta`, in the reverse of the order in which they apply.
-
-    `TEMPORARY` has the inserted rows that the end of a staged fan-out deletes, which do not count as live.
-    """
+    """The parts of a `Delta`, in the reverse of the order in which they apply. The numbers are stored."""
 
     INSERTED = 0
-    TEMPORARY = 1
-    PATCHES = 2
     DELETED = 3
 
 
@@ -77,16 +69,10 @@ class LayerWriter:
         if pending:
             self._add_pieces(relation, kind, pending)
 
-    def add_inserted_rows(self, relation: str, tables: Iterable[pa.Table]) -> None:
-        """Like `add_tables`, with each row in a piece of the kind that its tag implies."""
-
-        def store_temporary_rows(rows: pa.Table) -> pa.Table:
-            if TAG_COLUMN in rows.column_names and (is_temporary := rows[TAG_COLUMN].to_numpy() < 0).any():
-                self.add_tables(relation, PieceKind.TEMPORARY, [rows.filter(is_temporary)])
-                return rows.filter(~is_temporary)
-            return rows
-
-        self.add_tables(relation, PieceKind.INSERTED, map(store_temporary_rows, tables))
+    def add_deltas(self, deltas: Mapping[str, Delta]) -> None:
+        for relation, delta in deltas.items():
+            self.add_tables(relation, PieceKind.DELETED, [delta.deleted])
+            self.add_tables(relation, PieceKind.INSERTED, [delta.inserted])
 
     def finish(self) -> Layer:
         """Make all pieces durable, and return them."""
@@ -122,7 +108,7 @@ class LayerFold:
     """The net effect of consecutive `layers` on the `partitions` of one relation.
 
     Layers are read newest first. Each deleted key cancels the nearest earlier insert of that key, so
-    memory holds only the keys that are not cancelled yet and the newest patches, never all rows.
+    memory holds only the keys that are not cancelled yet, never all rows.
     Folds of several relations save requests by sharing the result of `prefetch_layers` as `prefetched`.
     """
 
@@ -145,27 +131,20 @@ class LayerFold:
             if piece.relation == relation and piece.partitions.overlaps(partitions)
         ]
         self._deleted_keys = DeletedKeys()
-        self._patches: dict[str, pa.Table] = {}
 
     def read_inserted(self) -> Iterator[pa.Table]:
-        """Yield the rows that are inserted and not deleted afterwards, with all later patches applied."""
+        """Yield the rows that are inserted and not deleted afterwards."""
         batch: list[tuple[bool, pa.Table]] = []
         batch_size = 0
         for piece, table in self._read_pieces():
             size = table.get_total_buffer_size()
-            if piece.kind == PieceKind.PATCHES or batch_size + size > _MAX_BATCH_SIZE:
+            if batch_size + size > _MAX_BATCH_SIZE:
                 yield from self._fold_batch(batch)
                 batch, batch_size = [], 0
-            if piece.kind == PieceKind.PATCHES:
-                self._add_patches(table)
-            elif table.num_rows:
+            if table.num_rows:
                 batch.append((piece.kind == PieceKind.DELETED, table))
                 batch_size += size
         yield from self._fold_batch(batch)
-
-    def get_patches(self) -> list[pa.Table]:
-        """Return the patches for rows that are older than the layers. Exhaust `read_inserted` first."""
-        return list(self._patches.values())
 
     def read_deleted(self) -> Iterator[pa.Table]:
         """Yield the deleted keys of older rows, if any, in one table. Exhaust `read_inserted` first."""
@@ -189,15 +168,8 @@ class LayerFold:
 
     def _read_piece(self, piece: Piece) -> pa.Table:
         table = read_table(self._store, piece.extent, self._prefetched.get(piece.extent))
-        is_all_needed = piece.kind == PieceKind.PATCHES or self._partitions.contains(piece.partitions)
-        return table if is_all_needed else self._partitions.filter_rows(table)
-
-    def _add_patches(self, table: pa.Table) -> None:
-        # Ranges of one merged layer may hold different patches of a reference, so read order is not enough.
-        name = table.column_names[0]
-        patches = pa.concat_tables([self._patches.get(name, table[:0]), table])
-        self._patches[name] = keep_last_patches(patches.sort_by(PATCH_SEQUENCE_COLUMN))
+        return table if self._partitions.contains(piece.partitions) else self._partitions.filter_rows(table)
 
     def _fold_batch(self, batch: Sequence[tuple[bool, pa.Table]]) -> Iterator[pa.Table]:
         if batch and (rows := self._deleted_keys.cancel_rows(batch)):
-            yield functools.reduce(apply_patches, self._patches.values(), rows)
+            yield rows

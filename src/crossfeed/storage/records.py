@@ -20,12 +20,12 @@ import msgspec
 
 from crossfeed.model.access import AccessEstimate, AccessPath
 from crossfeed.model.addresses import Address
-from crossfeed.model.deltas import OverlayColumns
-from crossfeed.model.fan_outs import FanOut
 from crossfeed.model.hot_keys import HotKeys
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
+from crossfeed.model.row_errors import NO_ERRORS, ViewErrors
 from crossfeed.model.schema import Column, TableSchema
+from crossfeed.model.stored_view import StoredView
 from crossfeed.storage.definition_records import AppliedDefinitions
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
@@ -239,7 +239,6 @@ class ViewRecord(msgspec.Struct, frozen=True):
 
     Attributes:
         epoch: The coordinator that owns the record.
-        relation: The view's name among the relations in its layers.
         version: None until the backfill is exact.
         loaded_chunk_counts: By `"MIRROR/SHARD"`, or `"MIRROR"` for a seed, while chunks are being loaded.
         cursors: Empty while chunks are being loaded.
@@ -252,20 +251,15 @@ class ViewRecord(msgspec.Struct, frozen=True):
         mirror_sizes: By mirror name.
         path_reasons: By mirror name, why it has left its first access path.
         lookup_positions: By `ShardId.key`, the position of the last lookups, until the build is published.
-        has_tags: Whether the view's rows end in `TAG_COLUMN`.
-        held_cursors: During `fan_out`, the positions of its old snapshot. The mirrors are at `cursors`.
-        unstaged: During `fan_out`, the last version before it, whose stored rows are exactly the join of
-            its mirrors. Its objects and the logs after it are kept, for the export and for verification.
         hot_keys: By the name of a stage, the keys whose rows are spread over all partitions.
+        unpublished: The newest state, if it has a blocking error. The other fields are then those of the last
+            version without one, whose objects are kept.
     """
 
     name: str
     build: int
     epoch: int
-    relation: str
-    columns: tuple[Column, ...]
-    key_count: int
-    overlay_columns: OverlayColumns
+    stored_view: StoredView
     version: int | None = None
     manifest: ManifestRef = ManifestRef()
     next_row_id: int = 1
@@ -279,22 +273,24 @@ class ViewRecord(msgspec.Struct, frozen=True):
     mirror_sizes: dict[str, MirrorSize] = {}
     path_reasons: dict[str, str] = {}
     lookup_positions: dict[str, Position] = {}
-    has_tags: bool = False
-    fan_out: FanOut | None = None
-    held_cursors: tuple[Cursor, ...] = ()
-    unstaged: "ViewRecord | None" = None
     hot_keys: dict[str, HotKeys] = {}
+    errors: ViewErrors = NO_ERRORS
+    unpublished: "ViewRecord | None" = None
 
     @property
-    def published_cursors(self) -> list[Cursor]:
-        """The positions of the rows that readers see."""
-        held = {cursor.shard_id: cursor for cursor in self.held_cursors}
-        return [held.get(cursor.shard_id, cursor) for cursor in self.cursors]
+    def columns(self) -> tuple[Column, ...]:
+        return self.stored_view.columns
 
     @property
-    def hidden_tag(self) -> int:
-        """The tag of the rows that readers must hide, or 0 if there are none."""
-        return self.fan_out.tag if self.fan_out else 0
+    def latest(self) -> "ViewRecord":
+        """The state from which the build goes on. Readers use the record itself."""
+        return self.unpublished or self
+
+    def advance(self, latest: "ViewRecord") -> "ViewRecord":
+        """Return the record that commits `latest`. Readers stay at this one if that has a blocking error."""
+        if latest.errors.blocking.count == 0 or latest.version is None:
+            return latest
+        return msgspec.structs.replace(self, epoch=latest.epoch, errors=NO_ERRORS, unpublished=latest)
 
     def get_access_path(self, mirror: Mirror) -> AccessPath:
         return self.partial_mirrors[mirror.name].path if mirror.name in self.partial_mirrors else "mirror"

@@ -142,7 +142,7 @@ def release_consumed(record: CaptureRecord, views: ViewSnapshot, shard_id: Shard
             needed_sequences.append(0)
         elif (view := views.records.get(definition.build)) and shard_id.key not in view.repair_causes:
             seed_cursors = [cursor for seed in view.seeds.values() for cursor in seed.cursors]
-            cursors = (view.unstaged or view).cursors or seed_cursors
+            cursors = view.cursors or seed_cursors
             needed_sequences += [cursor.sequence for cursor in cursors if cursor.shard_id == shard_id]
     first_sequence = max(record.log.first_sequence, min(needed_sequences, default=record.log.next_sequence))
     return replace(record, backfills=backfills, log=replace(record.log, first_sequence=first_sequence))

@@ -43,13 +43,13 @@ class GarbageTracker:
         )
         self.add_dead_objects(dead_names, manifest.head.sequence, now)
 
-    def pop_garbage(self, pins: Iterable[int], now: float, kept_sequence: int) -> list[str]:
-        """Return the objects to delete, and forget them. `kept_sequence` is a pin that never expires."""
+    def pop_garbage(self, pins: Iterable[int], now: float, kept_names: Collection[str]) -> list[str]:
+        """Return the objects to delete, and forget them. New readers still need `kept_names`."""
         oldest_pin = min(pins, default=math.inf)
         names = [
             name
             for name, (sequence, dead_at) in self._dead_since.items()
-            if sequence <= kept_sequence
+            if name not in kept_names
             and now - dead_at >= (_RECONNECT_TIME if sequence <= oldest_pin else _MAX_PIN_DURATION)
         ]
         for name in names:

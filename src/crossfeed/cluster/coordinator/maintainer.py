@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.access import AccessController, StepAccess, abandon_moves
-from crossfeed.cluster.coordinator.fan_outs import FanOutController, StepRejectedError
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.pacing import VersionPacer
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
@@ -32,18 +31,18 @@ from crossfeed.cluster.coordinator.step_runner import (
     run_step,
 )
 from crossfeed.cluster.coordinator.view_store import ViewStore
-from crossfeed.cluster.messages import MAX_REVERSIBLE_STEP_COUNT, Attempt, RunStep, StepDone, ViewReport
+from crossfeed.cluster.messages import Attempt, RunStep, StepDone, ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.pipeline import Config
-from crossfeed.engine.dataflow import Step
 from crossfeed.engine.partial_mirror import get_lookup_range
 from crossfeed.engine.routing import list_hops
+from crossfeed.engine.step import Step
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.hot_keys import advance_hot_keys
+from crossfeed.model.row_errors import merge_errors
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _IDLE_CHECK_INTERVAL = 0.25
-_MAX_SLICE_INTERVAL = 0.5
 _TRANSIENT_RETRY_DELAY = 0.1
 _MISSING_HISTORY_RETRY_DELAY = 0.5
 _DATA_ERROR_RETRY_DELAY = 3.0
@@ -91,7 +90,6 @@ class ViewMaintainer:
         self._shard_ids = list(definition.get_tables_by_shard())
         self._replicas = ReplicaSet(definition, builds.membership)
         self._access = AccessController(definition, builds.membership, builds.get_config())
-        self._fan_outs = FanOutController(definition.plan, builds.membership)
         self._errors = RepeatedErrorLog(f"view {definition.name!r}")
         self._latest = store.record  # The committed record, with newer `complete_at` times.
         self._progress = "starting"
@@ -123,9 +121,8 @@ class ViewMaintainer:
         waits = [report.wait for report in captures if report.wait]
         message = error or ("; ".join([self._progress, *waits[:1]]) if is_backfilling else "")
         if not self._is_superseded():
-            self._membership.publish(
-                ViewReport(self._latest, message, error is not None, self._access.reports)
-            )
+            record = self.store.get_published_record(self._latest)
+            self._membership.publish(ViewReport(record, message, error is not None, self._access.reports))
 
     def _list_successors(self) -> list["ViewMaintainer"]:
         builds = self._builds.list_by_name(self.definition.name)
@@ -144,8 +141,6 @@ class ViewMaintainer:
             try:
                 async with self._commit_lock:
                     has_committed = not self._is_paused() and await self._commit_next_version()
-            except StepRejectedError as error:
-                _logger.debug("view %r schedules a version again: %s", self.definition.name, error)
             except DataError as error:
                 # A later change may correct the row, and a netted step has only the corrected one.
                 self._is_taking_over = False
@@ -174,9 +169,8 @@ class ViewMaintainer:
     async def _pace_versions(self, started_at: float, has_run_steps: bool) -> None:
         """Wait until the successor of the version that began at `started_at` may begin."""
         interval = self._builds.get_config().cluster.version_interval_seconds
-        interval = min(interval, _MAX_SLICE_INTERVAL) if self._latest.fan_out else interval
         await asyncio.sleep(started_at + interval - time.monotonic())
-        if has_run_steps and not self._latest.fan_out:
+        if has_run_steps:
             await asyncio.sleep(self._builds.pacer.reserve_version(interval, time.monotonic()))
 
     def _report_delay(self, cause: str) -> None:
@@ -235,9 +229,7 @@ class ViewMaintainer:
         if record.partial_mirrors != self._latest.partial_mirrors:
             await self.store.commit_record(record)  # Only then does capture keep the history for lookups.
             self._latest = record
-        may_stage = self._builds.get_config().cluster.fan_out_slice_rows > 0 and not self._is_netting
-        record, held_sources = self._fan_outs.plan_version(record, may_stage)
-        held_sources |= self._access.list_held_sources()
+        held_sources = self._access.list_held_sources()
         create_schedule = functools.partial(
             scheduler.create_schedule, record, step_size, self._is_netting, held_sources
         )
@@ -245,11 +237,7 @@ class ViewMaintainer:
         schedule = create_schedule() if is_idle else await asyncio.to_thread(create_schedule)
         started_at = time.monotonic()
         try:
-            return await self._commit_schedule(self._fan_outs.add_steps(schedule), scheduler, runners)
-        except StepRejectedError:
-            for runner in runners:
-                runner.has_failed_step = False  # All have replied, and roll back at their next request.
-            raise
+            return await self._commit_schedule(schedule, scheduler, runners)
         except TransientError:
             if not (
                 self._access.has_history(schedule.record) or self._access.try_hold_sources(schedule.record)
@@ -301,12 +289,12 @@ class ViewMaintainer:
                 await self._run_steps(Schedule(schedule.steps, record), accesses, runners)
             elif has_changed:
                 await self.store.commit_record(record)
-        if is_first_version:
+        if is_first_version and self.store.record.version is not None:
             _logger.info("view %r is published", self.definition.name)
         self._latest = self.store.record if has_changed else record
         self._failing_since, self._is_netting, self._move_count = None, False, 0
         self._repair_backoff.reset()
-        self._errors.set_error(None)
+        self._errors.set_error(self._latest.errors.describe_blocking())
         if has_changed:
             self.publish_report()
         return has_changed
@@ -315,11 +303,9 @@ class ViewMaintainer:
         """Number the record of `schedule` if it may be published and has moved."""
         record = schedule.record
         if record.version is not None:
-            # A step that ends a fan-out changes the published rows and positions, even if no cursor moves.
-            has_fan_out_step = bool(record.fan_out and schedule.steps)
-            has_moved = has_fan_out_step or _clear_times(record) != _clear_times(self._latest)
+            has_moved = _clear_times(record) != _clear_times(self._latest)
             return replace(record, version=record.version + has_moved)
-        if not scheduler.is_exact(record):
+        if not scheduler.is_exact(record) or record.errors.blocking.count:
             return record
         published = replace(record, version=1, seeds={}, previewed_sequences={})
         builds = self._builds.list_by_name(self.definition.name)
@@ -352,11 +338,14 @@ class ViewMaintainer:
                 step_input = schedule.steps[index] if index < len(schedule.steps) else StepInput()
                 results = await self._run_step(step_input, access, index, record, attempt, runners)
                 reports = [result.hot_key_reports for result in results]
-                record = replace(record, hot_keys=advance_hot_keys(record.hot_keys, record.fan_out, reports))
-                record = self._fan_outs.add_results(record, results, index == len(accesses) - 1)
+                record = replace(record, hot_keys=advance_hot_keys(record.hot_keys, reports))
+                record = replace(record, errors=merge_errors(result.errors for result in results))
                 layers.append(tuple(piece for result in results for piece in result.pieces))
                 record = replace(record, next_row_id=max(result.next_row_id for result in results))
                 record = self._access.add_results(record, access, results)
+            if record.errors.blocking.count and (base := self.store.record).version is None:
+                record = replace(record, version=None, seeds=base.seeds)
+                self._is_taking_over = False
             target = self.store.get_target(attempt, len(runners))
             await self.store.commit_layers(record, target, list(filter(None, layers)))
         for runner in runners:
@@ -386,10 +375,6 @@ class ViewMaintainer:
             step_input.has_partial_moves,
             is_exact,
             access.accesses,
-            self._fan_outs.get_step_fan_out(record),
-            self._fan_outs.list_stageable_relations(record) if step_index < MAX_REVERSIBLE_STEP_COUNT else (),
-            self._builds.get_config().cluster.fan_out_slice_rows,
-            self._fan_outs.count_remaining_slices(),
             record.hot_keys,
             self._builds.get_config().cluster.hot_key_rows,
         )

@@ -27,7 +27,7 @@ def split_merge(merge: MergeLayers, range_count: int, replicated_names: set[str]
     shares = [select_pieces(True), *split_layers(select_pieces(False), range_count)]
     ranges = [ALL_PARTITIONS, *split_partitions(range_count)]
     return [
-        MergeLayers(layers, ranges[index], f"{merge.name_prefix}-{index}", merge.has_older_layers)
+        MergeLayers(layers, ranges[index], f"{merge.name_prefix}-{index}")
         for index, layers in enumerate(shares)
         if any(layers)
     ]

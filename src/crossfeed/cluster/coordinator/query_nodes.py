@@ -213,13 +213,6 @@ def _get_rank(record: ViewRecord) -> tuple[int, int, int]:
 
 def _drop_positions(record: ViewRecord) -> ViewRecord:
     """Return what a query node needs of `record`. The rest grows with the number of source shards."""
-    identity = (record.name, record.build, record.epoch, record.relation)
-    layout = (record.columns, record.key_count, record.overlay_columns)
     return ViewRecord(
-        *identity,
-        *layout,
-        version=record.version,
-        manifest=record.manifest,
-        has_tags=record.has_tags,
-        fan_out=record.fan_out,
+        record.name, record.build, record.epoch, record.stored_view, record.version, record.manifest
     )

@@ -16,7 +16,7 @@ from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.merging import run_merges, split_merge
 from crossfeed.cluster.messages import Attempt, MergeLayers
 from crossfeed.config.pipeline import Config
-from crossfeed.engine.layout import build_layouts
+from crossfeed.engine.layout import build_layouts, build_stored_view
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.model.plan import Plan
@@ -55,22 +55,18 @@ def open_view_record(
     key = get_view_key(definition.build)
     if stored := views.records.get(definition.build):
         revision = views.record_revisions[definition.build]
-        return OwnedRecord(storage.metadata, key, replace(stored, epoch=epoch), revision)
+        unpublished = stored.unpublished and replace(stored.unpublished, epoch=epoch)
+        record = replace(stored, epoch=epoch, unpublished=unpublished)
+        return OwnedRecord(storage.metadata, key, record, revision)
     return OwnedRecord.acquire(storage.metadata, key, ViewRecord, lambda _: _create_record(definition, epoch))
 
 
 def _create_record(definition: ViewDefinition, epoch: int) -> ViewRecord:
-    relation = definition.plan.stages[-1].name
-    layout = build_layouts(definition.plan)[relation]
     return ViewRecord(
         definition.name,
         definition.build,
         epoch,
-        relation,
-        definition.plan.columns,
-        layout.key_count,
-        layout.overlay_columns,
-        has_tags=layout.has_tags,
+        build_stored_view(definition.plan),
         partial_mirrors={
             name: PartialMirror(estimate.path, estimate.needs_lookups(estimate.path))
             for name, estimate in definition.estimates.items()
@@ -91,6 +87,9 @@ class ViewStore:
         self._membership = membership
         self._build = record.value.build
         self._manifest: Manifest = read_manifest(storage.objects, record.value.manifest)
+        self._published_manifest = self._manifest
+        if unpublished := record.value.unpublished:
+            self._manifest = read_manifest(storage.objects, unpublished.manifest)
         self._attempt_numbers = itertools.count(1)
         self._running_attempts: set[Attempt] = set()
         self._merges: list[_Merge] = []
@@ -101,7 +100,11 @@ class ViewStore:
 
     @property
     def record(self) -> ViewRecord:
-        return self._record.value
+        return self._record.value.latest
+
+    def get_published_record(self, latest: ViewRecord) -> ViewRecord:
+        """Return `latest` as it is stored and reported to readers."""
+        return self._record.value.advance(latest)
 
     @contextmanager
     def start_attempt(self) -> Iterator[Attempt]:
@@ -132,7 +135,7 @@ class ViewStore:
 
     async def commit_record(self, record: ViewRecord) -> None:
         """Commit a version whose rows have not changed."""
-        await asyncio.to_thread(self._record.write, record)
+        await asyncio.to_thread(self._record.write, self.get_published_record(record))
 
     async def commit_layers(self, record: ViewRecord, target: ManifestRef, layers: Sequence[Layer]) -> None:
         arguments = (self._objects, target.name, layers, target.part_count)
@@ -182,8 +185,9 @@ class ViewStore:
                 arguments = (self._metadata, get_config(), self._build, time.time())
                 pins = await asyncio.to_thread(read_export_pins, *arguments)
                 pins += [*self._pins, *get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
-                kept_sequence = (self.record.unstaged or self.record).manifest.sequence
-                if garbage := self._garbage.pop_garbage(pins, time.monotonic(), kept_sequence):
+                published = self._published_manifest
+                kept_names = set() if published is self._manifest else published.get_object_names()
+                if garbage := self._garbage.pop_garbage(pins, time.monotonic(), kept_names):
                     await asyncio.to_thread(self._objects.delete, garbage)
             except TransientError as error:
                 self._listing_backoff.reset()
@@ -206,19 +210,21 @@ class ViewStore:
             return manifest, previous.get_object_names() - manifest.get_object_names()
 
         self._manifest, dead_names = await asyncio.to_thread(commit)
+        if self._record.value.unpublished is None:
+            self._published_manifest = self._manifest
         self._garbage.add_dead_objects(dead_names, self._manifest.head.sequence, time.monotonic())
 
     def _write_record(self, record: ViewRecord) -> None:
         if self.record.seeds:
             self._listing_backoff.reset()  # No manifest has a seed's objects, so only a listing finds them.
-        self._record.write(record)
+        self._record.write(self.get_published_record(record))
 
     async def _run_merge(self, merge: _Merge) -> None:
         try:
             with self.start_attempt() as attempt:
                 layers = self._manifest.layers[merge.start : merge.end]
                 name_prefix = attempt.get_object_name(self._build, "merged")
-                whole = MergeLayers(layers, ALL_PARTITIONS, name_prefix, merge.start > 0)
+                whole = MergeLayers(layers, ALL_PARTITIONS, name_prefix)
                 range_count = self._membership.range_count
                 parts = await asyncio.to_thread(split_merge, whole, range_count, self._replicated_names)
                 merge.layer = await run_merges(parts, self._membership)

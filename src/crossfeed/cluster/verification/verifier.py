@@ -42,7 +42,7 @@ def verify_view(
             differences = compare_with_join(
                 database, definition, version, config.view_sql, sources.describe_table
             )
-        row_count = version.row_counts[version.record.relation, 0]
+        row_count = version.row_counts[version.record.stored_view.fact.name, 0]
         yield CheckResult("the view against a join of its mirrors", version.version, row_count, differences)
 
 

@@ -13,14 +13,15 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from crossfeed.engine.layout import SHARD_COLUMN, build_layouts
+from crossfeed.cluster.stored_flat_view import StoredFlatView
+from crossfeed.engine.layout import SHARD_COLUMN, build_layout, build_layouts, build_stored_view
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Mirror
 from crossfeed.sources.warehouse import coalesce_tables
 from crossfeed.storage.layers import Layer, LayerFold
-from crossfeed.storage.manifest import read_manifest
+from crossfeed.storage.manifest import ManifestRef, read_manifest
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError, ObjectStore
 from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -37,24 +38,29 @@ class VersionCopy:
     def __init__(self, storage: PipelineStorage, definition: ViewDefinition, directory: Path) -> None:
         self._directory = directory
         plan = definition.plan
-        self._layouts = build_layouts(plan)
+        view = build_stored_view(plan)
+        self._layouts = build_layouts(plan) | {view.fact.name: build_layout(view.columns, 0)}
         shard_counts = {mirror.semijoin.relation: 1 for mirror in plan.mirrors if mirror.semijoin}
         shard_counts |= {plan.stages[-1].name: 1} | {
             mirror.name: mirror.shard_count for mirror in plan.mirrors
         }
         self._shard_counts = shard_counts
         objects = LocalObjectStore(directory / "objects")
-        self.record, layers = _download_version(storage, definition, shard_counts, objects)
+        names = {*shard_counts, *(relation.name for relation in view.relations)}
+        self.record, layers = _download_version(storage, definition, names, objects)
         assert self.record.version is not None
         self.version = self.record.version
         self.row_counts: dict[tuple[str, int], int] = {}
         for relation, shard_count in shard_counts.items():
-            fold = LayerFold(objects, layers, relation, PartitionRange())
-            self._write_shards(relation, shard_count, fold.read_all_rows())
+            if relation == view.fact.name:
+                tables = StoredFlatView(objects, view, ManifestRef()).read_all_rows(layers, keeps_rows=False)
+            else:
+                tables = LayerFold(objects, layers, relation, PartitionRange()).read_all_rows()
+            self._write_shards(relation, shard_count, tables)
         shutil.rmtree(directory / "objects", ignore_errors=True)
 
     def read_view_rows(self) -> Iterator[pa.Table]:
-        return self._read_shard(self.record.relation, 0)
+        return self._read_shard(self.record.stored_view.fact.name, 0)
 
     def read_mirror_rows(self, mirror: Mirror, shard: int) -> Iterator[pa.Table]:
         """Yield one shard's rows, with `mirror.table.arrow_schema`."""
@@ -107,7 +113,8 @@ def _download_version(
         record = read_record(storage.metadata, get_view_key(definition.build), ViewRecord)
         if record is None:
             raise TransientError(f"view {definition.name!r} was replaced or dropped during verification")
-        record = record.unstaged or record
+        if cause := record.latest.errors.describe_blocking():
+            raise TransientError(f"view {definition.name!r} cannot be verified, because {cause}")
         try:
             layers = read_manifest(storage.objects, record.manifest).layers
             names = dict.fromkeys(

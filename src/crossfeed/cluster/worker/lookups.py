@@ -11,9 +11,9 @@ import pyarrow as pa
 
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import LookUpRows, LookupTarget, RowsFound
-from crossfeed.engine.dataflow import StepResult
 from crossfeed.engine.partial_mirror import Lookups
 from crossfeed.engine.routing import Round
+from crossfeed.engine.step import StepResult
 from crossfeed.model.access import LookupTotals
 from crossfeed.storage.encoding import compress_table, decompress_table
 from crossfeed.storage.records import ShardId

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from crossfeed.cluster.messages import MAX_REVERSIBLE_STEP_COUNT, MirrorActivity, ReplicaId, RunStep, StepDone
 from crossfeed.cluster.worker.lookups import Request, StepLookups
 from crossfeed.engine.dataflow import Dataflow
-from crossfeed.engine.relation import Relation
 from crossfeed.engine.routing import Channel
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.concurrency import map_concurrently
@@ -19,7 +18,7 @@ from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
-from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, PieceKind, prefetch_layers
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.segments import read_changes
@@ -28,14 +27,12 @@ from crossfeed.storage.segments import read_changes
 class Replica:
     """One partition range of a view. For use by one thread at a time.
 
-    The coordinator never announces a commit. The replica keeps an attempt's result as uncommitted, and
-    learns the outcome from the manifest that it is next asked to start from.
+    The coordinator never announces a commit. The replica keeps the results of attempts as uncommitted
+    versions, numbered like their manifests, and learns their outcome from the manifest that it must next
+    start from.
     """
 
-    def __init__(
-        self, replica_id: ReplicaId, plan: Plan, store: ObjectStore, min_patched_row_count: int
-    ) -> None:
-        self._min_patched_row_count = min_patched_row_count
+    def __init__(self, replica_id: ReplicaId, plan: Plan, store: ObjectStore) -> None:
         self._id = replica_id
         self._plan = plan
         self._store = store
@@ -45,8 +42,8 @@ class Replica:
             mirror.name: [column.name for column in mirror.table.columns] for mirror in plan.mirrors
         }
         self._dataflow = self._create_dataflow()
-        self._head = ManifestRef()
-        self._uncommitted_head: ManifestRef | None = None
+        self._versions = [ManifestRef()]  # Those that the dataflow can return to, oldest first.
+        self._open_version: ManifestRef | None = None  # Its steps so far have succeeded, and more may follow.
         self._probe_prefix: str | None = None
         self.has_run_last_version = False
 
@@ -54,7 +51,7 @@ class Replica:
         """Reach the committed `head`: by commit or rollback, by reading newer layers, or by a full load."""
         with self._clear_after_internal_error():
             self._probe_store()
-            self._reach_manifest(head)
+            self._reach_manifest(head, head.sequence)
 
     def run_step(self, request: RunStep) -> Generator[Request, Any, StepDone]:
         """Read the inputs, run the dataflow's rounds of exchange, and store the deltas."""
@@ -89,47 +86,55 @@ class Replica:
             raise
 
     def _clear(self) -> None:
-        self._head, self._uncommitted_head = ManifestRef(), None
+        self._versions, self._open_version = [ManifestRef()], None
         self._dataflow = self._create_dataflow()
 
-    def _reach_manifest(self, head: ManifestRef) -> None:
-        known = {self._head, self._uncommitted_head or self._head}
+    def _reach_manifest(self, head: ManifestRef, committed_sequence: int) -> None:
+        if self._open_version:
+            self._end_version(self._open_version)
         try:
-            if self._head.sequence == 0 and head not in known:
+            if self._versions[0].sequence == 0 and head not in self._versions:
                 raise ObjectNotFoundError("an empty replica starts from the last snapshot")
-            start, layers = read_added_layers(self._store, head, known, self._range)
-            if start == self._uncommitted_head:
-                self._dataflow.commit()
-            else:
-                self._dataflow.roll_back()
-            self._head, self._uncommitted_head = start, None
+            start, layers = read_added_layers(self._store, head, self._versions, self._range)
+            self._dataflow.roll_back(start.sequence)
+            del self._versions[self._versions.index(start) + 1 :]
             if layers:
                 self._apply_layers(layers)
+            if head != start:
+                self._end_version(head)
         except ObjectNotFoundError:
             self._load_layers(read_manifest(self._store, head, self._range).layers)
-        self._head = head
+            self._versions = [head]
+        self._commit_versions(committed_sequence)
+
+    def _end_version(self, manifest: ManifestRef) -> None:
+        self._dataflow.end_version(manifest.sequence)
+        self._versions.append(manifest)
+        self._open_version = None
+
+    def _commit_versions(self, sequence: int) -> None:
+        self._dataflow.commit(sequence)
+        while len(self._versions) > 1 and self._versions[1].sequence <= sequence:
+            del self._versions[0]
 
     def _run_rounds(self, request: RunStep) -> Generator[Request, Any, StepDone]:
         if request.step_index == 0:
-            self._reach_manifest(request.base)
-        elif self._uncommitted_head != request.target:
+            committed = request.committed_sequence
+            self._reach_manifest(request.base, request.base.sequence if committed is None else committed)
+        elif self._open_version != request.target:
             raise TransientError("the replica has missed an earlier step of this version")
         elif request.step_index >= MAX_REVERSIBLE_STEP_COUNT:
             # Free the rows that a large transaction has replaced. No manifest has the resulting state, so
             # if the version fails now, the replica is loaded again.
-            self._dataflow.commit()
-            self._head = ManifestRef(request.target.sequence, "")
-        self._uncommitted_head = None
+            self._end_version(ManifestRef(request.target.sequence, ""))
+            self._commit_versions(request.target.sequence)
+        self._open_version = None
         lookups = StepLookups(request.lookup_targets)
         result = yield from lookups.serve(self._dataflow.run_step(request.step, self._read_inputs(request)))
 
         name = request.attempt.get_object_name(self._id.build, f"{request.step_index}-{self._id.range_index}")
         writer = LayerWriter(self._store, name, self._range)
-        for relation, delta in result.deltas.items():
-            writer.add_tables(relation, PieceKind.DELETED, [delta.deleted])
-            writer.add_inserted_rows(relation, [delta.inserted])
-            for patches in delta.patches:
-                writer.add_tables(relation, PieceKind.PATCHES, [patches])
+        writer.add_deltas(result.deltas)
         mirrors = {
             name: MirrorActivity(
                 delta.inserted.num_rows,
@@ -142,19 +147,12 @@ class Replica:
             for delta in [result.deltas.get(name) or Delta.from_tables([], [])]
         }
         pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in writer.finish()]
-        done = StepDone(
-            tuple(pieces),
-            result.next_row_id,
-            mirrors,
-            result.rejected_relation,
-            result.watermark_limit,
-            result.hot_key_reports,
-        )
-        self._uncommitted_head, self.has_run_last_version = request.target, True
+        done = StepDone(tuple(pieces), result.next_row_id, mirrors, result.hot_key_reports, result.errors)
+        self._open_version, self.has_run_last_version = request.target, True
         return done
 
     def _create_dataflow(self) -> Dataflow:
-        return Dataflow(self._plan, self._ranges, self._id.range_index, self._min_patched_row_count)
+        return Dataflow(self._plan, self._ranges, self._id.range_index)
 
     def _read_inputs(self, request: RunStep) -> dict[Channel, Changes]:
         parts = defaultdict(list)
@@ -164,27 +162,24 @@ class Replica:
             parts[channel].append(changes.select_columns(self._columns[channel[0]]))
         return {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}
 
-    def _fold_layers(self, layers: Sequence[Layer]) -> Iterator[tuple[Relation, LayerFold]]:
+    def _fold_layers(self, layers: Sequence[Layer]) -> Iterator[tuple[str, LayerFold]]:
         ranges = {name: self._dataflow.get_held_range(name) for name in self._dataflow.relations}
         prefetched = prefetch_layers(self._store, layers, ranges)
-        for name, relation in self._dataflow.relations.items():
-            yield relation, LayerFold(self._store, layers, name, ranges[name], prefetched)
+        for name in ranges:
+            yield name, LayerFold(self._store, layers, name, ranges[name], prefetched)
 
     def _load_layers(self, layers: Sequence[Layer]) -> None:
         self._clear()
         try:
-            for relation, fold in self._fold_layers(layers):
+            for name, fold in self._fold_layers(layers):
                 for rows in fold.read_all_rows():
-                    relation.load_rows(rows)
+                    self._dataflow.relations[name].load_rows(rows)
         except CrossfeedError:
             self._clear()
             raise
 
     def _apply_layers(self, layers: Sequence[Layer]) -> None:
         self.has_run_last_version = False
-        self._dataflow.clear_caches()
-        for relation, fold in self._fold_layers(layers):
+        for name, fold in self._fold_layers(layers):
             inserted = list(fold.read_inserted())
-            relation.apply_delta(Delta.from_tables(list(fold.read_deleted()), inserted))
-            relation.end_step()
-        self._dataflow.commit()
+            self._dataflow.apply_delta(name, Delta.from_tables(list(fold.read_deleted()), inserted))

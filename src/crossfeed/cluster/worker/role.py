@@ -125,8 +125,7 @@ class _Worker:
 
     async def _synchronize_replica(self, request: SynchronizeReplica) -> None:
         if request.replica_id not in self._replicas:
-            threshold = self._node.config.cluster.overlay_threshold_rows
-            replica = Replica(request.replica_id, request.plan, self._node.storage.objects, threshold)
+            replica = Replica(request.replica_id, request.plan, self._node.storage.objects)
             self._replicas[request.replica_id] = _HostedReplica(replica, self._compute_lock)
         hosted = self._replicas[request.replica_id]
         hosted.supersede_request()

@@ -89,7 +89,7 @@ class BuildFollower(BuildReports):
                     record, read_manifest(self._store, record.manifest, self._partitions).layers
                 )
                 rows = _drop_partitions(fold.read_all_rows())
-                self._hidden = self._database.load_table(get_layout(record), rows, record.hidden_tag), record
+                self._hidden = self._database.load_table(get_layout(record), rows), record
         except CrossfeedError as error:
             self.errors.set_error(str(error))
             if isinstance(error, ObjectNotFoundError):
@@ -164,7 +164,9 @@ class BuildFollower(BuildReports):
         slices: list[list[Layer]] = []
         slice_size = 0
         for layer in layers:
-            if size := sum(piece.extent.size for piece in layer if piece.relation == new.relation):
+            if size := sum(
+                piece.extent.size for piece in layer if piece.relation == new.stored_view.fact.name
+            ):
                 if not slices or slice_size + size > _MAX_DELTA_SIZE:
                     slices.append([])
                     slice_size = 0
@@ -181,9 +183,11 @@ class BuildFollower(BuildReports):
     def _read_delta(self, record: ViewRecord, layers: Sequence[Layer]) -> TableDelta:
         fold = self._fold_layers(record, layers)
         inserted = list(_drop_partitions(fold.read_inserted()))
-        no_keys = pa.table({f"id{index}": pa.nulls(0, pa.int64()) for index in range(record.key_count)})
+        no_keys = pa.table(
+            {f"id{index}": pa.nulls(0, pa.int64()) for index in range(record.stored_view.fact.key_count)}
+        )
         deleted_keys = next(_drop_partitions(fold.read_deleted()), no_keys)
-        return TableDelta(deleted_keys, inserted, fold.get_patches(), record.hidden_tag)
+        return TableDelta(deleted_keys, inserted)
 
     def _fold_layers(self, record: ViewRecord, layers: Sequence[Layer]) -> LayerFold:
-        return LayerFold(self._store, layers, record.relation, self._partitions)
+        return LayerFold(self._store, layers, record.stored_view.fact.name, self._partitions)

@@ -15,7 +15,7 @@ def get_rank(record: ViewRecord) -> tuple[int, int]:
 
 
 def get_layout(record: ViewRecord) -> TableLayout:
-    return TableLayout(record.columns, record.key_count, record.overlay_columns, record.has_tags)
+    return TableLayout(record.columns, record.stored_view.fact.key_count)
 
 
 class BuildReports:
@@ -52,7 +52,7 @@ class BuildReports:
                 "stale" if cause else "fresh",
                 cause,
             )
-            for cursor in record.published_cursors
+            for cursor in record.cursors
         )
         snapshot_id = SnapshotId(record.build, record.manifest.sequence)
         return ViewStatus(record.name, record.version, shards, cause, snapshot_id)

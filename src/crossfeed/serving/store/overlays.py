@@ -13,9 +13,9 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import compare_arrays, get_array, get_validity
-from crossfeed.columnar.patches import find_patches, get_patched_names, keep_last_patches
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.types import get_carried_type, quote_literal
+from crossfeed.serving.store.patches import find_patches, get_patched_names, keep_last_patches
 
 ROW_GROUP_ROW_COUNT = 122_880
 # Within these limits an expression is faster than a hash join (journal/gateway-apply.md).

@@ -21,13 +21,12 @@ import duckdb
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.patches import is_deletion_patch
-from crossfeed.model.deltas import OverlayColumns, get_data_name, get_reference_name
-from crossfeed.model.fan_outs import TAG_COLUMN
+from crossfeed.model.deltas import get_data_name
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.store.maintenance_timer import MaintenanceTimer
 from crossfeed.serving.store.overlays import Overlay, OverlayState, execute_with_input
+from crossfeed.serving.store.patches import TAG_COLUMN, OverlayColumns, is_deletion_patch
 
 FILE_SCHEMA = "cache.storage"
 MEMORY_SCHEMA = "memory.storage"
@@ -114,9 +113,7 @@ class StoredTable:
         self._recent, self._tombstones = f"{prefix}_recent", f"{prefix}_tombstones"
         keys = [Column(f"k{index}", "BIGINT") for index in range(layout.key_count)]
         data = [Column(get_data_name(index), column.type) for index, column in enumerate(layout.columns)]
-        references = [
-            Column(get_reference_name(index), "BIGINT") for index in range(len(layout.overlay_columns))
-        ]
+        references = [Column(f"ref{index}", "BIGINT") for index in range(len(layout.overlay_columns))]
         tags = [Column(TAG_COLUMN, "BIGINT")] if layout.has_tags else []
         columns = [*keys, *data, *references, *tags]
         self.key_schema = build_arrow_schema(keys)

@@ -1,12 +1,14 @@
-"""Tables of patches, as `crossfeed.model.deltas` describes them. The first column is the reference."""
+"""Tables of patches. The first column is the reference."""
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import get_array
-from crossfeed.model.deltas import PATCH_SEQUENCE_COLUMN
-from crossfeed.model.fan_outs import TAG_COLUMN
+
+PATCH_SEQUENCE_COLUMN = "sequence"
+TAG_COLUMN = "tag"
+OverlayColumns = tuple[tuple[int, ...], ...]
 
 
 def is_deletion_patch(patches: pa.Table) -> bool:

@@ -1,4 +1,4 @@
-"""Staged fan-outs under load and through SIGKILL, as every reader of the stored view sees them."""
+"""Fan-outs under load and through SIGKILL, as every reader of the stored view sees them."""
 
 import psutil
 import pytest
@@ -7,7 +7,6 @@ from crossfeed.cluster.verification.verifier import verify_view
 from crossfeed.config.loader import load_config
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import read_view_snapshot
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
@@ -16,7 +15,7 @@ from tests.export.readers import READERS, count_text_rows
 from tests.export.test_pipeline import read_sample as read_exported_sample
 from tests.pipeline.checks import SampleLog, wait_until
 
-# The tier is in a filter, the rate is combined with the amount, and the other two columns are overlays.
+# The tier is in a filter, and the rate is combined with the amount.
 VIEW_SQL = """SELECT o.order_id, s.city, t.tier, t.credit_limit, o.amount * r.rate AS cost, r.contract
     FROM erp.orders o
     LEFT JOIN tms.shipments s ON s.order_id = o.order_id
@@ -24,9 +23,6 @@ VIEW_SQL = """SELECT o.order_id, s.city, t.tier, t.credit_limit, o.amount * r.ra
     LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id
     WHERE t.tier IS DISTINCT FROM 'gold'"""
 CONFIG_SECTIONS = """
-[cluster]
-overlay_threshold_rows = 10
-fan_out_slice_rows = 100
 [views.freight.export]
 url = "lake"
 interval_seconds = 0.5
@@ -35,18 +31,10 @@ RATES = LoadRates(fanout_interval_seconds=2, rate_card_interval_seconds=5)
 
 
 @pytest.mark.parametrize("query_node_count", [0, 2])
-def test_readers_see_exact_versions_when_roles_are_killed_half_way(query_node_count):
-    def read_fan_out():
-        [record] = read_view_snapshot(storage.metadata).records.values()
-        return record.fan_out if record.fan_out and record.fan_out.watermark else None
-
+def test_readers_see_exact_versions_when_roles_are_killed(query_node_count):
     def read_export_head():
         record = read_export_records(storage.metadata, config).get("freight")
         return record and record.complete_at and record.head
-
-    def sample_until_switched(tag):
-        wait_until(lambda: log.read_view("freight") and getattr(read_fan_out(), "tag", None) != tag)
-        log.read_new_versions("freight", 2)
 
     size, exported = FreightSize(orders=6_000, shipments=2_000), []
     with FreightEnvironment(size, extra_views={"freight": VIEW_SQL}) as environment:
@@ -58,7 +46,7 @@ def test_readers_see_exact_versions_when_roles_are_killed_half_way(query_node_co
             storage = open_storage(config)
             with environment.create_load(RATES):
                 for role in ("worker", "coordinator", "query" if query_node_count else "gateway", "all"):
-                    head, fan_out = read_export_head(), wait_until(read_fan_out)
+                    head = read_export_head()
                     if role == "all":
                         pipeline.kill()
                         pipeline.worker_count += 1
@@ -67,10 +55,9 @@ def test_readers_see_exact_versions_when_roles_are_killed_half_way(query_node_co
                         processes = pipeline.get_role_processes()[role]
                         pipeline.kill_role(role)
                         psutil.wait_procs(processes)
-                    sample_until_switched(fan_out.tag)
+                    log.read_new_versions("freight", 10)
                     wait_until(lambda: read_export_head() not in (head, None, 0))  # noqa: B023
                     exported.append(read_exported_sample(config.exports["freight"], READERS[0]))
-                wait_until(read_fan_out)
                 results = list(verify_view(config, storage, "freight", 60))
                 assert results and not any(result.differences for result in results)
             log.check_all()

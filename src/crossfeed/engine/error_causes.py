@@ -1,0 +1,116 @@
+"""Where relations keep their errors, and the text of their causes.
+
+An error cell is NULL. A mirror marks it in the column's companion. A stage's output marks it by a bit in
+`ERROR_MASK_COLUMN`, where `EXISTENCE_BIT` means that it is unknown whether the row exists at all, and keeps
+the row's first cause in `ERROR_CAUSE_COLUMN`. A cause is the fields of a `RowError` in one string.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.columnar.arrays import Indexes, Mask, get_validity
+from crossfeed.engine.layout import ERROR_CAUSE_COLUMN, ERROR_MASK_COLUMN, RelationLayout
+from crossfeed.engine.relation import Relation
+from crossfeed.model.cell_errors import CellError
+from crossfeed.model.row_errors import MAX_EXAMPLE_COUNT, ErrorSample, RowError
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
+
+EXISTENCE_BIT = 1
+CAUSE_TYPE = pa.large_string()
+_SEPARATOR = "\0"
+_MAX_FIELD_LENGTH = 300
+
+
+def get_column_bit(column_index: int) -> int:
+    """Columns past the mask's width share its last bit, so any NULL among them may count as an error."""
+    return 2 << min(column_index, 61)
+
+
+def find_error_cells(relation: Relation, layout: RelationLayout, name: str, slots: Indexes) -> Mask:
+    """Return which of `slots` have an error in the column `name`."""
+    if layout.table:
+        return get_validity(relation.read_column(layout.companion_names[name], slots))
+    is_marked = _test_bit(relation, get_column_bit(list(layout.stored_names).index(name)), slots)
+    is_marked[is_marked] = ~get_validity(relation.read_column(layout.stored_names[name], slots[is_marked]))
+    return is_marked
+
+
+def read_cell_causes(relation: Relation, layout: RelationLayout, name: str, slots: Indexes) -> pa.Array:
+    """Return the cause of each error in the column `name`, and NULL for the other `slots`."""
+    slots = np.where(find_error_cells(relation, layout, name, slots), slots, -1)
+    if not layout.table:
+        return relation.read_column(ERROR_CAUSE_COLUMN, slots)
+    distinct_slots, indexes = np.unique(slots, return_inverse=True)
+    codes = relation.read_column(layout.companion_names[name], distinct_slots).dictionary_encode()
+    sql_type = next(column.type for column in layout.table.columns if column.name == name)
+    texts = [CellError(code).describe_cause(sql_type) for code in codes.dictionary.to_pylist()]
+    messages = pa.array(texts, CAUSE_TYPE)
+    return format_causes(relation, layout, distinct_slots, name, messages.take(codes.indices)).take(indexes)
+
+
+def read_existence_causes(relation: Relation, layout: RelationLayout, slots: Indexes) -> pa.Array:
+    """Return, for each of `slots` whose row may not exist, the cause of that."""
+    if layout.table or len(relation.error_slots) == 0:
+        return pa.nulls(len(slots), CAUSE_TYPE)
+    is_unknown = _test_bit(relation, EXISTENCE_BIT, slots)
+    return relation.read_column(ERROR_CAUSE_COLUMN, np.where(is_unknown, slots, -1))
+
+
+def format_causes(
+    relation: Relation, layout: RelationLayout, slots: Indexes, column: str, messages: pa.Array
+) -> pa.Array:
+    """Return a cause for each of `messages` that is not NULL. It names the row in `slots`, if a mirror's."""
+    if not layout.table:
+        return _join_texts(["", column, _truncate_texts(messages), ""], _SEPARATOR)
+    slots = np.where(get_validity(messages), slots, -1)
+    key_parts = [
+        _join_texts([name.removeprefix(HIDDEN_COLUMN_PREFIX), _format_values(values)], " = ")
+        for name in layout.table.primary_key
+        for values in [relation.read_column(layout.stored_names[name], slots)]
+    ]
+    keys = _truncate_texts(_join_texts(key_parts, ", "))
+    return _join_texts([layout.table.label, column, _truncate_texts(messages), keys], _SEPARATOR)
+
+
+def sample_cell_errors(relation: Relation, layout: RelationLayout, names: Iterable[str]) -> ErrorSample:
+    """Return the errors that the columns `names` have after the step."""
+    sample, slots = ErrorSample(), relation.list_error_slots()
+    for name in names if len(slots) else ():
+        found = slots[find_error_cells(relation, layout, name, slots)]
+        causes = read_cell_causes(relation, layout, name, found[:MAX_EXAMPLE_COUNT])
+        sample += ErrorSample(len(found), _parse_causes(causes))
+    return sample
+
+
+def sample_recorded_errors(relation: Relation) -> ErrorSample:
+    """Return the errors of a relation that has a row for each."""
+    if len(slots := relation.list_error_slots()) == 0:
+        return ErrorSample()
+    causes = relation.read_column(ERROR_CAUSE_COLUMN, slots[:MAX_EXAMPLE_COUNT])
+    return ErrorSample(len(slots), _parse_causes(causes))
+
+
+def _test_bit(relation: Relation, bit: int, slots: Indexes) -> Mask:
+    return relation.read_column(ERROR_MASK_COLUMN, slots).fill_null(0).to_numpy() & bit != 0
+
+
+def _parse_causes(causes: pa.Array) -> tuple[RowError, ...]:
+    return tuple(RowError(*text.split(_SEPARATOR)) for text in dict.fromkeys(causes.to_pylist()))
+
+
+def _format_values(values: pa.Array) -> pa.Array:
+    if values.type == pa.large_binary():
+        values = pa.array([None if item is None else item.hex() for item in values.to_pylist()], CAUSE_TYPE)
+    return values.cast(CAUSE_TYPE).fill_null("NULL")
+
+
+def _truncate_texts(texts: pa.Array) -> pa.Array:
+    return pc.replace_substring(pc.utf8_slice_codeunits(texts, 0, _MAX_FIELD_LENGTH), _SEPARATOR, r"\0")
+
+
+def _join_texts(parts: Iterable[str | pa.Array], separator: str) -> pa.Array:
+    texts = (pa.scalar(part, CAUSE_TYPE) if isinstance(part, str) else part for part in (*parts, separator))
+    return pc.binary_join_element_wise(*texts)

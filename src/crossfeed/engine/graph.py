@@ -1,0 +1,24 @@
+"""Lowers a plan to a graph of operators."""
+
+from crossfeed.engine.binding import split_view
+from crossfeed.engine.layout import FLAT_ERRORS_NAME
+from crossfeed.engine.operators.base import Operator, RangeState
+from crossfeed.engine.operators.binding_check import BindingCheckOperator
+from crossfeed.engine.operators.exchange import ExchangeOperator
+from crossfeed.engine.operators.join import JoinOperator
+from crossfeed.engine.operators.mirror import MirrorOperator
+
+
+def build_operators(state: RangeState) -> dict[str, Operator]:
+    """Return the operators of `state.plan` by name. Their order is the same in every range."""
+    plan = state.plan
+    operators: dict[str, Operator] = {mirror.name: MirrorOperator(mirror, state) for mirror in plan.mirrors}
+    for stage in plan.stages[:-1]:
+        local_name = f"{stage.name}.local"
+        operators[local_name] = JoinOperator(stage, state)
+        operators[stage.name] = ExchangeOperator(stage.name, local_name, state)
+    fact_stage = split_view(plan).fact_stage
+    operators[fact_stage.name] = JoinOperator(fact_stage, state)
+    if plan.binding and FLAT_ERRORS_NAME in state.relations:
+        operators[f"{fact_stage.name}.check"] = BindingCheckOperator(plan.binding, fact_stage.name, state)
+    return operators

@@ -1,0 +1,70 @@
+"""A durable record of which tuples a stage has emitted.
+
+An expression may give another result than when a row was added, for example after an upgrade of DuckDB. A
+delete that evaluated it again would leave the row behind, remove one that does not exist, or go to the wrong
+partition. So the join proposes candidates without evaluating anything, and the lineage says which exist.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, compare_arrays
+from crossfeed.engine.layout import list_conditional_inputs
+from crossfeed.engine.relation import UNCHANGED, Relation
+from crossfeed.engine.tuples import TupleReader, Tuples, take_tuples
+
+
+class Lineage:
+    """A row has the tuple's partition, its key, the ids of its conditional inputs, and further values."""
+
+    def __init__(self, relation: Relation, reader: TupleReader) -> None:
+        self.relation = relation
+        self._reader = reader
+        self._conditional_inputs = list_conditional_inputs(reader.stage)
+        self._has_join_condition = any(join.condition for join in reader.stage.joins)
+        names, key_end = relation.schema.names, 1 + len(relation.key_names)
+        id_end = key_end + sum(reader.layouts[index].key_count for index in self._conditional_inputs)
+        self._key_names, self._id_names = names[:key_end], names[key_end:id_end]
+        self._value_names = names[id_end:]
+        relation.create_index(relation.key_names)
+
+    def delete_tuples(self, candidates: Tuples) -> Tuples:
+        """Delete those of `candidates` that exist, and return them. A candidate may repeat."""
+        rows, slots = self._find_tuples(candidates)
+        if self._has_join_condition:
+            slots, indexes = np.unique(slots, return_index=True)
+            rows = rows[indexes]
+        self.relation.delete_slots(slots)
+        return take_tuples(candidates, rows)
+
+    def select_new_tuples(self, tuples: Tuples) -> Tuples:
+        """If a join's condition has changed its result, a tuple that it now pads may be padded already."""
+        if not self._has_join_condition:
+            return tuples
+        return take_tuples(tuples, np.bincount(self._find_tuples(tuples)[0], minlength=len(tuples[0])) == 0)
+
+    def delete_keys(self, tuples: Tuples) -> None:
+        """If a join's condition has changed its result, another tuple may still have the key of a new one."""
+        if self._has_join_condition:
+            keys = self._reader.read_keys(tuples)
+            self.relation.delete_slots(self.relation.probe(self.relation.key_names, keys, UNCHANGED)[1])
+
+    def add_tuples(self, tuples: Tuples, keys: Sequence[pa.Array], values: Sequence[pa.Array]) -> None:
+        """`keys` are the partition column and the key columns of `tuples`."""
+        row_ids = self._reader.read_row_ids(self._conditional_inputs, tuples)
+        self.relation.add_rows(pa.table([*keys, *row_ids, *values], self.relation.schema.names))
+
+    def read_deleted(self) -> tuple[list[pa.Array], list[pa.Array]]:
+        """Return the `keys` and the `values` with which the step's deleted tuples were added."""
+        arrays = self.relation.read_columns([*self._key_names, *self._value_names], self.relation.deleted)
+        return arrays[: len(self._key_names)], arrays[len(self._key_names) :]
+
+    def _find_tuples(self, tuples: Tuples) -> tuple[Indexes, Indexes]:
+        rows, slots = self.relation.probe(self.relation.key_names, self._reader.read_keys(tuples), UNCHANGED)
+        row_ids = self._reader.read_row_ids(self._conditional_inputs, tuples)
+        for name, array in zip(self._id_names, row_ids, strict=True):
+            is_equal = compare_arrays(array, self.relation.read_column(name, slots), rows)
+            rows, slots = rows[is_equal], slots[is_equal]
+        return rows, slots

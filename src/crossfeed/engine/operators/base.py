@@ -1,0 +1,60 @@
+"""The interface of operators: from the deltas of their inputs to an output delta and errors."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Generator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.layout import RelationLayout
+from crossfeed.engine.partial_mirror import Lookups
+from crossfeed.engine.relation import Relation
+from crossfeed.engine.routing import Delivery, Router
+from crossfeed.engine.step import Step, StepContext
+from crossfeed.model.deltas import Delta
+from crossfeed.model.plan import Plan
+from crossfeed.model.row_errors import NO_ERRORS, ViewErrors
+
+
+@dataclass(frozen=True)
+class RangeState:
+    """What the operators of one partition range share. `relations` are all of their durable state."""
+
+    plan: Plan
+    layouts: Mapping[str, RelationLayout]
+    relations: Mapping[str, Relation]
+    router: Router
+    evaluator: ExpressionEvaluator
+
+
+class OperatorResult(NamedTuple):
+    """`delta` is None if nothing has changed. `errors` are all that the operator has after the step."""
+
+    delta: Delta | None
+    errors: ViewErrors = NO_ERRORS
+
+
+OperatorRun = Generator[list[Delivery] | Lookups, Any, OperatorResult]
+
+
+class Operator(ABC):
+    """One node of a dataflow, in one range.
+
+    An operator keeps durable state only in relations that `build_layouts` declares. The dataflow stores,
+    loads, repartitions and rolls back those. If a relation has the operator's name, it holds its output.
+    """
+
+    @abstractmethod
+    def list_inputs(self, step: Step) -> Sequence[str]:
+        """Return the names of the operators that must finish first."""
+
+    @abstractmethod
+    def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
+        """Compute the output's delta from those of the inputs.
+
+        Yielding deliveries exchanges rows with this operator in the other ranges, and gives what this range
+        has received. All ranges must do so equally often, whatever rows they have.
+        """
+
+    def clear_caches(self) -> None:  # noqa: B027
+        """Forget what was derived from the relations, which have changed other than by a step."""

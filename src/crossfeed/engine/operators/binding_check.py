@@ -1,0 +1,65 @@
+"""Finds the errors in the flat rows of a view whose dimensions are bound when it is read.
+
+The check is the delta join of the view's whole stage, of which only the tuples with an error are stored. That
+costs a dimension's fan-out, so a range skips it if no flat row can have an error before or after the step:
+none is recorded, no fact row or dimension row has one, and the bounds show that no expression can fail.
+"""
+
+from collections.abc import Sequence
+
+from crossfeed.columnar.arrays import get_validity
+from crossfeed.engine.bounds import TermBounds
+from crossfeed.engine.delta_join import DeltaJoin
+from crossfeed.engine.error_causes import sample_recorded_errors
+from crossfeed.engine.hot_keys import HotKeyJoin
+from crossfeed.engine.layout import FACT_ERRORS_NAME, FLAT_ERRORS_NAME, get_checked_stage
+from crossfeed.engine.lineage import Lineage
+from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
+from crossfeed.engine.step import Step, StepContext
+from crossfeed.engine.tuples import TupleReader, split_tuples, take_tuples
+from crossfeed.model.deltas import Delta
+from crossfeed.model.plan import Binding
+from crossfeed.model.row_errors import ViewErrors
+
+
+class BindingCheckOperator(Operator):
+    """Runs after `fact_operator_name`, which computes the fact rows. It has no output."""
+
+    def __init__(self, binding: Binding, fact_operator_name: str, state: RangeState) -> None:
+        stage = get_checked_stage(state.plan)
+        self._state = state
+        self._first_dimension = binding.fact_input_count
+        self._input_names = [fact_operator_name, *stage.inputs]
+        self._reader = TupleReader(stage, state.relations, state.layouts)
+        self._reader.create_indexes()
+        self._hot_keys = HotKeyJoin(state.plan, stage, state.relations, state.layouts, state.router)
+        self._errors = Lineage(state.relations[FLAT_ERRORS_NAME], self._reader)
+        self._bounds = TermBounds(binding, self._reader, state.evaluator)
+        names = {FLAT_ERRORS_NAME, FACT_ERRORS_NAME, *stage.inputs[binding.fact_input_count :]}
+        self._relations_with_errors = [item for name, item in state.relations.items() if name in names]
+
+    def list_inputs(self, step: Step) -> Sequence[str]:
+        return self._input_names
+
+    def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
+        hot_keys = context.step.hot_keys
+        copies = yield from self._hot_keys.exchange_copies(hot_keys)
+        has_errors = any(len(item.list_error_slots()) for item in self._relations_with_errors)
+        with self._hot_keys.include_copies(hot_keys, copies):
+            if (any(deltas) or copies) and (has_errors or not self._bounds.excludes_failures()):
+                self._check_changed_tuples()
+        errors = self._reader.sample_right_key_errors(self._first_dimension, self._state.router.range_index)
+        return OperatorResult(None, ViewErrors(errors + sample_recorded_errors(self._errors.relation)))
+
+    def _check_changed_tuples(self) -> None:
+        join, deleted = DeltaJoin(self._reader, self._state.evaluator), None
+        if len(self._errors.relation.list_error_slots()):
+            deleted = self._errors.delete_tuples(join.find_deleted_candidates())
+        added = self._hot_keys.select_own_tuples(join.find_added(deleted))
+        for batch in split_tuples(added):
+            tuples, causes = join.evaluator.find_errors(self._errors.select_new_tuples(batch))
+            if causes.null_count < len(causes):
+                tuples = take_tuples(tuples, get_validity(causes))
+                keys = [self._hot_keys.read_partitions(tuples), *self._reader.read_keys(tuples)]
+                self._errors.add_tuples(tuples, keys, [causes.drop_null()])
+        self._bounds.record_checked_rows(len(added[0]))

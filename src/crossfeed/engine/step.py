@@ -1,0 +1,69 @@
+"""One step of a version: what all ranges agree on, what their operators share, and its result."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from crossfeed.columnar.arrays import Indexes
+from crossfeed.columnar.indexed_table import NO_LIMIT
+from crossfeed.engine.partial_mirror import PartialAccess
+from crossfeed.engine.routing import Channel, Router
+from crossfeed.model.access import LookupTotals
+from crossfeed.model.changes import Changes
+from crossfeed.model.deltas import Delta
+from crossfeed.model.hot_keys import HotKeyReport, HotKeys
+from crossfeed.model.row_errors import ViewErrors
+
+
+@dataclass(frozen=True)
+class Step:
+    """What all ranges must agree on in one step.
+
+    Attributes:
+        first_row_id: Greater than every row id that the view has used, and than that of any earlier step.
+        has_partial_moves: Whether any range's input has a `MOVE` with unchanged columns.
+        is_exact: False until the log has been replayed over the backfill.
+        partial_accesses: By the name of each partial mirror.
+        hot_keys: By the name of each relation that has any.
+        hot_key_row_count: The rows from which a key is reported as hot.
+    """
+
+    first_row_id: int
+    has_partial_moves: bool
+    is_exact: bool
+    partial_accesses: dict[str, PartialAccess] = field(default_factory=dict)
+    hot_keys: dict[str, HotKeys] = field(default_factory=dict)
+    hot_key_row_count: int = NO_LIMIT
+
+
+@dataclass(frozen=True)
+class StepResult:
+    """The deltas that this range stores, by relation name, and a bound above the row ids it used.
+
+    Attributes:
+        hot_key_reports: By the name of each spreadable relation.
+        errors: All that this range has after the step, not only the new ones.
+    """
+
+    deltas: dict[str, Delta]
+    next_row_id: int
+    lookups: dict[str, LookupTotals]
+    hot_key_reports: dict[str, HotKeyReport]
+    errors: ViewErrors
+
+
+class StepContext:
+    """Operators remove their `inputs`, and add to `lookups` and `hot_key_reports`."""
+
+    def __init__(self, step: Step, inputs: dict[Channel, Changes], router: Router) -> None:
+        self.step = step
+        self.inputs = inputs
+        self.next_row_id = step.first_row_id
+        self.lookups: dict[str, LookupTotals] = {}
+        self.hot_key_reports: dict[str, HotKeyReport] = {}
+        self._router = router
+
+    def allocate_row_ids(self, count: int) -> Indexes:
+        """Ranges interleave their ids, so they need no coordination within a step."""
+        start, self.next_row_id = self.next_row_id, self.next_row_id + count * self._router.range_count
+        return np.arange(start, self.next_row_id, self._router.range_count) + self._router.range_index

@@ -1,0 +1,108 @@
+"""Joined rows as tuples of slots, and the reading of their columns."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, Mask
+from crossfeed.engine.error_causes import find_error_cells, sample_cell_errors
+from crossfeed.engine.layout import RelationLayout
+from crossfeed.engine.relation import Relation
+from crossfeed.model.plan import InputColumn, Stage
+from crossfeed.model.row_errors import ErrorSample
+
+Tuples = list[Indexes]
+"""One array of slots per input joined so far, all of the same length. Slot -1 is padding."""
+
+_NO_ROW_ID = pa.scalar(0, pa.int64())
+_BATCH_ROW_COUNT = 250_000
+
+
+def take_tuples(tuples: Tuples, selection: Indexes | Mask | slice) -> Tuples:
+    return [slots[selection] for slots in tuples]
+
+
+def concatenate_tuples(parts: Sequence[Tuples]) -> Tuples:
+    return parts[0] if len(parts) == 1 else [np.concatenate(slots) for slots in zip(*parts, strict=True)]
+
+
+def split_tuples(tuples: Tuples) -> Iterator[Tuples]:
+    for start in range(0, len(tuples[0]), _BATCH_ROW_COUNT):
+        yield take_tuples(tuples, slice(start, start + _BATCH_ROW_COUNT))
+
+
+def pad_tuples(tuples: Tuples) -> Tuples:
+    return [*tuples, np.full(len(tuples[0]), -1)]
+
+
+class TupleReader:
+    """The inputs of `stage`. `joins`, `left_names` and `right_names` are by the index of the right input."""
+
+    def __init__(
+        self, stage: Stage, relations: Mapping[str, Relation], layouts: Mapping[str, RelationLayout]
+    ) -> None:
+        self.stage = stage
+        self.relations = [relations[name] for name in stage.inputs]
+        self.layouts = [layouts[name] for name in stage.inputs]
+        self.joins = dict(enumerate(stage.joins, start=1))
+        self.left_names = {
+            right: self.layouts[join.left_input].get_stored_names(join.left_columns)
+            for right, join in self.joins.items()
+        }
+        self.right_names = {
+            right: self.layouts[right].get_stored_names(join.right_columns)
+            for right, join in self.joins.items()
+        }
+
+    def create_indexes(self) -> None:
+        for right, join in self.joins.items():
+            self.relations[join.left_input].create_index(self.left_names[right])
+            self.relations[right].create_index(self.right_names[right])
+
+    def read_column(self, column: InputColumn, tuples: Tuples) -> pa.Array:
+        index = column.input_index
+        return self.relations[index].read_column(self.layouts[index].stored_names[column.name], tuples[index])
+
+    def read_columns(self, columns: Iterable[InputColumn], tuples: Tuples) -> dict[InputColumn, pa.Array]:
+        """Return `columns` for each of `tuples`, visiting each input's rows once."""
+        columns_by_input = defaultdict(list)
+        for column in dict.fromkeys(columns):
+            columns_by_input[column.input_index].append(column)
+        arrays: dict[InputColumn, pa.Array] = {}
+        for index, group in columns_by_input.items():
+            names = self.layouts[index].get_stored_names(column.name for column in group)
+            arrays.update(zip(group, self.relations[index].read_columns(names, tuples[index]), strict=True))
+        return arrays
+
+    def read_keys(self, tuples: Tuples) -> list[pa.Array]:
+        """Return the key columns of the stage's output."""
+        return self.read_row_ids(self.stage.key_inputs, tuples)
+
+    def read_row_ids(self, input_indexes: Iterable[int], tuples: Tuples) -> list[pa.Array]:
+        return [
+            array.fill_null(_NO_ROW_ID) if array.null_count else array
+            for index in input_indexes
+            for array in self.relations[index].read_columns(self.relations[index].key_names, tuples[index])
+        ]
+
+    def find_unknown_keys(self, right: int, tuples: Tuples) -> Mask | None:
+        """Return which `tuples` have an error in the left key of the input `right`, or None if none has."""
+        left = self.joins[right].left_input
+        relation, layout, masks = self.relations[left], self.layouts[left], []
+        if len(relation.error_slots):
+            names = layout.select_blocking_columns(self.joins[right].left_columns)
+            masks = [find_error_cells(relation, layout, name, tuples[left]) for name in names]
+        if left and (inherited := self.find_unknown_keys(left, tuples)) is not None:
+            masks.append(inherited)
+        return np.logical_or.reduce(masks) if masks else None
+
+    def sample_right_key_errors(self, first_input: int, range_index: int) -> ErrorSample:
+        """Return the errors in right keys from `first_input` on. Their rows might match any tuple."""
+        sample = ErrorSample()
+        for right in range(first_input, len(self.relations)):
+            if range_index == 0 or not self.layouts[right].is_replicated:
+                names = self.layouts[right].select_blocking_columns(self.joins[right].right_columns)
+                sample += sample_cell_errors(self.relations[right], self.layouts[right], names)
+        return sample
