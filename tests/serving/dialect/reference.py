@@ -3,7 +3,7 @@
 import enum
 import math
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import duckdb
 import psycopg
@@ -26,6 +26,7 @@ POSTGRES_TYPES = {
 }
 # The order of a floating-point sum is unspecified in both systems. By type OID: real, double precision.
 RELATIVE_TOLERANCES = {700: 1e-5, 701: 1e-10}
+_DOUBLE_ARRAY_OID = 1022
 
 
 class ReferenceDatabase:
@@ -154,6 +155,7 @@ def _find_difference(expected, actual, is_ordered):
         return expected.columns, actual.columns
     if len(expected.rows) != len(actual.rows):
         return f"{len(expected.rows)} rows", f"{len(actual.rows)} rows"
+    expected, actual = map(_round_double_arrays, (expected, actual))
     tolerances = [RELATIVE_TOLERANCES.get(oid) for _, oid in expected.columns]
 
     def get_sort_key(row):
@@ -170,6 +172,14 @@ def _find_difference(expected, actual, is_ordered):
         if expected_row != actual_row and not all(map(_is_equal, expected_row, actual_row, tolerances)):
             return expected_row, actual_row
     return None
+
+
+def _round_double_arrays(answer):
+    def round_elements(text, column):
+        is_array = text and column[1] == _DOUBLE_ARRAY_OID
+        return re.sub(r"\d[^,}]*", lambda match: f"{float(match[0]):.13g}", text) if is_array else text
+
+    return replace(answer, rows=[tuple(map(round_elements, row, answer.columns)) for row in answer.rows])
 
 
 def _is_equal(expected, actual, tolerance):

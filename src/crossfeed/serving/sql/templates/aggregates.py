@@ -2,8 +2,8 @@
 
 from dataclasses import replace
 
-from crossfeed.serving.sql.templates.date_fields import INTERVAL_MONTHS, INTERVAL_TIME
 from crossfeed.serving.sql.templates.integers import INTEGER_TYPES
+from crossfeed.serving.sql.templates.intervals import PART_PATTERNS, scale_interval
 from crossfeed.serving.sql.templates.numerics import (
     convert_to_numeric,
     divide_numerics,
@@ -30,6 +30,7 @@ _ORDERED_TYPES = (
     *("text", "bpchar", "citext", "bytea", "anyenum", "anyarray"),
 )
 _VARIANCES = ("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop")
+_NOT_FINITE_ERROR = build_error("a statistic of floats is infinite or NaN", "22003")
 _MAX_SUM_SCALE = 59
 _SUM_SCALE_ERROR = build_error(f"a sum of values with over {_MAX_SUM_SCALE} decimal places is not supported")
 
@@ -49,7 +50,6 @@ def _translate_count(call: Call, *values: Expression) -> str:
 @TEMPLATES.register(
     *("bool_and(bool)", "bool_or(bool)", "every(bool)", "sum(float8)", "avg(float4)", "avg(float8)"),
     *(f"bit_{name}({type_name})" for name in ("and", "or", "xor") for type_name in INTEGER_TYPES),
-    *(f"{name}({type_name})" for name in _VARIANCES for type_name in _FLOAT_TYPES),
 )
 def _translate_equivalent_aggregate(call: Call, *values: Expression) -> str:
     name = call.function.name.replace("every", "bool_and")
@@ -59,6 +59,16 @@ def _translate_equivalent_aggregate(call: Call, *values: Expression) -> str:
 @TEMPLATES.register("sum(int2)", "sum(int4)", "sum(float4)", "regr_count(float8,float8)")
 def _translate_wider_aggregate(call: Call, *values: Expression) -> str:
     return f"CAST({_translate_equivalent_aggregate(call, *values)} AS {get_duckdb_type(call.result_type)})"
+
+
+def _check_finite(sql: str) -> str:
+    """The two systems differ in whether infinite or huge inputs give NaN, infinity or an error."""
+    return format_sql(f"if(NOT isfinite({{0}}), {_NOT_FINITE_ERROR}, {{0}})", sql)
+
+
+@TEMPLATES.register(*(f"{name}({type_name})" for name in _VARIANCES for type_name in _FLOAT_TYPES))
+def _translate_float_variance(call: Call, value: Expression) -> str:
+    return _check_finite(_translate_equivalent_aggregate(call, value))
 
 
 @TEMPLATES.register(
@@ -72,7 +82,9 @@ def _translate_regression(call: Call, y: Expression, x: Expression) -> str:
     sql = _translate_equivalent_aggregate(call, y, x)
     divisors = {"corr": ["regr_sxx", "regr_syy"], "regr": ["regr_sxx"]}.get(call.function.name[:4], [])
     conditions = [f"{get_clauses(call).build_call(name, y.sql, x.sql)} <> 0" for name in divisors]
-    return f"CASE WHEN {' AND '.join(conditions)} THEN {sql} END" if conditions else sql
+    if conditions:
+        sql = f"CASE WHEN {' AND '.join(conditions)} THEN coalesce({sql}, CAST('NaN' AS DOUBLE)) END"
+    return _check_finite(sql)
 
 
 @TEMPLATES.register("sum(int8)", "sum(numeric)")
@@ -146,16 +158,12 @@ def _translate_interval_sum(call: Call, value: Expression) -> str | None:
         return None
     total = " + ".join(
         f"to_{unit}(CAST({clauses.build_call('sum', format_sql(pattern, value.sql))} AS BIGINT))"
-        for unit, pattern in {
-            "months": INTERVAL_MONTHS,
-            "days": "day({0})",
-            "microseconds": INTERVAL_TIME,
-        }.items()
+        for unit, pattern in PART_PATTERNS.items()
     )
     return (
         f"({total})"
         if call.function.name == "sum"
-        else f"(({total}) / CAST({_translate_count(call, value)} AS DOUBLE))"
+        else scale_interval(f"({total})", "/", f"CAST({_translate_count(call, value)} AS DOUBLE)")
     )
 
 
@@ -253,13 +261,16 @@ def _build_percentile(call: Call, fraction: float) -> str:
     # DuckDB's discrete index comes from `count - count * fraction`, which is exact only in these cases.
     has_same_index = not is_discrete or fraction >= 0.5 or (fraction * 1024).is_integer()
     if has_same_index and not is_descending and value.type.name != "interval":
-        return clauses.build_call(f"quantile_{'disc' if is_discrete else 'cont'}", value.sql, fraction_sql)
+        sql = clauses.build_call(f"quantile_{'disc' if is_discrete else 'cont'}", value.sql, fraction_sql)
+        return sql if is_discrete else _check_finite(sql)
     if is_discrete:
         pattern = f"{{0}}[greatest(CAST(ceil({{1}} * {fraction_sql}) AS BIGINT), 1)]"
     else:
         index = f"({{1}} - 1) * {fraction_sql}"
         lower, upper = (f"{{0}}[CAST({mode}({index}) AS BIGINT) + 1]" for mode in ("floor", "ceil"))
-        pattern = f"if({index} % 1 = 0, {lower}, {lower} + ({upper} - {lower}) * ({index} % 1))"
+        step = scale_interval("gap", "*", "weight") if value.type.name == "interval" else "gap * weight"
+        step = f"invoke(lambda gap, weight: {step}, {upper} - {lower}, {index} % 1)"
+        pattern = f"if({index} % 1 = 0, {lower}, {lower} + {step})"
     clauses = replace(clauses, order=(SortItem(value, is_descending, has_nulls_first=False),))
     values = clauses.build_call("list", value.sql, is_ordered=True)
     return format_sql(pattern, f"({values})", _translate_count(call, value))

@@ -1,21 +1,18 @@
 """Templates for `extract`, `date_part` and `date_trunc`."""
 
 from crossfeed.serving.sql.templates.dates import (
-    DAY_MICROSECONDS,
     INFINITY_ERROR,
     build_epoch_microseconds,
     find_region_zone,
     is_utc,
 )
+from crossfeed.serving.sql.templates.intervals import DAY_MICROSECONDS, PART_PATTERNS
 from crossfeed.serving.sql.templates.numerics import scale_integer
 from crossfeed.serving.sql.templates.table import TemplateTable, format_sql, get_constant
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import Expression, build_decimal
 
 TEMPLATES = TemplateTable()
-
-INTERVAL_MONTHS = "(year({0}) * 12 + month({0}))"
-INTERVAL_TIME = "(hour({0}) * 3600000000 + minute({0}) * 60000000 + microsecond({0}))"
 
 # PostgreSQL has no year 0, and the year of an infinite date is infinite.
 _YEAR = (
@@ -31,7 +28,7 @@ _DATE_FIELDS = {
 _SECOND_SCALES = {"second": 6, "millisecond": 3, "microsecond": 0}
 _INTERVAL_EPOCH = (
     f"((year({{0}}) * 1461 + month({{0}}) * 120 + day({{0}}) * 4) * {DAY_MICROSECONDS // 4} + "
-    f"{INTERVAL_TIME})"
+    f"{PART_PATTERNS['microseconds']})"
 )
 _DATE_UNITS = ("year", "quarter", "month", "week", "day")
 # The microseconds that truncation removes.

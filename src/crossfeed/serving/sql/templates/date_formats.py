@@ -74,7 +74,7 @@ def _translate_to_char(_: Call, value: Expression, format_value: Expression) -> 
 def _build_field(keyword: str, is_padded: bool) -> str:
     if keyword.upper() in _NUMBERS:
         sql, width = _NUMBERS[keyword.upper()]
-        return f"printf('%0{width}d', {sql})" if is_padded else sql
+        return f"printf('%0{width}d', {sql})" if is_padded or keyword.upper() in ("MS", "US") else sql
     specifier, width = _NAMES.get(keyword.upper(), ("%p", 0))
     sql = f"strftime({{0}}, '{specifier}')"
     if not keyword.istitle():

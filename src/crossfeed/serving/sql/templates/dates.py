@@ -1,4 +1,4 @@
-"""Templates for casts, comparisons, arithmetic and time zones of dates, times and intervals."""
+"""Templates for casts, comparisons, arithmetic and time zones of dates and timestamps."""
 
 import itertools
 import re
@@ -8,13 +8,13 @@ import pytz
 
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.sql.templates.floats import COMPARISONS
+from crossfeed.serving.sql.templates.intervals import DAY_MICROSECONDS, PART_PATTERNS, parse_interval
 from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql, get_constant
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, get_duckdb_type
 
 TEMPLATES = TemplateTable()
 
-DAY_MICROSECONDS = 86_400_000_000
 INFINITY_ERROR = build_error("this function is not supported for an infinite date or timestamp")
 _RANGE_ERROR = build_error("date or timestamp out of range", "22008")
 _MIN_DATE, _MAX_DATE = "4714-11-24 (BC)", "5874897-12-31"
@@ -25,7 +25,6 @@ _ZONE_ABBREVIATIONS = {
     **{"cet": 1, "cest": 2, "jst": 9},
 }
 _POSIX_OFFSET = re.compile(r"(?:utc|gmt)?([+-])(0?\d|1[0-4])(?::([0-5]\d))?")
-_INTERVAL_TEXT = re.compile(r"(?:(-?\d+) days? ?)?(?:([+-]?)(\d+):(\d\d):(\d\d)\.?(\d*))?")
 
 
 def is_utc(time_zone: str) -> bool:
@@ -43,15 +42,6 @@ def _get_region_zones() -> dict[str, str]:
     return {name.lower(): name for name in pytz.all_timezones if "/" in name}
 
 
-def parse_fixed_interval(text: str) -> int | None:
-    """Return the microseconds of an interval's output text, or None if it has months or is infinite."""
-    if not (match := _INTERVAL_TEXT.fullmatch(text)):
-        return None
-    days, hours, minutes, seconds = (int(match[index] or 0) for index in (1, 3, 4, 5))
-    time = ((hours * 60 + minutes) * 60 + seconds) * 10**6 + int((match[6] or "").ljust(6, "0"))
-    return days * DAY_MICROSECONDS + (-time if match[2] == "-" else time)
-
-
 def build_epoch_microseconds(moment_sql: str) -> str:
     return format_sql(f"CASE WHEN isinf({{0}}) THEN {INFINITY_ERROR} ELSE epoch_us({{0}}) END", moment_sql)
 
@@ -61,12 +51,34 @@ def build_epoch_microseconds(moment_sql: str) -> str:
     *(f"{name}_{suffix}_interval({name},interval)" for name in _MOMENT_TYPES for suffix in ("pl", "mi")),
 )
 def _translate_shift(call: Call, moment: Expression, offset: Expression) -> str:
-    sql = f"({moment.sql} {'+' if '_pl' in call.function.name else '-'} {offset.sql})"
+    operator = "+" if "_pl" in call.function.name else "-"
+    if moment.type.name == "timestamptz":
+        sql = _shift_instant(moment.sql, operator, offset, is_utc(call.time_zone))
+    else:
+        sql = f"({moment.sql} {operator} {offset.sql})"
     if call.result_type.name == "date":
         is_outside = f"{{0}} NOT BETWEEN DATE '{_MIN_DATE}' AND DATE '{_MAX_DATE}'"
     else:
         is_outside = f"{{0}} < {get_duckdb_type(call.result_type)} '{_MIN_DATE} 00:00:00+00'"
     return format_sql(f"CASE WHEN {is_outside} AND isfinite({{0}}) THEN {_RANGE_ERROR} ELSE {{0}} END", sql)
+
+
+def _shift_instant(sql: str, operator: str, offset: Expression, is_in_utc: bool) -> str:
+    """PostgreSQL adds the months and then the days to the local time, and finds the offset after each."""
+    local_shift = f"CAST(CAST({{0}} AS TIMESTAMP) {operator} to_UNIT({{1}}) AS TIMESTAMPTZ)"
+    parts = [format_sql(pattern, offset.sql) for pattern in PART_PATTERNS.values()]
+    if offset.constant:
+        months, days, time = parse_interval(offset.constant)
+        parts = list(
+            map(str, (months, 0, days * DAY_MICROSECONDS + time) if is_in_utc else (months, days, time))
+        )
+    else:
+        local_shift = f"if({{1}} = 0, {{0}}, {local_shift})"
+    patterns = [local_shift.replace("UNIT", unit) for unit in ("months", "days")]
+    patterns.append(f"if(isinf({{0}}), {{0}}, make_timestamptz(epoch_us({{0}}) {operator} {{1}}))")
+    for pattern, part in zip(patterns, parts, strict=True):
+        sql = sql if part == "0" else format_sql(pattern, sql, part)
+    return sql
 
 
 @TEMPLATES.register(
@@ -103,8 +115,8 @@ def _translate_time_zone(call: Call, zone: Expression, moment: Expression) -> st
 
 @TEMPLATES.register(*(f"date_bin(interval,{name},{name})" for name in _MOMENT_TYPES[1:]), constants=[0, 2])
 def _translate_bin(call: Call, stride: Expression, moment: Expression, origin: Expression) -> str | None:
-    width = parse_fixed_interval(get_constant(stride)) or 0
-    if width <= 0 or get_constant(origin).endswith("infinity"):
+    months, days, time = parse_interval(get_constant(stride))
+    if months or (width := days * DAY_MICROSECONDS + time) <= 0 or get_constant(origin).endswith("infinity"):
         return None
     remainder = f"((epoch_us({{0}}) - epoch_us({{1}})) % {width} + {width}) % {width}"
     pattern = f"coalesce(make_{call.result_type.name}(epoch_us({{0}}) - {remainder}), {{0}})"
@@ -130,17 +142,8 @@ TEMPLATES.add_patterns(
             f"CASE WHEN isinf({{0}}) OR isinf({{1}}) THEN {INFINITY_ERROR} "
             f"ELSE CAST({{0}} - {{1}} AS INTEGER) END"
         ),
-        "time(timestamp) time(timestamptz)": "CASE WHEN isfinite({0}) "
-        "THEN CAST(CAST({0} AS TIMESTAMP) AS TIME) END",
-        "datetime_pl(date,time) time_pl_interval(time,interval) interval_pl(interval,interval)": "({0} + "
-        "{1})",
-        "time_mi_interval(time,interval) interval_mi(interval,interval)": "({0} - {1})",
-        "time_mi_time(time,time)": "to_microseconds(epoch_us({0}) - epoch_us({1}))",
-        "interval_um(interval)": "(- {0})",
-        "interval_mul(interval,float8)": "({0} * {1})",
-        "mul_d_interval(float8,interval)": "({1} * {0})",
-        "interval_div(interval,float8)": "if({1} = 0 "
-        "AND {{0}} IS NOT NULL, {DIVISION_BY_ZERO}, {{0}} / {{1}})",
+        "time(timestamp) time(timestamptz)": "if(isinf({0}), NULL, CAST(CAST({0} AS TIMESTAMP) AS TIME))",
+        "datetime_pl(date,time)": "({0} + {1})",
         "isfinite(date) isfinite(timestamp) isfinite(timestamptz)": "isfinite({0})",
         "make_date(int4,int4,int4)": (
             f"CASE WHEN {{0}} + 0 * ({{1}} | {{2}}) NOT BETWEEN -4713 AND 5874897 "

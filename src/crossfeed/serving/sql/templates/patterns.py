@@ -1,10 +1,12 @@
 """Templates for LIKE and regular expressions. PostgreSQL rewrites SIMILAR TO to a regular expression."""
 
 import re
+from collections.abc import Callable
 
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.sql.templates.fallback import build_fallback_call
 from crossfeed.serving.sql.templates.regular_expressions import Regex, translate_regex
+from crossfeed.serving.sql.templates.strings import build_lower_case
 from crossfeed.serving.sql.templates.table import (
     TemplateTable,
     build_error,
@@ -30,7 +32,11 @@ _AMBIGUOUS_CHARACTER = r"'[^\x00-\x{2ff}\pL\pP\pZ]'"
     *(f"textic{name}({parameters})" for name in ("like", "nlike") for parameters in _CITEXT_PARAMETERS),
 )
 def _translate_like(call: Call, text: Expression, pattern: Expression) -> str:
-    fold_case = ("lower({})" if call.function.name.startswith("textic") else "{}").format
+    fold_case: Callable[[str], str] = str
+    if call.function.name.startswith("textic"):
+        fold_case = (
+            "lower({})".format if pattern.constant and pattern.constant.isascii() else build_lower_case
+        )
     subject = fold_case(text.sql)
     if match := _LITERAL_LIKE_PATTERN.fullmatch(pattern.constant or ""):
         literal = quote_literal(re.sub(r"(?s)\\(.)", r"\1", match[2]))
@@ -42,7 +48,7 @@ def _translate_like(call: Call, text: Expression, pattern: Expression) -> str:
     else:
         sql = format_sql(
             rf"CASE WHEN suffix(replace({{1}}, '\\', ''), '\') AND {{0}} <> '' THEN {_TRAILING_ESCAPE_ERROR} "
-            r"ELSE like_escape({0}, {1}, '\') END",
+            r"WHEN {0} = '' THEN trim({1}, '%') = '' ELSE like_escape({0}, {1}, '\') END",
             subject,
             fold_case(pattern.sql),
         )

@@ -14,6 +14,18 @@ TEMPLATES = TemplateTable()
 _MAX_PADDED_LENGTH = 10_000
 _NEGATIVE_LENGTH_ERROR = build_error("negative substring length not allowed", "22011")
 _ZERO_POSITION_ERROR = build_error("field position must not be zero", SqlState.INVALID_PARAMETER_VALUE)
+# DuckDB lacks the case pairs of Unicode 16, and maps ß to ẞ.
+_NEW_CAPITALS = "\u1c89\ua7cb\ua7cc\ua7da\ua7dc" + "".join(map(chr, range(0x10D50, 0x10D66)))
+_NEW_SMALL_LETTERS = "\u1c8a\u0264\ua7cd\ua7db\u019b" + "".join(map(chr, range(0x10D70, 0x10D86)))
+_LOWER_CASE = (
+    f"CASE WHEN strlen({{0}}) > length({{0}}) AND regexp_matches({{0}}, '[{_NEW_CAPITALS}]') "
+    f"THEN translate(lower({{0}}), '{_NEW_CAPITALS}', '{_NEW_SMALL_LETTERS}') ELSE lower({{0}}) END"
+)
+_UPPER_CASE = (
+    f"CASE WHEN strlen({{0}}) > length({{0}}) AND regexp_matches({{0}}, '[ß{_NEW_SMALL_LETTERS}]') "
+    "THEN translate(list_aggregate(list_transform(string_split({0}, 'ß'), lambda part: upper(part)), "
+    f"'string_agg', 'ß'), '{_NEW_SMALL_LETTERS}', '{_NEW_CAPITALS}') ELSE upper({{0}}) END"
+)
 
 TEMPLATES.add_patterns(
     {
@@ -29,13 +41,8 @@ TEMPLATES.add_patterns(
         "length(bpchar) char_length(bpchar)": "CAST(length(rtrim({0}, ' ')) AS INTEGER)",
         "octet_length(text)": "CAST(strlen({0}) AS INTEGER)",
         "length(bytea) octet_length(bytea)": "CAST(octet_length({0}) AS INTEGER)",
-        "lower(text)": "lower({0})",
-        # DuckDB maps ß to ẞ.
-        "upper(text)": (
-            "CASE WHEN contains({0}, 'ß') THEN list_aggregate("
-            "list_transform(string_split({0}, 'ß'), lambda part: upper(part)), 'string_agg', 'ß') "
-            "ELSE upper({0}) END"
-        ),
+        "lower(text)": _LOWER_CASE,
+        "upper(text)": _UPPER_CASE,
         "left(text,int4)": "left({0}, {1})",
         # PostgreSQL's negation of the least integer overflows.
         "right(text,int4)": "if({1} = -2147483648, {0}, right({0}, {1}))",
@@ -48,6 +55,10 @@ TEMPLATES.add_patterns(
         "gen_random_uuid() uuidv4()": "uuidv4()",
     }
 )
+
+
+def build_lower_case(sql: str) -> str:
+    return format_sql(_LOWER_CASE, sql)
 
 
 def _is_positive_constant(value: Expression) -> bool:
