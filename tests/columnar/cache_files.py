@@ -7,6 +7,8 @@ import resource
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import numpy as np
+
 from crossfeed.columnar.arena import Arena, set_arena_directory
 
 
@@ -50,3 +52,20 @@ def evict_cache_files(directory):
     for descriptor in _list_descriptors(directory):
         os.fsync(descriptor)
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def list_cache_files(directory, process_id="self"):
+    """Return a path to each unnamed file that a process has open in `directory`, in the order of opening."""
+    paths = {}
+    for path in sorted(Path(f"/proc/{process_id}/fd").iterdir(), key=lambda path: int(path.name)):
+        with suppress(FileNotFoundError):
+            if path.readlink().parent == directory and path.stat().st_nlink == 0:
+                paths.setdefault(path.stat().st_ino, path)
+    return list(paths.values())
+
+
+def flip_bits(path, random, bit_count=1):
+    """Flip random bits of the file's non-zero bytes, since the others may be unused."""
+    data = np.memmap(path, mode="r+")
+    offsets = random.choice(np.flatnonzero(data), bit_count)
+    data[offsets] ^= (1 << random.integers(8, size=bit_count)).astype(np.uint8)

@@ -6,6 +6,7 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
@@ -19,6 +20,7 @@ from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, Tra
 from crossfeed.storage.export_record import ExportRecord, get_export_key, read_export_pins
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.owned_record import read_record
+from tests.columnar.cache_files import list_cache_files, use_cache_files
 from tests.export.readers import count_text_rows, open_table, read_history, read_with_deltalake
 from tests.export.views import RandomView
 
@@ -187,3 +189,16 @@ def test_commit_of_another_writer_is_not_overwritten(view, export, exporter):
         with pytest.raises(ConfigError, match="another writer has committed version 1"):
             exporter.export_latest_version()
     assert path.read_text() == '{"commitInfo":{}}\n' and open_table(export).version() == 1
+
+
+def test_corrupt_row_index_is_loaded_again(exporter, view, export, tmp_path):
+    with use_cache_files(tmp_path):
+        view.commit_changes(update_count=10)
+        exporter.export_latest_version()
+        view.commit_changes(update_count=10)
+        for path in list_cache_files(tmp_path):
+            np.memmap(path, mode="r+")[::5] ^= 1
+        with pytest.raises(TransientError, match="is corrupt"):
+            exporter.export_latest_version()
+        exporter.export_latest_version()
+    check_history(export, view)

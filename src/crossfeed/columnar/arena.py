@@ -3,10 +3,14 @@
 The files have no name, so they vanish with their process, and nothing is ever recovered from them. Space is
 reserved by `pwrite` before the mapping touches it. So a full disk raises an error instead of SIGBUS, except
 on a copy-on-write file system, where an overwrite needs space too.
+
+The kernel may evict a page and read it again between any two accesses, and the disk may return other bytes.
+So a user of an arena copies what it reads, verifies the copy against a checksum, and uses only the copy.
 """
 
 import mmap
 import os
+import secrets
 import tempfile
 import weakref
 from collections.abc import Callable
@@ -18,9 +22,9 @@ import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.intrinsics import get_address, madvise, mincore
-from crossfeed.model.errors import LocalDiskError
+from crossfeed.model.errors import CacheCorruptionError, LocalDiskError, report_corruption
 
-_PADDING_SIZE = 8  # Kernels access whole words, also at the last byte.
+_PADDING_SIZE = 128  # Kernels access several whole words, also at the last byte.
 _HUGE_PAGE_SIZE = 2 << 20
 _ZEROS = memoryview(bytes(_HUGE_PAGE_SIZE))
 _PAGE_SIZE = mmap.PAGESIZE
@@ -40,6 +44,10 @@ def set_arena_directory(directory: Path | None, min_file_size: int = 4 << 20) ->
     """Make this process keep each arena of `min_file_size` bytes or more in a file in `directory`."""
     global _directory, _min_file_size
     _directory, _min_file_size = directory, min_file_size
+
+
+def build_corruption_error() -> CacheCorruptionError:
+    return report_corruption(_directory)
 
 
 @numba.njit(cache=True, nogil=True)
@@ -83,16 +91,25 @@ def compile_paging_kernels() -> None:
 
 
 class Arena:
-    """The first `size` bytes of `data` are allocated. An allocation may replace `data`."""
+    """The first `size` bytes of `data` are allocated. An allocation may replace `data`.
+
+    Attributes:
+        salt: A random seed for checksums, so that the pages of another arena do not pass as this one's.
+    """
 
     def __init__(self) -> None:
         self.data = np.zeros(_PADDING_SIZE, np.uint8)
         self.size = 0
+        self.salt = secrets.randbits(62)
         self._mapping: mmap.mmap | None = None
         self._descriptor: int | None = None
         self._reserved_size = 0
         self._unsampled_key_count = 0
         self._dense_samples_left = 0
+
+    @property
+    def is_in_file(self) -> bool:
+        return self._mapping is not None
 
     def allocate(self, size: int) -> int:
         """Append `size` zero bytes, and return their offset. Raises `LocalDiskError` if the disk is full."""

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from crossfeed.columnar.arena import Arena
+from crossfeed.columnar.arena import Arena, build_corruption_error
 from crossfeed.columnar.arrays import (
     Indexes,
     Mask,
@@ -19,10 +19,12 @@ from crossfeed.columnar.arrays import (
     is_variable_width,
     normalize_key,
 )
+from crossfeed.columnar.checksum import compute_range_checksum
 from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line, store_word
 from crossfeed.columnar.record_store import RecordStore, Words, get_byte_mask
 
 _MAX_INLINE_SIZE = 40  # A UUID's text fits.
+_CHECKSUM_SIZE = 4
 _MIN_GARBAGE_SIZE = 1 << 16
 _HEAP_COMPACTION_SPEED = 4
 
@@ -130,18 +132,18 @@ class _FixedWidthStore(ColumnStore):
 
 @numba.njit(cache=True, nogil=True)
 def _measure_strings(offsets: np.ndarray) -> tuple[int, int]:
-    """Return the largest size of an inline value, and the total size of the others."""
+    """Return the largest size of an inline value, and the heap space of the others."""
     inline_size = heap_size = 0
     for row in range(len(offsets) - 1):
         size = offsets[row + 1] - offsets[row]
         inline_size = max(inline_size, size if size <= _MAX_INLINE_SIZE else 0)
-        heap_size += size if size > _MAX_INLINE_SIZE else 0
+        heap_size += size + _CHECKSUM_SIZE if size > _MAX_INLINE_SIZE else 0
     return inline_size, heap_size
 
 
 @numba.njit(cache=True, nogil=True)
 def _encode_strings(
-    offsets: np.ndarray, data: np.ndarray, heap: np.ndarray, location: int, words: np.ndarray
+    offsets: np.ndarray, data: np.ndarray, heap: np.ndarray, salt: int, location: int, words: np.ndarray
 ) -> None:
     for row in range(len(offsets) - 1):
         start, size = offsets[row], offsets[row + 1] - offsets[row]
@@ -150,8 +152,10 @@ def _encode_strings(
             # Unsigned indexes skip the check for negative ones, which lets the copy vectorize.
             for index in range(size):
                 heap[np.uint64((location >> 1) + index)] = data[np.uint64(start + index)]
+            checksum = compute_range_checksum(get_address(data) + start, size, salt + location)
+            store_word(get_address(heap) + (location >> 1) + size, checksum)
             words[1, row] = location
-            location += 2 * size
+            location += 2 * (size + _CHECKSUM_SIZE)
         elif start + _MAX_INLINE_SIZE <= len(data):
             for index in range(len(words) - 1):
                 word = load_word(get_address(data) + start + 8 * index)
@@ -163,9 +167,16 @@ def _encode_strings(
 
 @numba.njit(cache=True, nogil=True)
 def _decode_strings(
-    words: np.ndarray, heaps: tuple[np.ndarray, np.ndarray], offsets: np.ndarray, data: np.ndarray
-) -> None:
-    """Copies whole words. The next value overwrites the excess, and `data` has room for the last one's."""
+    words: np.ndarray,
+    heaps: tuple[np.ndarray, np.ndarray],
+    salts: tuple[int, int],
+    offsets: np.ndarray,
+    data: np.ndarray,
+) -> bool:
+    """Return false if a heap is corrupt.
+
+    Copies whole words. The next value overwrites the excess, and `data` has room for the last one's.
+    """
     addresses, sizes = (get_address(heaps[0]), get_address(heaps[1])), (len(heaps[0]), len(heaps[1]))
     offsets[0] = end = 0
     for row in range(words.shape[1]):
@@ -179,17 +190,22 @@ def _decode_strings(
             prefetch_line(addresses[later_location & 1] + (later_location >> 1) + 64)
             if (location >> 1) + size + 8 > sizes[location & 1]:
                 raise IndexError("a slot was read after its removal")
+            source = addresses[location & 1] + (location >> 1)
             for index in range(0, size, 8):
-                store_word(target + index, load_word(addresses[location & 1] + (location >> 1) + index))
+                store_word(target + index, load_word(source + index))
+            checksum = compute_range_checksum(target, size, salts[location & 1] + location)
+            if (checksum ^ load_word(source + size)) & get_byte_mask(_CHECKSUM_SIZE):
+                return False
         end += size
         offsets[row + 1] = end
+    return True
 
 
 class _VariableWidthStore(ColumnStore):
     """The fields are a value's size, then its bytes or, if it is long, `2 * heap offset + heap index`.
 
-    Long values are appended to the current heap. When half of it is garbage, the other heap becomes current,
-    and later writes each move a share of the live values there.
+    Long values are appended to the current heap, each followed by its checksum. When half of it is garbage,
+    the other heap becomes current, and later writes each move a share of the live values there.
     """
 
     def __init__(self, arrow_type: pa.DataType, records: RecordStore) -> None:
@@ -203,7 +219,7 @@ class _VariableWidthStore(ColumnStore):
     def release(self, slots: Indexes) -> None:
         if self._live_size:
             sizes = self._records.read(self.fields[:1], slots)
-            self._live_size -= int(sizes[sizes > _MAX_INLINE_SIZE].sum())
+            self._live_size -= int((sizes[sizes > _MAX_INLINE_SIZE] + _CHECKSUM_SIZE).sum())
 
     def collect_garbage(self, states: NDArray[np.uint8]) -> None:
         added_size, self._recently_added_size = self._recently_added_size, 0
@@ -227,9 +243,8 @@ class _VariableWidthStore(ColumnStore):
         if len(rows := self._find_heap_rows(words, 1 - self._heap_index)):
             offsets, data = self._decode_values(words.take(rows, axis=1))
             offsets.flags.writeable = data.flags.writeable = False
-            self._records.write(
-                self.fields[:2], slots[rows], self._store_values(offsets, data, 2, offsets[-1])
-            )
+            heap_size = offsets[-1] + _CHECKSUM_SIZE * len(rows)
+            self._records.write(self.fields[:2], slots[rows], self._store_values(offsets, data, 2, heap_size))
 
     def _encode_values(self, array: pa.Array) -> Words:
         offsets, data = get_offsets_and_data(array)
@@ -243,7 +258,7 @@ class _VariableWidthStore(ColumnStore):
         heap = self._heaps[self._heap_index]
         location = 2 * heap.allocate(int(heap_size)) + self._heap_index if heap_size else 0
         words = np.zeros((field_count, len(offsets) - 1), np.int64)
-        _encode_strings(offsets, data, heap.data, location, words)
+        _encode_strings(offsets, data, heap.data, heap.salt, location, words)
         return words
 
     def _decode_values(self, words: Words) -> list[np.ndarray]:
@@ -256,7 +271,9 @@ class _VariableWidthStore(ColumnStore):
                 heap.prefetch(self._find_heap_rows(words, index), find_ranges)
         offsets = np.empty(words.shape[1] + 1, np.int64)
         data = np.empty(words[0].sum() + _MAX_INLINE_SIZE, np.uint8)
-        _decode_strings(words, (self._heaps[0].data, self._heaps[1].data), offsets, data)
+        first, second = self._heaps
+        if not _decode_strings(words, (first.data, second.data), (first.salt, second.salt), offsets, data):
+            raise build_corruption_error()
         return [offsets, data[:-_MAX_INLINE_SIZE]]
 
     @staticmethod

@@ -57,7 +57,8 @@ class IndexedTable:
 
     The caller gives the other states their meaning, and selects rows by state when it probes. A key that
     has a NULL is never indexed and never matches. A slot whose state has been 0 must be removed, because the
-    indexes may have dropped it. An insert that fails has no effect.
+    indexes may have dropped it. An insert that finds the disk full has no effect. Any method may raise
+    `CacheCorruptionError`, after which the table must be discarded.
 
     Removed slots are collected until the indexes are purged of them, and then reused in ascending order. So
     writes sweep through the records, and dirty one page for many rows.

@@ -16,7 +16,7 @@ from crossfeed.export.location import TableLocation
 from crossfeed.export.row_index import RowIndex
 from crossfeed.export.schema import ExportSchema
 from crossfeed.export.table_log import TableLog
-from crossfeed.model.errors import FencedError, TransientError
+from crossfeed.model.errors import CacheCorruptionError, FencedError, TransientError
 from crossfeed.storage.export_record import ExportRecord, get_export_key
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError
@@ -133,6 +133,9 @@ class TableExporter:
                 index = self._load_index(log, view)
                 edit.delete_rows(index.locate_rows(keys, allows_missing=bool(view.stored_view.filters)))
             files = edit.finish()
+        except CacheCorruptionError:
+            self._index = None
+            raise
         except ObjectNotFoundError as error:
             _logger.warning("the export of view %r rewrites all rows: %s", view.name, error)
             return False

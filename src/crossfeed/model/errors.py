@@ -1,9 +1,12 @@
 """The exception tree. The type of an error says whether a retry can succeed."""
 
+import logging
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from pathlib import Path
 
 CONFIG_ERROR_EXIT_CODE = 2
+_logger = logging.getLogger(__name__)
 
 
 class CrossfeedError(Exception):
@@ -43,6 +46,13 @@ class LocalDiskError(TransientError):
 
 class CacheCorruptionError(TransientError):
     """A local file does not hold what this node wrote. Its owner must discard it, and load the data again."""
+
+
+def report_corruption(directory: Path | str | None) -> CacheCorruptionError:
+    """Return the error to raise, and log it, since a retry that succeeds would hide the faulty disk."""
+    error = CacheCorruptionError(f"a file in {directory} is corrupt, and is discarded", "Check that disk.")
+    _logger.error("%s", error)
+    return error
 
 
 class FencedError(CrossfeedError):

@@ -29,6 +29,7 @@ _NESTED_LOOP_JOIN_THRESHOLD = 1 << 62
 # A table scan skips row groups by a filter's bounds, for which it also assumes that date_sub is monotonic.
 # Bounds do not propagate through text.
 _DATE_SUB_MACRO = "(part, first, last) AS system.main.date_sub(part, first, last)::VARCHAR::BIGINT"
+_CORRUPTION_MESSAGES = ("Computed AES tag differs", "Corrupt database file", "Corrupt temporary file")
 
 
 class Optimizer(Enum):
@@ -51,6 +52,10 @@ def open_database(
             "autoinstall_known_extensions": False,
             "autoload_known_extensions": False,
             "nested_loop_join_threshold": _NESTED_LOOP_JOIN_THRESHOLD,
+            # Spill files have no checksum, but encryption adds one. The built-in cipher counts as unsafe for
+            # keeping secrets, which is not its purpose here.
+            "force_mbedtls_unsafe": True,
+            "temp_file_encryption": True,
             **settings,
         },
     )
@@ -72,3 +77,8 @@ def open_private_database(**settings: bool | int | str) -> duckdb.DuckDBPyConnec
     """Open an empty database for parsing SQL and evaluating expressions. It starts no thread."""
     # By default, every database starts four I/O threads per core (journal/end-to-end-throughput.md).
     return open_database(Optimizer.NONE, ":memory:", **{"threads": 1, "async_threads": 0, **settings})
+
+
+def is_corruption_error(error: Exception) -> bool:
+    """Return whether DuckDB raised `error` because it read other bytes from a file than it had written."""
+    return any(message in str(error) for message in _CORRUPTION_MESSAGES)

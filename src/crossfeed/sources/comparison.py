@@ -1,6 +1,5 @@
 """The exact comparison of two sets of rows by primary key, in bounded memory."""
 
-import tempfile
 import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
@@ -13,6 +12,7 @@ import pyarrow as pa
 from crossfeed.columnar.arrays import assign_group_ids, compare_arrays, get_arrays
 from crossfeed.columnar.hashing import hash_columns
 from crossfeed.model.schema import TableSchema
+from crossfeed.storage.temporary_files import open_temporary_file
 
 MAX_BUFFER_BYTES = 32 << 20
 _FAN_OUT_BITS = 6
@@ -133,7 +133,7 @@ class _SpillingPartitioner:
         rows = pa.concat_tables(self._buffer).combine_chunks()
         self._buffer, self._buffer_bytes = [], 0
         while len(self._files) < 1 << _FAN_OUT_BITS:
-            file = self._resources.enter_context(tempfile.TemporaryFile(prefix="crossfeed-comparison-"))  # noqa: SIM115
+            file = self._resources.enter_context(open_temporary_file())
             self._files.append((file, pa.ipc.new_stream(file, rows.schema)))
         hashes = hash_columns(get_arrays(rows, self._key_names))
         file_indexes = (hashes >> np.uint64(self._hash_shift)) % np.uint64(len(self._files))

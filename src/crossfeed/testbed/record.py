@@ -79,7 +79,9 @@ class CommitRecord:
 
     def connect(self) -> duckdb.DuckDBPyConnection:
         """Return a database with a view `history.TABLE` per table, which has `METADATA_COLUMNS`."""
-        connection = open_database(Optimizer.JOINS, temp_directory=str(self.directory / "spill"))
+        connection = open_database(
+            Optimizer.JOINS, temp_directory=str(self.directory / "spill"), temp_file_encryption=False
+        )
         connection.execute("SET enable_progress_bar = false; CREATE SCHEMA history")
         table_names = [table.name for table in self.list_tables()]
         for name in (*table_names, "commit_lsns"):

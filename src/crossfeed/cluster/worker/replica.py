@@ -15,7 +15,7 @@ from crossfeed.engine.routing import Channel
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.deltas import Delta
-from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.model.plan import Plan
 from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, prefetch_layers
@@ -81,7 +81,7 @@ class Replica:
         try:
             yield
         except Exception as error:
-            if not isinstance(error, CrossfeedError):
+            if isinstance(error, CacheCorruptionError) or not isinstance(error, CrossfeedError):
                 self._clear()
             raise
 

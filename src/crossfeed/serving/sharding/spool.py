@@ -1,7 +1,6 @@
 """The rows that query nodes return for one fragment."""
 
 import os
-import tempfile
 import threading
 from collections.abc import Iterator
 from functools import cached_property
@@ -12,6 +11,7 @@ import pyarrow as pa
 
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.storage.encoding import decompress_table
+from crossfeed.storage.temporary_files import open_temporary_file
 
 _MAX_MEMORY_BYTES = 2 * 2**20
 _MAX_DECOMPRESSED_BYTES = 8 * 2**20
@@ -49,7 +49,7 @@ class Spool:
     def __init__(self, directory: Path, budget: ByteBudget) -> None:
         self.budget = budget
         self.locations: list[ChunkLocation] = []
-        self._file = tempfile.SpooledTemporaryFile(_MAX_MEMORY_BYTES, dir=str(directory))  # noqa: SIM115
+        self._file = open_temporary_file(directory, _MAX_MEMORY_BYTES)
         self._lock = threading.Lock()
 
     def write_chunk(self, data: bytes) -> ChunkLocation:

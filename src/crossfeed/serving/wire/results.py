@@ -1,14 +1,14 @@
 """A query's encoded rows, consumed in pieces of any size."""
 
-import tempfile
 from collections.abc import Generator
 from pathlib import Path
 from typing import IO, NamedTuple
 
 import pyarrow as pa
 
-from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.errors import SqlError, SqlState, translate_transient_errors
 from crossfeed.serving.wire.pg_types import ResultColumn
+from crossfeed.storage.temporary_files import open_temporary_file
 
 MAX_SPOOL_BYTES = 4 * 2**30
 
@@ -52,7 +52,7 @@ class RowStream:
         """Finish the query into a temporary file, which frees its DuckDB connection for another."""
         if not self._later_chunks:
             return
-        file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115 (the generator owns it)
+        file = open_temporary_file(directory)
         try:
             with pa.ipc.new_stream(file, pa.schema([("message", self._chunk.type)])) as writer:
                 for chunk in self._later_chunks:
@@ -78,7 +78,7 @@ class RowStream:
 
 
 def _read_spool(file: IO[bytes]) -> MessageChunks:
-    with file:
+    with file, translate_transient_errors():
         file.seek(0)
         for batch in pa.ipc.open_stream(file):
             yield batch.column(0)

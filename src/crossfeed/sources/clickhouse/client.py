@@ -1,7 +1,6 @@
 """Rate-limited queries over ClickHouse's HTTP interface, with Arrow results."""
 
 import os
-import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, BinaryIO, cast
@@ -17,6 +16,7 @@ from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.rate_limit import ResultT, ThrottledError
+from crossfeed.storage.temporary_files import open_temporary_file
 
 _QUERY_SETTINGS = {
     # Reads ReplacingMergeTree and the other merging engines as if all parts were merged.
@@ -99,7 +99,7 @@ class Client:
     @contextmanager
     def spool_result(self, query: str) -> Iterator[pa.ipc.RecordBatchFileReader]:
         """Download a result to a temporary file, so that a slow consumer does not hold up the server."""
-        with tempfile.TemporaryFile(prefix="crossfeed-clickhouse-") as file:
+        with open_temporary_file() as file:
             settings = {**_QUERY_SETTINGS, "wait_end_of_query": 1}
             body = self._send_request(lambda: self._client.raw_stream(query, None, settings, "Arrow"))
             headers = cast(BaseHTTPResponse, body).headers.items()

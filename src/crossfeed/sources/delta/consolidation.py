@@ -20,7 +20,8 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.model.changes import Changes
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import DataError, report_corruption
+from crossfeed.model.private_database import is_corruption_error
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.delta.actions import Commit
@@ -145,7 +146,12 @@ def _connect_spilling() -> Iterator[duckdb.DuckDBPyConnection]:
     with tempfile.TemporaryDirectory(prefix="crossfeed-delta-") as directory, connect_duckdb() as connection:
         connection.execute("SET temp_directory = ?", [directory])
         connection.execute(f"SET memory_limit = '{_MEMORY_LIMIT}'; SET preserve_insertion_order = false")
-        yield connection
+        try:
+            yield connection
+        except (duckdb.Error, OSError) as error:
+            if is_corruption_error(error):
+                raise report_corruption(directory) from error
+            raise
 
 
 def _create_table(
