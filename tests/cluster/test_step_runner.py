@@ -2,8 +2,9 @@ import asyncio
 
 import pytest
 
-from crossfeed.cluster.coordinator.membership import Worker
+from crossfeed.cluster.coordinator.membership import Membership, Worker
 from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, StoreWaitError, run_step
+from crossfeed.cluster.coordinator.stragglers import StragglerDetector
 from crossfeed.cluster.messages import Attempt, QueryReplica, ReplicaActivity, ReplicaId, RunStep, StepDone
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message
@@ -32,7 +33,8 @@ async def run_on_workers(busy_times, store_wait_seconds=0.0, has_standby=lambda 
         workers.append(Worker(await network.connect(address, ignore_message), Address("worker", index)))
         replica_id, head = ReplicaId(1, len(busy_times), index), ManifestRef()
         requests.append(RunStep(replica_id, Attempt(1, 1), 0, head, head, {}, Step(1, False, True), []))
-    return [done.next_row_id for done in await run_step(workers, requests, 0.05, has_standby)]
+    stragglers = StragglerDetector(Membership(1, 1, 0.0))
+    return [done.next_row_id for done in await run_step(workers, requests, 0.05, has_standby, stragglers)]
 
 
 @pytest.mark.parametrize("busy_times", [[0.1, 9.0, 0.2], [0.1, 9.0]])

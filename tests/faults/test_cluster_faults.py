@@ -76,6 +76,11 @@ def test_role_moves_to_a_standby_that_reaches_what_it_cannot(tmp_path):
     assert "waiting as a standby: another process has taken over" in read_logs(tmp_path, "capture-erp")
 
 
+def test_slow_nodes_change_no_answer(tmp_path):
+    faults = ["slow:coordinator:10", "slow:capture-erp:10", "slow:worker:10"]
+    assert_correct(check_faults(tmp_path, faults), len(faults))
+
+
 def test_export_stays_exact_with_the_sources_on_another_host(tmp_path, request):
     if reason := find_missing_prerequisite():
         pytest.skip(reason)

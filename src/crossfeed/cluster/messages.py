@@ -329,6 +329,14 @@ class ReplicaActivity(_Message, frozen=True):
     store_wait_seconds: float = 0.0
 
 
+class ProbeNode(_Message, frozen=True):
+    """Measure how much the node's host delays it."""
+
+
+class NodeProbed(_Message, frozen=True):
+    delay_seconds: float
+
+
 class ExchangeData(_Message, frozen=True):
     """One range's message to `replica_id` in one round. `tables` has the channel and size of each table."""
 
@@ -406,6 +414,8 @@ Message = (
     | StepDone
     | QueryReplica
     | ReplicaActivity
+    | ProbeNode
+    | NodeProbed
     | ExchangeData
     | MergeLayers
     | LayersMerged

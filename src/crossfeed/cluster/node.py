@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.connection import Connection, Handler
+from crossfeed.cluster.health import measure_delay
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, report_partition
 from crossfeed.cluster.messages import LeaseOverdue, Message
 from crossfeed.cluster.network import MAX_HANDSHAKE_TIMEOUT, Network
@@ -37,6 +38,10 @@ class Node:
     network: Network
     listen_address: Address
     advertised_host: str | None = None
+
+    def measure_delay(self) -> float:
+        """Probe the host of a role that keeps nothing on its disk."""
+        return measure_delay(self.storage)
 
 
 async def wait_for_event(event: asyncio.Event, timeout: float) -> bool:

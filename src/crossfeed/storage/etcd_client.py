@@ -2,6 +2,7 @@
 
 import random
 import ssl
+import time
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -13,6 +14,7 @@ from crossfeed.storage.metadata_store import MetadataRefusedError
 
 _TIMEOUT = urllib3.Timeout(connect=1.0, read=1.5)
 _AUTHENTICATION_TIMEOUT = urllib3.Timeout(connect=1.0, read=10.0)  # etcd checks the password with bcrypt.
+_SLOW_RESPONSE_SECONDS = 0.15
 _INVALID_ARGUMENT, _PERMISSION_DENIED, _UNAUTHENTICATED = 3, 7, 16
 _ACCESS_HINT = "Check the credentials in [metadata], and that the user may read and write metadata.prefix."
 
@@ -70,11 +72,14 @@ class EtcdClient:
         self._pool = urllib3.PoolManager(maxsize=16, retries=False, ssl_context=tls_context)
 
     def send_request(self, path: str, body: dict[str, Any], is_idempotent: bool) -> dict[str, Any]:
-        """Return the response. After a failure, the next member is used, at once if `is_idempotent`."""
+        """Return the response. A member that fails or is slow is left, with a retry if `is_idempotent`."""
         for _ in range(len(self._endpoints) if is_idempotent else 1):
-            index = self._endpoint_index
+            index, started_at = self._endpoint_index, time.monotonic()
             try:
-                return self._send_authenticated(self._endpoints[index], path, body)
+                response = self._send_authenticated(self._endpoints[index], path, body)
+                if time.monotonic() - started_at > _SLOW_RESPONSE_SECONDS:
+                    self._endpoint_index = (index + 1) % len(self._endpoints)
+                return response
             except _ResponseError as error:
                 cause, refusal = str(error), f"etcd at {self._endpoints[index]} refused a request: {error}"
                 if error.exceeds_limit:

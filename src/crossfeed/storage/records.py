@@ -10,6 +10,7 @@
 | `status` | `PipelineStatus`, compressed | The active coordinator's monitoring |
 | `leases/coordinator-fence` | The epoch that may write | The coordinator |
 | `leases/ROLE` | `LeaseRecord` | The role's active process |
+| `leases/ROLE-standby` | `StandbyRecord` | The role's standbys |
 """
 
 from collections.abc import Iterable
@@ -61,7 +62,12 @@ def get_view_key(build: int) -> str:
 
 
 class LeaseRecord(msgspec.Struct, frozen=True):
-    """The active process of a role. `epoch` rises with each holder, and `renewal_count` while it lives."""
+    """The active process of a role. `epoch` rises with each holder, and `renewal_count` while it lives.
+
+    Attributes:
+        slow_delays: The results of the holder's last probes, for as long as they are slow.
+        move_count: How often in a row the lease has left a slow holder.
+    """
 
     epoch: int
     holder_id: str
@@ -69,6 +75,15 @@ class LeaseRecord(msgspec.Struct, frozen=True):
     renewal_count: int = 0
     is_released: bool = False
     is_offered: bool = False
+    slow_delays: tuple[float, ...] = ()
+    move_count: int = 0
+
+
+class StandbyRecord(msgspec.Struct, frozen=True):
+    """A process that waits for the lease of the holder with `holder_epoch`."""
+
+    holder_epoch: int
+    address: Address | None
 
 
 class PipelineRecord(msgspec.Struct, frozen=True):

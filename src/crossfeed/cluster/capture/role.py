@@ -369,6 +369,7 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
                 f"leases/{shard_id.key}",
                 time_scale=node.config.polling_scale,
                 store=node.storage.objects,
+                measure_delay=node.measure_delay,
             )
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:

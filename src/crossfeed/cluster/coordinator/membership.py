@@ -195,6 +195,9 @@ class Membership:
         """Run a worker's ranges on their standbys for a while. It keeps its copies, so nothing is loaded."""
         self._demoted_until[address] = time.monotonic() + _QUARANTINE_DURATION
 
+    def is_demoted(self, worker: Worker) -> bool:
+        return worker.address in self._demoted_until
+
     def quarantine_worker(self, address: Address) -> None:
         """Move ranges away from a worker that another one cannot reach, although the coordinator can."""
         for worker in self.workers:

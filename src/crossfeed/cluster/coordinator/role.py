@@ -12,6 +12,7 @@ from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.query_nodes import QueryNodeCoordinator
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
+from crossfeed.cluster.coordinator.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
 from crossfeed.cluster.lease import (
     COORDINATOR_FENCE_KEY,
@@ -56,7 +57,13 @@ class _ActiveCoordinator:
         self._membership = membership
         self._may_have_standby = node.config.metadata is not None
         self._catalog_owner = CatalogOwner(node.storage, watcher)
-        self._builds = Builds(membership, segments, lambda: watcher.config, node.storage.pipeline_id)
+        self._builds = Builds(
+            membership,
+            segments,
+            lambda: watcher.config,
+            node.storage.pipeline_id,
+            StragglerDetector(membership),
+        )
         self._running: dict[int, asyncio.Task[None]] = {}
 
     @property
@@ -73,6 +80,8 @@ class _ActiveCoordinator:
             tasks.create_task(serving.run())
             if self._may_have_standby:
                 tasks.create_task(self._fail_if_partitioned_from_workers())
+            if self._builds.get_config().standby_count:
+                tasks.create_task(self._builds.stragglers.run())
             while True:
                 self._lease.check()
                 self._membership.refresh()
@@ -191,7 +200,12 @@ async def run_coordinator(
     watcher.follow_signals(lambda: apply_coordinator_file(watcher, node.storage, origin))
     while True:
         lease = await asyncio.to_thread(
-            Lease, node.storage.metadata, COORDINATOR_LEASE_KEY, address, store=node.storage.objects
+            Lease,
+            node.storage.metadata,
+            COORDINATOR_LEASE_KEY,
+            address,
+            store=node.storage.objects,
+            measure_delay=node.measure_delay,
         )
         membership = Membership(
             range_count, node.config.standby_count, node.config.cluster.shrink_delay_seconds

@@ -113,7 +113,7 @@ class Scheduler:
     ) -> None:
         self._history_starts = history_starts or {}
         self._definition = definition
-        self._captures = captures
+        self.captures = captures
         self._segments = segments
 
     def create_schedule(
@@ -136,20 +136,20 @@ class Scheduler:
             if cursor.position.generation
             else "the rows were copied from a view that had stopped"
             for cursor in record.cursors
-            if cursor.position.generation < (capture := self._captures[cursor.shard_id]).first_generation
+            if cursor.position.generation < (capture := self.captures[cursor.shard_id]).first_generation
             and cursor.shard_id.key not in record.repair_causes
         }
 
     def find_unfinished_logs(self, record: ViewRecord) -> list[ShardId]:
         """Return the shards that have segments after the cursors of `record`."""
         return [
-            c.shard_id for c in record.cursors if c.sequence < self._captures[c.shard_id].log.next_sequence
+            c.shard_id for c in record.cursors if c.sequence < self.captures[c.shard_id].log.next_sequence
         ]
 
     def is_repair_ready(self, record: ViewRecord) -> bool:
         return all(
             self._find_exact_offset(record, shard_id) is not None
-            for shard_id in self._captures
+            for shard_id in self.captures
             if shard_id.key in record.repair_causes
         )
 
@@ -203,7 +203,7 @@ class Scheduler:
     def find_backfill(self, record: ViewRecord, mirror: Mirror, shard_id: ShardId) -> Backfill | None:
         """Return the mirror's first backfill, or its latest repair."""
         repair_number = record.repair_counts.get(shard_id.key, 0)
-        return self._captures[shard_id].find_backfill(record.build, mirror.table.name, repair_number)
+        return self.captures[shard_id].find_backfill(record.build, mirror.table.name, repair_number)
 
     def _find_starts(self, record: ViewRecord, shard_id: ShardId) -> dict[str, _ReplayStart]:
         """Return, by mirror name, the starts that are known of the shard's backfills or pending repair."""
@@ -275,7 +275,7 @@ class Scheduler:
                     [step] if step.groups else [], replace(record, loaded_chunk_counts=loaded_counts)
                 )
         cursors = tuple(
-            self._create_first_cursor(key, self._find_starts(record, key)) for key in self._captures
+            self._create_first_cursor(key, self._find_starts(record, key)) for key in self.captures
         )
         return Schedule(
             [step] if step.groups else [], replace(record, loaded_chunk_counts={}, cursors=cursors)
@@ -286,7 +286,7 @@ class Scheduler:
         record, step = schedule.record, StepInput()
         chunks = [read for group in schedule.steps[0].groups for read in group]
         previewed_sequences = dict(record.previewed_sequences)
-        for shard_id, capture in self._captures.items():
+        for shard_id, capture in self.captures.items():
             mirrors = self._definition.get_captured_mirrors(shard_id)
             channels = {(mirror.name, shard_id.shard) for mirror in mirrors}
             group = [read for read in chunks if read[0] in channels]
@@ -338,7 +338,7 @@ class Scheduler:
     def _find_lookup_offset(self, record: ViewRecord, cursor: Cursor) -> LogOffset | None:
         """Return the end of the log if the source's history, which lookups need, begins after `cursor`."""
         shard_id = cursor.shard_id
-        history_start, checkpoint = self._history_starts.get(shard_id), self._captures[shard_id].checkpoint
+        history_start, checkpoint = self._history_starts.get(shard_id), self.captures[shard_id].checkpoint
         if record.version is None or not history_start or history_start <= cursor.position.log_offset:
             return None
         needs_lookups = any(map(record.needs_lookups, self._definition.get_captured_mirrors(shard_id)))
@@ -350,7 +350,7 @@ class Scheduler:
             log.get_name(sequence)
             for cursor in record.cursors
             if cursor.shard_id.key not in record.repair_causes
-            for log in [self._captures[cursor.shard_id].log]
+            for log in [self.captures[cursor.shard_id].log]
             for sequence in range(cursor.sequence, log.next_sequence)[:_PREFETCHED_SEGMENT_COUNT]
         ]
         self._segments.prefetch_headers(names)
@@ -379,7 +379,7 @@ class Scheduler:
         minimum_offset: LogOffset | None = None,
     ) -> tuple[list[Read], Cursor]:
         """Return the parts after `cursor`, and the cursor after them. `minimum_offset` overrides `limits`."""
-        shard_id, capture = cursor.shard_id, self._captures[cursor.shard_id]
+        shard_id, capture = cursor.shard_id, self.captures[cursor.shard_id]
         first_sequences = [
             (mirror, starts[mirror.name].sequence if mirror.name in starts else 0)
             for mirror in self._definition.get_captured_mirrors(shard_id)

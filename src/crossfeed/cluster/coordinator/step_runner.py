@@ -2,14 +2,17 @@
 
 import asyncio
 import statistics
+import time
 from collections.abc import Callable, Sequence
 
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Worker
+from crossfeed.cluster.coordinator.stragglers import StragglerDetector
 from crossfeed.cluster.messages import QueryReplica, ReplicaActivity, RunStep, StepDone
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 
+_LATE_SECONDS = 0.7
 _MIN_STRAGGLER_TIMEOUT = 5.0
 _MIN_BYTES_PER_SECOND = 8 << 20
 _STRAGGLER_FACTOR = 4
@@ -35,22 +38,31 @@ def get_straggler_timeout(input_size: int) -> float:
 async def run_step(
     workers: Sequence[Worker],
     requests: Sequence[RunStep],
-    straggler_timeout: float | None,
+    straggler_timeout: float,
     has_standby: Callable[[int], bool],
+    stragglers: StragglerDetector,
 ) -> list[StepDone]:
     """Send each worker its request, and return the replies. The first failure ends the wait.
 
     Every `straggler_timeout` seconds, the workers are asked whether one of them is the cause of the wait.
-    That ends the wait too, once `has_standby` is true for its range index.
+    That ends the wait too, once `has_standby` is true for its range index. So does a worker's demotion.
     """
     replies = [
         asyncio.ensure_future(worker.connection.request(request, StepDone))
         for worker, request in zip(workers, requests, strict=True)
     ]
     all_replies = asyncio.gather(*replies)
+    undemoted_indexes = [index for index, worker in enumerate(workers) if not stragglers.is_demoted(worker)]
     try:
-        while not (await asyncio.wait([all_replies], timeout=straggler_timeout))[0]:
-            await _check_progress(workers, requests, straggler_timeout or 0.0, has_standby)
+        check_at = time.monotonic() + straggler_timeout
+        while not (await asyncio.wait([all_replies], timeout=min(_LATE_SECONDS, straggler_timeout)))[0]:
+            stragglers.report_late_step({w: r.replica_id for w, r in zip(workers, requests, strict=True)})
+            for index in undemoted_indexes:
+                if stragglers.is_demoted(workers[index]) and has_standby(index):
+                    raise TransientError(f"the worker at {workers[index].address} is slow")
+            if time.monotonic() >= check_at:
+                await _check_progress(workers, requests, straggler_timeout, has_standby)
+                check_at = time.monotonic() + straggler_timeout
         return all_replies.result()
     finally:
         for reply in replies:

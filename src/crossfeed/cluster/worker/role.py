@@ -9,9 +9,12 @@ from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from crossfeed.cluster.connection import Connection, PeerUnreachableError
+from crossfeed.cluster.health import measure_delay
 from crossfeed.cluster.messages import (
     ExchangeData,
     Message,
+    NodeProbed,
+    ProbeNode,
     QueryReplica,
     ReleaseReplica,
     ReplicaActivity,
@@ -105,6 +108,9 @@ class _Worker:
                     hosted.get_busy_seconds() if hosted else 0.0,
                     self._node.storage.objects.get_wait_seconds(),
                 )
+            case ProbeNode():
+                arguments = (self._node.storage, self._node.config.local_directory)
+                return NodeProbed(await asyncio.to_thread(measure_delay, *arguments))
             case SynchronizeReplica():
                 with self._report_disk_errors():
                     await self._synchronize_replica(message)

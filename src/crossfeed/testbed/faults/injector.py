@@ -43,6 +43,7 @@ _CPU_SAMPLE_SECONDS = 0.1
 _BUSY_CPU_SHARE = 0.3
 _COMPACTION_TIMEOUT_SECONDS = 120
 _ETCD_START_SECONDS = 5
+_SLOW_LINK_BYTES_PER_SECOND = 500_000
 _THROTTLED_RUN_SECONDS, _THROTTLED_PAUSE_SECONDS = 0.01, 0.19
 _CORRUPTION_STRIDE_BYTES = 65521
 _CORRUPTION_ATTEMPT_COUNT = 20
@@ -156,6 +157,7 @@ class FaultInjector:
                 host.group_id,
                 _DIRECTIONS.get(kind, ["sent", "received"]),
                 etcd_ports if kind == "partition-except-etcd" else (),
+                _SLOW_LINK_BYTES_PER_SECOND if kind == "slow-link" else 0,
             )
 
     def _restart_on_other_disk(self, host: Server, is_old: bool) -> None:

@@ -21,7 +21,7 @@ OUTAGE_TARGETS = ("all-minio", "everything")
 PARTITION_KINDS = (
     *("partition", "drop-sent", "drop-received"),
     *("partition-except-etcd", "partition-from-coordinator", "partition-from-workers"),
-    "partition-from-minio",
+    *("partition-from-minio", "slow-link"),
 )
 HOST_KINDS = (
     "kill",
@@ -37,6 +37,8 @@ SOURCE_KINDS = ("cut", "blackhole", "delay-log")
 
 _MATRIX_KINDS = ("kill", "pause", "partition", "drop-sent", "drop-received", "empty-disk", "old-disk")
 _MATRIX_TARGETS = ("coordinator", "worker", "compactor", "gateway", "capture-erp", "etcd", "minio")
+_SLOW_KINDS = ("slow", "slow-link")
+_SLOW_TARGETS = ("coordinator", "worker", "compactor", "capture-erp")
 _ONE_NODE_MAX_LAG_SECONDS = 10.0
 _DELAYED_LOG_MAX_LAG_SECONDS = 5.0
 _DELAYED_DELIVERY_SHARE = 0.15
@@ -94,13 +96,13 @@ class FaultSpec(NamedTuple):
             return [replace(fault, unreachable_source=self.target)]
         if self.target in OUTAGE_TARGETS:
             return [replace(fault, stops_all_views=True)]
-        if self.target in NODE_TARGETS and self.kind != "slow":
+        if self.target in NODE_TARGETS and not (self.kind in _SLOW_KINDS and self.target == "gateway"):
             return [replace(fault, max_lag_seconds=_ONE_NODE_MAX_LAG_SECONDS)]
         return [fault]
 
 
 def build_matrix(duration_seconds: float, seed: int, optional_targets: Sequence[str]) -> list[FaultSpec]:
-    """Return every kind crossed with every target, shuffled."""
+    """Return every kind crossed with every target, shuffled, and then the slow nodes."""
     specs = [
         FaultSpec(kind, target, duration_seconds)
         for kind in _MATRIX_KINDS
@@ -108,4 +110,8 @@ def build_matrix(duration_seconds: float, seed: int, optional_targets: Sequence[
     ]
     specs += [FaultSpec(kind, "third-of-workers", duration_seconds) for kind in ("kill", "pause")]
     random.Random(seed).shuffle(specs)
-    return specs
+    return specs + [
+        FaultSpec(kind, target, duration_seconds)
+        for kind in _SLOW_KINDS
+        for target in (*_SLOW_TARGETS, *optional_targets)
+    ]

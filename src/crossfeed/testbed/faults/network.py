@@ -56,20 +56,28 @@ class PacketFilter:
         return group_id
 
     def drop_packets(
-        self, group_id: int, directions: Collection[Direction], allowed_ports: Collection[int] = ()
+        self,
+        group_id: int,
+        directions: Collection[Direction],
+        allowed_ports: Collection[int] = (),
+        bytes_per_second: int = 0,
     ) -> None:
-        """Drop a host's packets, except those to itself and those of connections to `allowed_ports`."""
+        """Drop a host's packets, except those to itself and those of connections to `allowed_ports`.
+
+        `bytes_per_second` may pass in each direction, on the host's outgoing and on its incoming connections.
+        """
         host = group_id - _FIRST_GROUP_ID
         as_client, as_server = f"ct mark & 0xffff == {host}", f"ct mark & 0xffff0000 == {host << 16}"
         matches = {
             "sent": [f"{as_client} ct direction original", f"{as_server} ct direction reply"],
             "received": [f"{as_client} ct direction reply", f"{as_server} ct direction original"],
         }
+        excess = f"limit rate over {bytes_per_second} bytes/second " if bytes_per_second else ""
         rules = [f"ct mark {host | host << 16} accept"]
         rules += [
             f"{as_client} tcp {side} {port} accept" for port in allowed_ports for side in ("sport", "dport")
         ]
-        rules += [f"{match} drop" for direction in directions for match in matches[direction]]
+        rules += [f"{match} {excess}drop" for direction in directions for match in matches[direction]]
         _run_nft(*(f"add rule inet faults partition {rule}" for rule in rules))
 
     def drop_connections(self, group_id: int, ports: Collection[int]) -> None:

@@ -1,0 +1,108 @@
+"""Finds workers whose host is slow, and runs their ranges on the standbys until they recover.
+
+Every range waits for the slowest at each exchange, so a late step does not show its cause. The suspects are
+the workers that answer a message last, or have been busy longest. Each runs a probe (see `health`) at the
+same time as a typical worker. Only one that is much slower, twice in a row, is demoted, so nothing moves when
+all are slow or when the step is merely large.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Mapping
+from contextlib import suppress
+from typing import TypeVar
+
+from crossfeed.cluster.coordinator.membership import Membership, Worker
+from crossfeed.cluster.health import is_much_slower
+from crossfeed.cluster.messages import NodeProbed, ProbeNode, QueryReplica, ReplicaActivity, ReplicaId
+from crossfeed.model.errors import TransientError
+
+ReplyT = TypeVar("ReplyT")
+
+_QUERY_TIMEOUT = 0.5
+_PROBE_TIMEOUT = 1.5
+_CONFIRMATION_COUNT = 2
+_SEARCH_INTERVAL = 2.0
+_SEARCH_INTERVAL_PER_WORKER = 0.01
+_RECOVERY_CHECK_INTERVAL = 4.0
+_logger = logging.getLogger(__name__)
+
+
+async def _await_reply(request: Awaitable[ReplyT], timeout: float) -> ReplyT | None:
+    with suppress(TimeoutError, TransientError):
+        return await asyncio.wait_for(request, timeout)
+    return None
+
+
+async def _probe_worker(worker: Worker) -> float:
+    reply = await _await_reply(worker.connection.request(ProbeNode(), NodeProbed), _PROBE_TIMEOUT)
+    return reply.delay_seconds if reply else _PROBE_TIMEOUT
+
+
+async def _select_slower(suspects: list[Worker], reference: Worker) -> list[Worker]:
+    reference_delay, *delays = await asyncio.gather(*map(_probe_worker, [reference, *suspects]))
+    return [
+        item for item, delay in zip(suspects, delays, strict=True) if is_much_slower(delay, reference_delay)
+    ]
+
+
+class StragglerDetector:
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        self._late_replicas: dict[Worker, ReplicaId] = {}
+        self._has_late_step = asyncio.Event()
+
+    def is_demoted(self, worker: Worker) -> bool:
+        return self._membership.is_demoted(worker)
+
+    def report_late_step(self, replicas: Mapping[Worker, ReplicaId]) -> None:
+        self._late_replicas |= replicas
+        self._has_late_step.set()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while await self._has_late_step.wait():
+                for worker in await self._find_stragglers(dict(self._late_replicas)):
+                    _logger.warning(
+                        "the worker at %s is slow, so its standbys run its ranges", worker.address
+                    )
+                    tasks.create_task(self._demote_until_recovered(worker))
+                await asyncio.sleep(_SEARCH_INTERVAL + _SEARCH_INTERVAL_PER_WORKER * len(self._late_replicas))
+                self._late_replicas.clear()
+                self._has_late_step.clear()
+
+    def _list_active_workers(self) -> list[Worker]:
+        return [worker for worker in self._membership.workers if not self._membership.is_demoted(worker)]
+
+    async def _find_stragglers(self, replicas: Mapping[Worker, ReplicaId]) -> list[Worker]:
+        reply_seconds, busy_seconds = {}, {}
+
+        async def query_worker(worker: Worker) -> None:
+            started_at = time.monotonic()
+            request = worker.connection.request(QueryReplica(replicas[worker]), ReplicaActivity)
+            activity = await _await_reply(request, _QUERY_TIMEOUT)
+            reply_seconds[worker] = time.monotonic() - started_at
+            busy_seconds[worker] = activity.busy_seconds if activity else 0.0
+
+        workers = self._list_active_workers()
+        if len(workers) < 2 or not (queried := [worker for worker in workers if worker in replicas]):
+            return []
+        await asyncio.gather(*map(query_worker, queried))
+        workers.sort(key=lambda worker: reply_seconds.get(worker, 0.0) + busy_seconds.get(worker, 0.0))
+        reference = workers[(len(workers) - 1) // 2]
+        suspects = list(
+            {max(queried, key=times.__getitem__) for times in (reply_seconds, busy_seconds)} - {reference}
+        )
+        for _ in range(_CONFIRMATION_COUNT):
+            suspects = await _select_slower(suspects, reference) if suspects else []
+        return suspects
+
+    async def _demote_until_recovered(self, worker: Worker) -> None:
+        healthy_count = 0
+        while worker.is_connected and healthy_count < _CONFIRMATION_COUNT:
+            self._membership.demote_worker(worker.address)
+            await asyncio.sleep(_RECOVERY_CHECK_INTERVAL)
+            others = self._list_active_workers()
+            is_slow = bool(others) and bool(await _select_slower([worker], others[0]))
+            healthy_count = 0 if is_slow else healthy_count + 1

@@ -1,0 +1,71 @@
+"""A maintainer's decisions, with no clock, socket or store."""
+
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from crossfeed.cluster.coordinator.transitions import BuildState, has_changed, publish_build, request_repairs
+from crossfeed.engine.layout import build_stored_view
+from crossfeed.model.positions import Position
+from crossfeed.storage.records import Cursor, ShardId, ViewRecord
+from tests.planner.catalog import plan_sql
+
+RECORD = ViewRecord("view", 1, 1, build_stored_view(plan_sql("SELECT order_id FROM erp.orders")))
+OFFSETS = st.dictionaries(st.integers(0, 2), st.tuples(st.integers(1, 2), st.integers(0, 3)))
+
+
+def create_record(offsets, complete_at=0.0, version=None):
+    cursors = (
+        Cursor(ShardId("erp", shard), 0, Position(*offset), "", complete_at)
+        for shard, offset in offsets.items()
+    )
+    return replace(RECORD, cursors=tuple(cursors), version=version)
+
+
+@given(OFFSETS, OFFSETS)
+def test_successor_is_published_exactly_when_no_shared_position_goes_back(old, new):
+    has_caught_up = all(new[shard] >= old[shard] for shard in old.keys() & new.keys())
+    published = publish_build(create_record(new), create_record(old, version=7))
+    assert published.version == (8 if has_caught_up else None)
+
+
+def test_time_alone_makes_no_version():
+    record = create_record({0: (1, 5)})
+    assert not has_changed(create_record({0: (1, 5)}, complete_at=9.0), record)
+    assert has_changed(create_record({0: (1, 6)}), record)
+    assert has_changed(request_repairs(record, {ShardId("erp", 0): "a gap"}), record)
+
+
+def test_every_failure_releases_the_predecessor():
+    state = BuildState().begin_takeover()
+    assert state.record_success(RECORD).is_taking_over
+    for failed in (
+        state.record_stop("cause"),
+        state.record_transient_error("cause", False, 0.0),
+        state.record_data_error("cause", 0.0)[0],
+        state.record_delay("cause", 0.0).record_delay("cause", 10.0),
+    ):
+        assert not failed.is_taking_over
+
+
+def test_transient_error_is_shown_only_once_it_has_lasted():
+    state = (
+        BuildState().record_transient_error("first", False, 0.0).record_transient_error("second", True, 9.0)
+    )
+    assert (state.error, state.move_count) == (None, 1)
+    assert state.record_delay("third", 10.0).error == "third"
+    assert state.record_success(RECORD).record_delay("fourth", 10.0).error is None
+
+
+def test_data_error_escalates_from_netting_to_repairs_with_growing_delays():
+    assert not BuildState().is_repair_due(0.0)
+    state, delay = BuildState().record_data_error("cause", 2.0)
+    assert (state.is_netting, state.error, delay) == (True, None, 0.0)
+    state, delay = state.record_data_error("cause", 2.0)
+    assert (state.error, delay) == ("cause", 6.0)
+    repair_times = []
+    for now in range(0, 500, 10):
+        if state.is_repair_due(now):
+            state = state.postpone_next_repair(now)
+            repair_times.append(now)
+    assert repair_times == [0, 60, 180, 420]
