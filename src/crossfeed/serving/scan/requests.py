@@ -8,7 +8,7 @@ from crossfeed.model.plan import InputColumn
 
 Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
-    "CAST", "HOURLY",
+    "CAST", "HOURLY", "IN",
 ]  # fmt: skip
 
 Value = Union[InputColumn, "Call"]
@@ -21,7 +21,8 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
     Attributes:
         operator: What `template` computes, if the kernel may implement it. `IF` has three arguments, `NOT`,
             `IS NULL`, `CAST` and `HOURLY` have one, and the others have two. `HOURLY` is any function that
-            depends only on the date and the hour of a timestamp, in some time zone.
+            depends only on the date and the hour of a timestamp, in some time zone. `IN` tests whether
+            a value is in a constant list, and is NULL only if the value is.
         time_zone: The setting under which `template` is evaluated.
     """
 

@@ -1,0 +1,205 @@
+"""The rows that a scan reads: the blocks that its conditions leave, and the filters for their rows.
+
+A fact row appears once for each combination of its dimensions' matches. The first *pass* binds every
+dimension's first match. Each other combination has a pass of its own, over only the blocks that have a slot
+with so many matches.
+"""
+
+import itertools
+import os
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import TypeVar
+
+import duckdb
+import numpy as np
+
+from crossfeed.serving.scan.compiler import Compiler, get_fact_index
+from crossfeed.serving.scan.evaluation import EvaluationContext, Evaluator
+from crossfeed.serving.scan.kernel import Counter, Opcode
+from crossfeed.serving.scan.operands import Operand, UnsupportedError, decode_operand
+from crossfeed.serving.scan.programs import Filter, Program, Task, Workspace, build_further_entry, split_tasks
+from crossfeed.serving.scan.pruning import BlockSelection
+from crossfeed.serving.scan.ranges import find_members, find_word_range
+from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.store.segments import WordChunk
+from crossfeed.serving.store.stored_table import TableVersion
+from crossfeed.serving.store.words import MAX_WORD
+
+ResultT = TypeVar("ResultT")
+
+
+class ScanContext:
+    """What all scans of a node share. `max_state_bytes` limits the groups or sorted values of one."""
+
+    def __init__(
+        self,
+        open_cursor: Callable[[], duckdb.DuckDBPyConnection],
+        thread_count: int,
+        niceness: int,
+        max_state_bytes: int,
+    ) -> None:
+        self.evaluation = EvaluationContext(open_cursor)
+        self.thread_count = thread_count
+        self.executor = ThreadPoolExecutor(thread_count, "scan", os.nice, (niceness,))
+        self.max_state_bytes = max_state_bytes
+
+
+@dataclass
+class Pass:
+    entries: dict[int, Operand]
+    selection: BlockSelection
+
+
+class ScanPlan:
+    """`check_canceled` raises to end the scan.
+
+    Attributes:
+        residual_indexes: Those of the `conditions` that the kernel does not apply.
+        residual_view_filters: The same, of `view_filters`.
+    """
+
+    def __init__(
+        self,
+        context: ScanContext,
+        version: TableVersion,
+        view_filters: Sequence[Value],
+        conditions: Sequence[Value],
+        check_canceled: Callable[[], None],
+    ) -> None:
+        self.context = context
+        self.version = version
+        self.evaluator = Evaluator(context.evaluation, version.view)
+        self._check_canceled = check_canceled
+        selection, ranges, range_conditions = self._select_blocks(conditions)
+        word_ranges = {index: (low, high) for index, (_, low, high) in ranges.items()}
+        self.compiler = Compiler(
+            version, self.evaluator, selection.segments, word_ranges, selection.max_row_count
+        )
+        self.filters = [
+            Filter(self.compiler.compile_value(value), *bounds) for value, *bounds in ranges.values()
+        ]
+        self.residual_indexes = [
+            index
+            for index, condition in enumerate(conditions)
+            if condition not in range_conditions and not self._add_filter(condition)
+        ]
+        for index, dimension in enumerate(version.view.dimensions):
+            if dimension.kind == "inner":
+                self.filters.append(Filter(self.compiler.compile_match_test(index)))
+        self.residual_view_filters = [item for item in view_filters if not self._add_filter(item)]
+        self.passes = self._list_passes(selection)
+
+    @property
+    def max_row_count(self) -> int:
+        return sum(item.selection.max_row_count for item in self.passes)
+
+    def list_tasks(self, finish_program: Callable[[Program], None]) -> list[Task]:
+        tasks: list[Task] = []
+        for item in self.passes:
+            entry_filters = [Filter(entry, 0, MAX_WORD) for entry in item.entries.values()]
+            finish_program(program := Program([*entry_filters, *self.filters], item.entries))
+            tasks += split_tasks(program, item.selection, self.version.fact.deleted_rows)
+        return tasks
+
+    def list_emitting_tasks(self, operands: Sequence[Operand], filters: Sequence[Filter] = ()) -> list[Task]:
+        """Return tasks for `emit_words`, which also apply `filters`."""
+
+        def add_outputs(program: Program) -> None:
+            program.add_filters(filters)
+            program.add_instruction(Opcode.COMPACT)
+            for index, operand in enumerate(operands):
+                program.add_instruction(Opcode.EMIT, [operand], (index, 0))
+
+        return self.list_tasks(add_outputs)
+
+    def emit_words(self, tasks: Iterable[Task], shape: tuple[int, int]) -> Iterator[np.ndarray]:
+        """Yield new arrays of at most `shape`, with a row for each operand."""
+        workspace = Workspace(output=np.empty(shape, np.int64))
+        pauses = (pause for task in self.watch_tasks(tasks) for pause in task.run_blocks(workspace))
+        for _ in itertools.chain(pauses, [None]):
+            if row_count := workspace.counters[Counter.OUTPUT_ROW_COUNT]:
+                yield workspace.output[:, :row_count]
+                workspace.output, workspace.counters[Counter.OUTPUT_ROW_COUNT] = np.empty(shape, np.int64), 0
+
+    def watch_tasks(self, tasks: Iterable[Task]) -> Iterator[Task]:
+        for task in tasks:
+            self._check_canceled()
+            yield task
+
+    def share_tasks(
+        self, tasks: Sequence[Task], run_tasks: Callable[[Iterator[Task]], ResultT], max_thread_count: int
+    ) -> list[ResultT]:
+        """Call `run_tasks` in this thread, and in those of the pool that become free before the tasks end."""
+        remaining, has_failed = iter(tasks), threading.Event()
+
+        def run_share() -> ResultT:
+            try:
+                return run_tasks(itertools.takewhile(lambda _: not has_failed.is_set(), remaining))
+            except BaseException:
+                has_failed.set()
+                raise
+
+        thread_count = min(len(tasks) // 2, max_thread_count, self.context.thread_count)
+        futures = [self.context.executor.submit(run_share) for _ in range(thread_count - 1)]
+        try:
+            result = run_share()
+        finally:
+            wait(futures := [future for future in futures if not future.cancel()])
+        return [result, *(future.result() for future in futures)]
+
+    def _select_blocks(
+        self, conditions: Sequence[Value]
+    ) -> tuple[BlockSelection, dict[int, tuple[Value, int, int]], set[Value]]:
+        """Also return the ranges of stored columns by index, and the conditions that those imply."""
+        fact, range_conditions = self.version.fact, set()
+        ranges: dict[int, tuple[Value, int, int]] = {}
+        segments = list(fact.segments)
+        for condition in conditions:
+            found = find_word_range(condition, self.evaluator)
+            if found and (index := get_fact_index(self.version, found.value)) is not None:
+                chunks = [c for segment in segments if isinstance(c := segment.chunks[index], WordChunk)]
+                if len(chunks) == len(segments):
+                    _, low, high = ranges.get(index, found)
+                    ranges[index] = (found.value, low := max(low, found.low), high := min(high, found.high))
+                    pairs = zip(segments, chunks, strict=True)
+                    segments = [
+                        item for item, chunk in pairs if chunk.minimum <= high and chunk.maximum >= low
+                    ]
+                    range_conditions.add(condition)
+        selection = BlockSelection.from_segments(segments)
+        for index, (_, low, high) in ranges.items():
+            selection = selection.select_range(index, low, high)
+            fact.filter_counts.ranges[index] += low < high
+        for condition in conditions:
+            members = selection.is_large and find_members(condition, self.evaluator)
+            if members and (index := get_fact_index(self.version, members[0])) is not None:
+                selection = selection.select_values(fact, index, members[1])
+        return selection, ranges, range_conditions
+
+    def _add_filter(self, condition: Value) -> bool:
+        with suppress(UnsupportedError):
+            if (operand := decode_operand(self.compiler.compile_value(condition))).sql_type == "BOOLEAN":
+                is_range = operand.opcode == Opcode.IN_RANGE
+                self.filters.append(
+                    Filter(operand.inputs[0], *operand.parameters) if is_range else Filter(operand)
+                )
+                return True
+        return False
+
+    def _list_passes(self, selection: BlockSelection) -> list[Pass]:
+        passes, fact = [Pass({}, selection)], self.version.fact
+        for index, dimension in enumerate(self.version.dimensions):
+            for earlier, matches in itertools.product(list(passes), dimension.further_matches):
+                selection = earlier.selection.select_values(
+                    fact, self.version.get_slot_index(index), matches.slots
+                )
+                if selection.segments:
+                    entry = build_further_entry(
+                        self.compiler.compile_slot(index), matches.slots, matches.first_entry
+                    )
+                    passes.append(Pass(earlier.entries | {index: entry}, selection))
+        return passes

@@ -1,0 +1,109 @@
+"""Selects the blocks that can have rows with given values, by zone maps and block indexes."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.columnar.arrays import Indexes, Mask
+from crossfeed.serving.scan.kernel import probe_block_indexes, read_zones
+from crossfeed.serving.store.fact_table import FactVersion
+from crossfeed.serving.store.segments import (
+    BLOCK_ROW_COUNT,
+    BLOCKS_PER_SEGMENT,
+    ColumnValues,
+    Segment,
+    WordChunk,
+    compute_index_keys,
+)
+
+_MIN_INDEXED_BLOCK_COUNT = 64
+_MIN_INDEXED_DOMAIN_SIZE = 4 * BLOCK_ROW_COUNT  # With fewer values, most blocks have each.
+_MIN_LOOKUP_COUNT = 3
+_MAX_LOOKUP_VALUE_COUNT = 1024
+
+
+@dataclass(frozen=True)
+class BlockSelection:
+    """Ascending `blocks`, and the `segments` that have one of them, in the same order."""
+
+    segments: Sequence[Segment]
+    blocks: Indexes
+
+    @staticmethod
+    def from_segments(segments: Sequence[Segment]) -> "BlockSelection":
+        segments = sorted(segments, key=lambda segment: segment.number)
+        counts = np.array([segment.block_count for segment in segments], np.int64)
+        firsts = np.array([segment.number * BLOCKS_PER_SEGMENT for segment in segments], np.int64)
+        blocks = np.repeat(firsts - (np.cumsum(counts) - counts), counts)
+        return BlockSelection(segments, blocks + np.arange(len(blocks)))
+
+    @property
+    def max_row_count(self) -> int:
+        return len(self.blocks) * BLOCK_ROW_COUNT
+
+    @property
+    def is_large(self) -> bool:
+        """Whether `select_values` is worth its fixed cost."""
+        return len(self.blocks) >= _MIN_INDEXED_BLOCK_COUNT
+
+    def find_segment_starts(self) -> list[int]:
+        """Return the index in `blocks` at which each segment starts, and then their length."""
+        firsts = [segment.number * BLOCKS_PER_SEGMENT for segment in self.segments]
+        return [*np.searchsorted(self.blocks, firsts).tolist(), len(self.blocks)]
+
+    def filter_blocks(self, is_kept: Mask) -> "BlockSelection":
+        blocks = self.blocks[is_kept]
+        counts = np.diff(BlockSelection(self.segments, blocks).find_segment_starts()).tolist()
+        return BlockSelection([s for s, count in zip(self.segments, counts, strict=True) if count], blocks)
+
+    def read_zones(self, column_index: int) -> np.ndarray:
+        """Return the least words and the greatest words of a column that has words in all segments."""
+        addresses = np.zeros(self._number_limit, np.int64)
+        for segment in self.segments:
+            chunk = segment.chunks[column_index]
+            assert isinstance(chunk, WordChunk)
+            addresses[segment.number] = chunk.zones_address
+        read_zones(self.blocks, addresses, zones := np.empty((2, len(self.blocks)), np.int64))
+        return zones
+
+    def select_range(self, column_index: int, low: int, high: int) -> "BlockSelection":
+        minimums, maximums = self.read_zones(column_index)
+        return self.filter_blocks((minimums <= high) & (maximums >= low))
+
+    def select_values(self, fact: FactVersion, column_index: int, values: ColumnValues) -> "BlockSelection":
+        """`values` are words, or strings. A column gets indexes once it has been looked up a few times."""
+        if len(values) > _MAX_LOOKUP_VALUE_COUNT:
+            return self
+        fact.filter_counts.lookups[column_index] += 1
+        if fact.filter_counts.lookups[column_index] < _MIN_LOOKUP_COUNT:
+            return self
+        is_found = np.zeros((self._number_limit, BLOCKS_PER_SEGMENT), np.bool_)
+        dictionary = fact.encodings[column_index].dictionary
+        word_indexes: list[tuple[pa.Array, tuple[int, int, int]]] = []
+        string_indexes = word_indexes.copy()
+        for segment, count in zip(self.segments, np.diff(self.find_segment_starts()).tolist(), strict=True):
+            if isinstance(chunk := segment.chunks[column_index], WordChunk):
+                indexes, is_selective = (
+                    word_indexes,
+                    chunk.maximum - chunk.minimum >= _MIN_INDEXED_DOMAIN_SIZE,
+                )
+            else:
+                indexes, is_selective = string_indexes, dictionary is not None
+            if is_selective and count >= _MIN_INDEXED_BLOCK_COUNT:
+                array, address = chunk.load_block_index()
+                indexes.append((array, (segment.number, address, len(array))))
+            else:
+                is_found[segment.number] = True
+        for indexes in filter(None, (string_indexes, word_indexes)):
+            if indexes is word_indexes and isinstance(values, pa.Array):
+                values = pc.indices_nonzero(pc.is_in(dictionary, values)).to_numpy().astype(np.int64)
+            descriptors = np.array([descriptor for _, descriptor in indexes])
+            probe_block_indexes(descriptors, compute_index_keys(values), is_found.ravel())
+        return self.filter_blocks(is_found.ravel()[self.blocks])
+
+    @property
+    def _number_limit(self) -> int:
+        return self.segments[-1].number + 1 if self.segments else 0

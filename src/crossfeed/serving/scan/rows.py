@@ -1,0 +1,162 @@
+"""A scan's rows as an Arrow stream, for DuckDB."""
+
+import itertools
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes, is_variable_width
+from crossfeed.model.deltas import get_data_name
+from crossfeed.model.types import get_arrow_type
+from crossfeed.serving.scan.compiler import get_fact_index
+from crossfeed.serving.scan.evaluation import list_columns
+from crossfeed.serving.scan.kernel import Opcode
+from crossfeed.serving.scan.operands import Operand
+from crossfeed.serving.scan.plan import ScanPlan
+from crossfeed.serving.scan.programs import Filter
+from crossfeed.serving.scan.requests import Call, TopRows, Value
+from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, MAX_SEGMENT_ROW_COUNT
+from crossfeed.serving.store.words import MAX_WORD, Words, decode_words
+
+_MAX_BATCH_ROW_COUNT = 2**17
+_MAX_BATCH_BYTES = 16 << 20
+# DuckDB's cost for a batch of dictionary codes includes the dictionary's length.
+_MAX_SHARED_DICTIONARY_LENGTH = 4096
+_ADDRESS = Operand(Opcode.ADDRESS)
+
+
+class RowStream:
+    """The `values` of the rows of `plan`. DuckDB may read it any number of times.
+
+    `error` is what ended a read. DuckDB reports it only as text.
+    """
+
+    def __init__(self, plan: ScanPlan, values: Sequence[Value]) -> None:
+        self.error: Exception | None = None
+        self._plan = plan
+        self._values = list(values) or [Call("true")]
+        evaluated = [value for value in self._values if not plan.compiler.find_operand(value)]
+        inputs = [value for value in self._values if value not in evaluated]
+        inputs += list_columns([*evaluated, *plan.residual_view_filters])
+        self._operands = {value: item for value in inputs if (item := plan.compiler.find_operand(value))}
+        self._array_indexes = {
+            value: index
+            for value in inputs
+            if value not in self._operands and (index := get_fact_index(plan.version, value)) is not None
+        }
+        self._segments = {segment.number: segment for segment in plan.version.fact.segments}
+        self._tasks = plan.list_emitting_tasks(
+            [*self._operands.values(), *[_ADDRESS] * bool(self._array_indexes)]
+        )
+        self.schema = pa.schema(
+            (get_data_name(index), self._get_stream_type(value)) for index, value in enumerate(self._values)
+        )
+
+    def __arrow_c_schema__(self) -> object:
+        return self.schema.__arrow_c_schema__()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return pa.RecordBatchReader.from_batches(self.schema, self.read_batches()).__arrow_c_stream__()
+
+    def read_batches(self) -> Iterator[pa.RecordBatch]:
+        try:
+            shape = (len(self._operands) + bool(self._array_indexes), self._choose_batch_row_count())
+            yield from map(self._build_batch, self._plan.emit_words(self._tasks, shape))
+        except Exception as error:
+            self.error = error
+            raise
+
+    def _get_stream_type(self, value: Value) -> pa.DataType:
+        """Return the carried type, or an equivalent that DuckDB reads faster."""
+        if (operand := self._operands.get(value)) is None:
+            return get_arrow_type(self._plan.evaluator.get_type(value))
+        arrow_type = get_arrow_type(operand.sql_type)
+        if operand.dictionary is None:
+            is_narrow = pa.types.is_decimal(arrow_type) and arrow_type.precision <= 18
+            return pa.decimal64(arrow_type.precision, arrow_type.scale) if is_narrow else arrow_type
+        is_shared = (
+            is_variable_width(arrow_type) and 0 < len(operand.dictionary) <= _MAX_SHARED_DICTIONARY_LENGTH
+        )
+        return pa.dictionary(pa.int32(), arrow_type) if is_shared else arrow_type
+
+    def _choose_batch_row_count(self) -> int:
+        dictionaries = [item.dictionary for item in self._operands.values() if item.dictionary]
+        row_size = 8 * len(self._operands) + sum(
+            item.get_total_buffer_size() // len(item) for item in dictionaries
+        )
+        for index in self._array_indexes.values():
+            row_size += max(
+                item.chunks[index].buffer.size // item.row_count for item in self._segments.values()
+            )
+        row_count = min(_MAX_BATCH_BYTES // row_size, _MAX_BATCH_ROW_COUNT, self._plan.max_row_count)
+        return max(row_count, BLOCK_ROW_COUNT)
+
+    def _build_batch(self, words: np.ndarray) -> pa.RecordBatch:
+        evaluator, row_count = self._plan.evaluator, words.shape[1]
+        inputs = {
+            value: self._decode_words(value, words[index]) for index, value in enumerate(self._operands)
+        }
+        inputs |= {value: self._read_array(index, words[-1]) for value, index in self._array_indexes.items()}
+        for condition in self._plan.residual_view_filters:
+            is_true = Call("CASE WHEN {0} THEN true ELSE false END", (condition,))
+            [mask] = evaluator.evaluate_values([is_true], inputs, row_count)
+            inputs, row_count = (
+                {value: array.filter(mask) for value, array in inputs.items()},
+                mask.true_count,
+            )
+        return pa.record_batch(evaluator.evaluate_values(self._values, inputs, row_count), self.schema)
+
+    def _decode_words(self, value: Value, words: Words) -> pa.Array:
+        operand, arrow_type = self._operands[value], self._get_stream_type(value)
+        if pa.types.is_dictionary(arrow_type):
+            return pa.DictionaryArray.from_arrays(
+                decode_words(words, pa.int32()), operand.dictionary, safe=False
+            )
+        return (
+            decode_words(words, arrow_type)
+            if pa.types.is_decimal64(arrow_type)
+            else operand.decode_values(words)
+        )
+
+    def _read_array(self, column_index: int, addresses: Indexes) -> pa.Array:
+        encoding, arrays = self._plan.version.fact.encodings[column_index], []
+        numbers, positions = addresses // MAX_SEGMENT_ROW_COUNT, addresses & (MAX_SEGMENT_ROW_COUNT - 1)
+        bounds = [0, *(np.flatnonzero(numbers[1:] != numbers[:-1]) + 1).tolist(), len(numbers)]
+        for start, end in itertools.pairwise(bounds):
+            chunk = self._segments[int(numbers[start])].chunks[column_index]
+            arrays.append(encoding.decode_values(chunk.read_values(positions[start:end])))
+        return arrays[0] if len(arrays) == 1 else pa.concat_arrays(arrays)
+
+
+def restrict_to_top_rows(plan: ScanPlan, top: TopRows) -> None:
+    """Add a filter that only the first rows and their ties pass, found from the best blocks' rows."""
+    operand = plan.compiler.find_operand(top.value)
+    if not operand or operand.dictionary is not None or (operand.is_nullable and top.has_nulls_first):
+        return
+    passes, selection, sign = plan.passes, plan.passes[0].selection, 1 if top.is_descending else -1
+    if not 0 < top.row_count <= _MAX_BATCH_ROW_COUNT or len(selection.blocks) < 4:
+        return
+    if operand.opcode == Opcode.LOAD:
+        best_words = sign * selection.read_zones(operand.parameters[0])[int(top.is_descending)]
+    else:
+        best_words = np.full(len(selection.blocks), MAX_WORD)
+    leading, threshold = np.empty(0, np.int64), -MAX_WORD
+    is_pending, block_count = np.ones(len(best_words), np.bool_), 64 + 2 * top.row_count // BLOCK_ROW_COUNT
+    while (is_pending := is_pending & (best_words >= threshold)).any():
+        pending_words = best_words[is_pending]
+        index = max(len(pending_words) - block_count, 0)
+        is_read = is_pending & (best_words >= np.partition(pending_words, index)[index])
+        plan.passes = [replace(passes[0], selection=selection.filter_blocks(is_read))]
+        for [words] in plan.emit_words(plan.list_emitting_tasks([operand]), (1, _MAX_BATCH_ROW_COUNT // 4)):
+            words *= sign
+            leading = np.concatenate([leading, words[words >= threshold]])
+            if len(leading) >= top.row_count:
+                leading = np.partition(leading, -top.row_count)[-top.row_count :]
+                threshold = int(leading[0])
+        is_pending, block_count = is_pending & ~is_read, 16 * block_count
+    plan.passes = passes
+    if len(leading) >= top.row_count:
+        passes[0].selection = selection.filter_blocks(best_words >= threshold)
+        plan.filters.insert(0, Filter(operand, *sorted((sign * threshold, sign * MAX_WORD))))

@@ -1,0 +1,53 @@
+"""One scan of one version of a view."""
+
+from collections.abc import Callable, Sequence
+
+import pyarrow as pa
+
+from crossfeed.model.deltas import get_data_name
+from crossfeed.serving.scan.aggregation import compute_groups
+from crossfeed.serving.scan.operands import UnsupportedError
+from crossfeed.serving.scan.plan import ScanContext, ScanPlan
+from crossfeed.serving.scan.requests import Aggregate, TopRows, Value
+from crossfeed.serving.scan.rows import RowStream, restrict_to_top_rows
+from crossfeed.serving.scan.values import parse_view_expression
+from crossfeed.serving.store.stored_table import TableVersion
+
+
+class Scan:
+    """The flat rows of `version` that pass `conditions`, except for those at `residual_indexes`.
+
+    Results have the columns `c0`, `c1`, ... in carried types.
+
+    Attributes:
+        max_row_count: The rows in the blocks that are read.
+    """
+
+    def __init__(
+        self,
+        context: ScanContext,
+        version: TableVersion,
+        conditions: Sequence[Value] = (),
+        check_canceled: Callable[[], None] = lambda: None,
+    ) -> None:
+        view_filters = [parse_view_expression(item) for item in version.view.filters]
+        self._plan = ScanPlan(context, version, view_filters, conditions, check_canceled)
+        self.residual_indexes = self._plan.residual_indexes
+        self.max_row_count = self._plan.max_row_count
+        self._has_residuals = bool(self.residual_indexes or self._plan.residual_view_filters)
+
+    def aggregate_rows(self, keys: Sequence[Value], aggregates: Sequence[Aggregate]) -> pa.Table | None:
+        """Return `keys` and `aggregates` for each group, or None if the kernel cannot compute them."""
+        if self._has_residuals:
+            return None
+        try:
+            arrays = compute_groups(self._plan, keys, aggregates)
+        except UnsupportedError:
+            return None
+        return pa.table(arrays, [get_data_name(index) for index in range(len(arrays))])
+
+    def read_rows(self, values: Sequence[Value], top: TopRows | None = None) -> RowStream:
+        """With `top`, this must be the scan's last use."""
+        if top and not self._has_residuals:
+            restrict_to_top_rows(self._plan, top)
+        return RowStream(self._plan, values)

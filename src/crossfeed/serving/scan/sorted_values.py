@@ -1,0 +1,89 @@
+"""Distinct counts and quantiles, from one sort of numbers whose digits are a row's group and its value."""
+
+import threading
+from collections.abc import Callable, Iterator
+from functools import cached_property
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes
+from crossfeed.serving.scan.kernel import Opcode
+from crossfeed.serving.scan.operands import Operand, UnsupportedError
+from crossfeed.serving.scan.plan import ScanPlan
+from crossfeed.serving.scan.programs import Filter, Task
+from crossfeed.serving.store.words import MAX_WORD
+
+_BATCH_ROW_COUNT = 2**15
+
+
+class SortedValues:
+    """The values of `operand` that are not NULL, by `group`. Raises UnsupportedError."""
+
+    def __init__(self, plan: ScanPlan, group: Operand, operand: Operand, is_distinct: bool) -> None:
+        self._plan = plan
+        self._operand = operand
+        self._is_distinct = is_distinct
+        self._combined = Operand(Opcode.COMBINE, (group, operand), (operand.domain_size, operand.minimum - 1))
+        self._number_count = (group.maximum + 1) * operand.domain_size
+        self._dtype = np.dtype(np.uint32 if self._number_count < 2**32 else np.int64)
+        self._uses_flags = is_distinct and self._number_count <= self._dtype.itemsize * plan.max_row_count
+        byte_count = self._number_count if self._uses_flags else self._dtype.itemsize * plan.max_row_count
+        if self._number_count >= MAX_WORD or byte_count > plan.context.max_state_bytes:
+            raise UnsupportedError
+
+    def count_values(self, groups: Indexes) -> pa.Array:
+        if self._uses_flags:
+            flags = self._flags.reshape(-1, self._operand.domain_size)
+            if len(groups) > self._operand.domain_size:
+                return pa.array(np.count_nonzero(flags, axis=1)[groups])
+            return pa.array([np.count_nonzero(flags[group]) for group in groups], pa.int64())
+        return pa.array(self._find_runs(groups)[1])
+
+    def find_quantile(self, groups: Indexes, fraction: float) -> pa.Array:
+        starts, counts = self._find_runs(groups)
+        index = (counts - 1) * fraction
+        lower, upper = np.floor(index).astype(np.int64), np.ceil(index).astype(np.int64)
+        arrays, has_values = [pa.array(counts)], counts > 0
+        for indexes in (lower, upper, np.minimum(lower + 1, counts - 1)):
+            digits = np.zeros(len(groups), np.int64)
+            digits[has_values] = self._numbers[(starts + indexes)[has_values]] % self._operand.domain_size
+            arrays.append(self._operand.decode_digits(digits))
+        return pa.StructArray.from_arrays(arrays, ["count", "lower", "upper", "next"])
+
+    def _find_runs(self, groups: Indexes) -> tuple[Indexes, Indexes]:
+        """Return the start and the length of each group's values."""
+        bounds = (np.stack([groups, groups + 1], axis=1) * self._operand.domain_size).astype(self._dtype)
+        starts, ends = np.searchsorted(self._numbers, bounds).T
+        return starts, ends - starts
+
+    @cached_property
+    def _flags(self) -> np.ndarray:
+        """Whether each number occurs, which needs no sort."""
+        flags = np.zeros(self._number_count, np.bool_)
+        self._consume_numbers(lambda numbers: flags.put(numbers, True))
+        return flags
+
+    @cached_property
+    def _numbers(self) -> np.ndarray:
+        numbers, end, lock = np.empty(self._plan.max_row_count, self._dtype), 0, threading.Lock()
+
+        def append_numbers(batch: Indexes) -> None:
+            nonlocal end
+            with lock:
+                start, end = end, end + len(batch)
+            numbers[start : start + len(batch)] = batch
+
+        self._consume_numbers(append_numbers)
+        numbers = numbers[:end]
+        numbers.sort()
+        return numbers[np.append(True, numbers[1:] != numbers[:-1])] if self._is_distinct and end else numbers
+
+    def _consume_numbers(self, consume: Callable[[Indexes], None]) -> None:
+        def run_tasks(tasks: Iterator[Task]) -> None:
+            for [batch] in self._plan.emit_words(tasks, (1, _BATCH_ROW_COUNT)):
+                consume(batch)
+
+        filters = [Filter(self._operand, -MAX_WORD, MAX_WORD)] if self._operand.is_nullable else []
+        tasks = self._plan.list_emitting_tasks([self._combined], filters)
+        self._plan.share_tasks(tasks, run_tasks, len(tasks) // 4)

@@ -1,0 +1,134 @@
+"""Immutable arrays that move to disk when they do not all fit in memory.
+
+The files are not memory-mapped, because the operating system could then drop a page and read it again
+unchecked. An array enters memory in one place, where its checksum is verified, so a scan of resident arrays
+verifies nothing (journal/serving-store.md). A scan that holds an array keeps it valid through an eviction.
+"""
+
+import itertools
+import threading
+import weakref
+from collections import deque
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import get_array, view_buffer
+from crossfeed.columnar.checksum import compute_checksum
+from crossfeed.model.errors import CacheCorruptionError, LocalDiskError
+from crossfeed.storage.encoding import deserialize_table, serialize_table
+
+_EVICTED_SHARE = 0.05  # Of the limit, beyond the excess, so that the next reads need no eviction.
+
+
+def _compute_checksum(data: pa.Buffer) -> int:
+    return compute_checksum(view_buffer(data, np.dtype(np.uint8), 0, data.size), 0)
+
+
+class BufferPool:
+    """Keeps the most recently used `max_bytes` of all tables' buffers in memory. Thread-safe."""
+
+    def __init__(self, directory: Path, max_bytes: int) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self.directory = directory
+        self.max_bytes = max_bytes
+        self.clock = itertools.count()
+        self._resident: weakref.WeakSet[Buffer] = weakref.WeakSet()
+        self._resident_bytes = 0
+        # A destructor may run in any thread, even in one that holds the lock.
+        self.freed_sizes: deque[int] = deque()
+        self._lock = threading.Lock()
+        self._eviction_lock = threading.Lock()
+
+    def count_resident_bytes(self) -> int:
+        with self._lock:
+            while self.freed_sizes:
+                self._resident_bytes -= self.freed_sizes.pop()
+            return self._resident_bytes
+
+    def add_resident(self, buffer: "Buffer", array: pa.Array) -> tuple[pa.Array, int]:
+        with self._lock:
+            if buffer.resident is None:
+                buffer.resident = (array, array.buffers()[1].address)
+                self._resident.add(buffer)
+                self._resident_bytes += buffer.size
+            return buffer.resident
+
+    def evict_buffers(self) -> None:
+        """Return to within `max_bytes`. Raises LocalDiskError."""
+        if self.count_resident_bytes() <= self.max_bytes:
+            return
+        with self._eviction_lock:
+            with self._lock:
+                buffers = sorted(self._resident, key=lambda buffer: buffer.used_at, reverse=True)
+            while buffers and self.count_resident_bytes() > self.max_bytes * (1 - _EVICTED_SHARE):
+                (buffer := buffers.pop()).write_file()
+                with self._lock:
+                    buffer.resident = None
+                    self._resident.remove(buffer)
+                    self._resident_bytes -= buffer.size
+
+
+class BufferGroup:
+    """The buffers of one table. `is_damaged` is set when one of them cannot be read."""
+
+    def __init__(self, pool: BufferPool) -> None:
+        self.pool = pool
+        self.is_damaged = False
+
+
+class Buffer:
+    """An unsliced `array`. Its file, if it has one, is deleted with it."""
+
+    __slots__ = ("__weakref__", "_group", "checksum", "path", "resident", "size", "used_at")
+
+    def __init__(self, group: BufferGroup, array: pa.Array) -> None:
+        self.size = array.get_total_buffer_size()
+        self.resident: tuple[pa.Array, int] | None = None
+        self.path: Path | None = None
+        self.checksum = 0
+        self.used_at = next(group.pool.clock)
+        self._group = group
+        group.pool.add_resident(self, array)
+
+    def __del__(self) -> None:
+        if self.resident:
+            self._group.pool.freed_sizes.append(self.size)
+        if self.path:
+            self.path.unlink(missing_ok=True)
+
+    def load_array(self) -> tuple[pa.Array, int]:
+        """Return the array and the address of its values. Raises CacheCorruptionError."""
+        pool = self._group.pool
+        self.used_at = next(pool.clock)
+        if resident := self.resident:
+            return resident
+        with suppress(LocalDiskError):  # The writer reports it.
+            pool.evict_buffers()
+        return pool.add_resident(self, self._read_file())
+
+    def write_file(self) -> None:
+        if self.path is None:
+            assert self.resident is not None
+            data = serialize_table(pa.table({"values": self.resident[0]}))
+            path = self._group.pool.directory / str(next(self._group.pool.clock))
+            try:
+                path.write_bytes(data)
+            except OSError as error:
+                path.unlink(missing_ok=True)
+                raise LocalDiskError(
+                    f"cannot write to the disk that caches the views: {error.strerror}",
+                    "Free space in storage.local_directory.",
+                ) from None
+            self.checksum, self.path = _compute_checksum(data), path
+
+    def _read_file(self) -> pa.Array:
+        with suppress(OSError), pa.OSFile(str(self.path)) as file:
+            if _compute_checksum(data := file.read_buffer()) == self.checksum:
+                return get_array(deserialize_table(data), "values")
+        self._group.is_damaged = True
+        raise CacheCorruptionError(
+            "a file that caches the view is damaged, so its rows are being loaded again"
+        )

@@ -1,0 +1,75 @@
+"""Which rows of a table's segments are deleted, as copy-on-write pages of one bit per row.
+
+A page covers a block. Pages are appended to a heap, and one that a version refers to is never changed, so a
+version is a copy of the page table, at 4 bytes a block. When the heap is full, the current pages move to a
+new one, and the old heap lives for as long as a version holds it.
+"""
+
+from typing import NamedTuple
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from crossfeed.columnar.arrays import Indexes
+from crossfeed.serving.store.dictionary import grow_array
+from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT, Segment
+
+PAGE_SIZE = BLOCK_ROW_COUNT // 8
+
+
+class DeletedRows(NamedTuple):
+    """`page_table[address // BLOCK_ROW_COUNT]` is an index into `pages`. Page 0 has no bit set."""
+
+    page_table: NDArray[np.int32]
+    pages: NDArray[np.uint8]
+
+    def find_live_positions(self, segment: Segment) -> Indexes:
+        page_indexes = self.page_table[segment.number * BLOCKS_PER_SEGMENT :][: segment.block_count]
+        bits = np.unpackbits(~self.pages[page_indexes], count=segment.row_count, bitorder="little")
+        return np.flatnonzero(bits.view(np.bool_))
+
+
+@numba.njit(cache=True, nogil=True)
+def _set_bits(
+    page_table: np.ndarray, pages: np.ndarray, frozen_count: int, page_count: int, addresses: np.ndarray
+) -> int:
+    for address in addresses:
+        block, row = divmod(address, BLOCK_ROW_COUNT)
+        page = page_table[block]
+        if page < frozen_count:
+            for index in range(PAGE_SIZE):
+                pages[page_count, index] = pages[page, index]
+            page_table[block] = page_count
+            page_count += 1
+        pages[page_table[block], row >> 3] |= 1 << (row & 7)
+    return page_count
+
+
+class DeleteBitmaps:
+    """The writer's side."""
+
+    def __init__(self) -> None:
+        self.current = DeletedRows(np.zeros(0, np.int32), np.zeros((1, PAGE_SIZE), np.uint8))
+        self._page_count = self._frozen_count = 1
+
+    def clear_segment(self, number: int) -> None:
+        start, end = number * BLOCKS_PER_SEGMENT, (number + 1) * BLOCKS_PER_SEGMENT
+        self.current = self.current._replace(page_table=grow_array(self.current.page_table, end, 0))
+        self.current.page_table[start:end] = 0
+
+    def delete_rows(self, addresses: Indexes) -> None:
+        page_table, pages = self.current
+        needed_count = min(len(addresses), len(page_table))
+        if self._page_count + needed_count > len(pages):
+            blocks = np.flatnonzero(page_table)
+            self._page_count, self._frozen_count = 1 + len(blocks), 1
+            new_pages = np.zeros((2 * self._page_count + 4 * needed_count, PAGE_SIZE), np.uint8)
+            new_pages[1 : self._page_count] = pages[page_table[blocks]]
+            page_table[blocks] = np.arange(1, self._page_count)
+            self.current = DeletedRows(page_table, new_pages)
+        self._page_count = _set_bits(*self.current, self._frozen_count, self._page_count, addresses)
+
+    def freeze_version(self) -> DeletedRows:
+        self._frozen_count = self._page_count
+        return self.current._replace(page_table=self.current.page_table.copy())

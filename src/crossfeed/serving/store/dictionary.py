@@ -1,0 +1,137 @@
+"""Append-only dictionaries, which give each distinct value a small integer code.
+
+A code never changes and its value is never overwritten, so a version holds a dictionary as an Arrow array
+over the same memory, while the writer appends beyond that array's end.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import (
+    build_array,
+    compare_arrays,
+    get_offsets_and_data,
+    get_validity,
+    get_value_dtype,
+    get_values,
+    is_variable_width,
+)
+from crossfeed.columnar.hashing import assign_group_ids_by_hash
+from crossfeed.serving.store.hash_table import HashTable, hash_keys
+from crossfeed.serving.store.words import NULL_WORD, Words
+
+
+def grow_array(array: np.ndarray, length: int, fill_value: int | None = None) -> np.ndarray:
+    """Return `array`, or a copy with spare capacity if it is shorter than `length`."""
+    if length <= len(array):
+        return array
+    grown = np.empty((length + length // 2, *array.shape[1:]), array.dtype)
+    grown[: len(array)] = array
+    if fill_value is not None:
+        grown[len(array) :] = fill_value
+    return grown
+
+
+class _AppendOnlyColumn:
+    def __init__(self, arrow_type: pa.DataType) -> None:
+        self.array = pa.array([], arrow_type)
+        self.byte_count = 0
+        self._offsets = np.zeros(1, np.int64)
+        self._data = np.empty(0, np.uint8 if is_variable_width(arrow_type) else get_value_dtype(arrow_type))
+
+    def append_values(self, values: pa.Array) -> None:
+        start, end = len(self.array), len(self.array) + len(values)
+        if is_variable_width(values.type):
+            offsets, data = get_offsets_and_data(values)
+            self._offsets = grow_array(self._offsets, end + 1)
+            self._offsets[start : end + 1] = offsets - offsets[0] + self._offsets[start]
+            buffers, data = [self._offsets[: end + 1]], data[offsets[0] : offsets[-1]]
+            start, end = self._offsets[start], self._offsets[end]
+        else:
+            buffers, data = [], get_values(values)
+        self._data = grow_array(self._data, end)
+        self._data[start:end] = data
+        self.byte_count += data.nbytes
+        self.array = build_array(values.type, [*buffers, self._data[:end]], None)
+
+
+def _view_bits(array: pa.Array) -> pa.Array:
+    """Hashing would treat 0.0 and -0.0 as one value."""
+    return array.view(f"int{array.type.bit_width}") if pa.types.is_floating(array.type) else array
+
+
+class Dictionary:
+    """The distinct rows of columns with `arrow_types`, compared by their bytes."""
+
+    def __init__(self, arrow_types: Sequence[pa.DataType]) -> None:
+        self._columns = [_AppendOnlyColumn(arrow_type) for arrow_type in arrow_types]
+        self._codes = HashTable()
+
+    def __len__(self) -> int:
+        return len(self._columns[0].array)
+
+    @property
+    def arrays(self) -> list[pa.Array]:
+        """Each column's values, by code. An array is replaced only when the dictionary grows."""
+        return [column.array for column in self._columns]
+
+    @property
+    def byte_count(self) -> int:
+        return sum(column.byte_count for column in self._columns)
+
+    def find_codes(self, columns: Sequence[pa.Array]) -> Words:
+        """Return each row's code, or `NULL_WORD` if it has none."""
+        rows, candidates = self._codes.find_candidates(hash_keys(columns))
+        is_match = np.ones(len(rows), np.bool_)
+        has_one_each = len(rows) == len(columns[0]) and bool((rows[1:] != rows[:-1]).all())
+        for stored, column in zip(self.arrays, columns, strict=True):
+            is_match &= compare_arrays(stored, column if has_one_each else column.take(rows), candidates)
+        if has_one_each:
+            return np.where(is_match, candidates, NULL_WORD)
+        codes = np.full(len(columns[0]), NULL_WORD)
+        codes[rows[is_match]] = candidates[is_match]
+        return codes
+
+    def encode_rows(
+        self, columns: Sequence[pa.Array], max_length: float = math.inf, max_bytes: float = math.inf
+    ) -> Words:
+        """Return each row's code, or `NULL_WORD` if it has a NULL.
+
+        Raises OverflowError, and adds nothing, if the new rows would exceed `max_length` or `max_bytes`.
+        """
+        codes = self.find_codes(columns)
+        is_new = codes == NULL_WORD
+        for column in columns:
+            is_new &= get_validity(column)
+        if not len(new_rows := np.flatnonzero(is_new)):
+            return codes
+        group_ids, group_count = assign_group_ids_by_hash([_view_bits(c.take(new_rows)) for c in columns])
+        representatives = np.empty(group_count, np.int64)
+        representatives[group_ids] = new_rows
+        values = [column.take(representatives) for column in columns]
+        byte_count = self.byte_count + sum(array.get_total_buffer_size() for array in values)
+        if len(self) + group_count > max_length or byte_count > max_bytes:
+            raise OverflowError("the dictionary is full")
+        codes[new_rows] = group_ids + len(self)
+        self.append_rows(values)
+        return codes
+
+    def append_rows(self, columns: Sequence[pa.Array]) -> None:
+        """Give the next codes to distinct new rows that have no NULL."""
+        if len(columns[0]):
+            self._codes.insert_ids(hash_keys(columns), np.arange(len(self), len(self) + len(columns[0])))
+            for stored, values in zip(self._columns, columns, strict=True):
+                stored.append_values(values)
+
+    def retain_codes(self, codes: Words) -> "tuple[Dictionary, Words]":
+        """Return a dictionary of only the values with `codes`, and what each of `codes` is in it."""
+        is_valid = codes != NULL_WORD
+        is_used = np.zeros(len(self), np.bool_)
+        is_used[codes[is_valid]] = True
+        retained, new_codes = Dictionary([array.type for array in self.arrays]), codes.copy()
+        retained.append_rows([array.filter(is_used) for array in self.arrays])
+        new_codes[is_valid] = (np.cumsum(is_used) - 1)[codes[is_valid]]
+        return retained, new_codes

@@ -1,0 +1,32 @@
+"""Which segments to rewrite next."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, MAX_SEGMENT_ROW_COUNT, Segment
+
+MAX_SEGMENT_BYTES = 64 << 20
+_TIER_BITS = 3
+_MAX_DEAD_SHARE = 0.25
+
+
+def choose_segments_to_merge(live_counts: Mapping[Segment, int], sort_index: int | None) -> list[Segment]:
+    """Return segments whose live rows should be written anew, or none.
+
+    Eight small segments of similar size are merged, so a row is copied about twice on its way to a full
+    one. A segment with a quarter of its rows dead is rewritten, which copies three rows for each delete.
+    """
+    tiers: dict[int, list[Segment]] = defaultdict(list)
+    for segment, live_count in live_counts.items():
+        live_bytes = segment.byte_count * live_count // segment.row_count
+        if 4 * live_count < MAX_SEGMENT_ROW_COUNT and 4 * live_bytes < MAX_SEGMENT_BYTES:
+            size = max(live_count, live_bytes * MAX_SEGMENT_ROW_COUNT // MAX_SEGMENT_BYTES, BLOCK_ROW_COUNT)
+            (tier := tiers[size.bit_length() // _TIER_BITS]).append(segment)
+            if len(tier) == 1 << _TIER_BITS:
+                return tier
+    for segment, live_count in live_counts.items():
+        is_large = segment.row_count > 16 * BLOCK_ROW_COUNT or 32 * segment.byte_count > MAX_SEGMENT_BYTES
+        is_sparse = live_count <= segment.row_count * (1 - _MAX_DEAD_SHARE)
+        if is_large and (is_sparse or segment.sort_index != sort_index):
+            return [segment]
+    return []

@@ -1,0 +1,124 @@
+"""One build of a view in a node's memory: its fact rows and its dimensions (journal/serving-store.md)."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import get_arrays
+from crossfeed.model.deltas import get_data_name, get_key_names
+from crossfeed.model.stored_view import StoredView
+from crossfeed.model.types import get_arrow_type
+from crossfeed.serving.store.buffers import BufferGroup, BufferPool
+from crossfeed.serving.store.dimension_table import DimensionTable, DimensionVersion
+from crossfeed.serving.store.fact_table import FactTable, FactVersion
+from crossfeed.serving.store.merge_policy import MAX_SEGMENT_BYTES
+from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT
+from crossfeed.serving.store.words import NULL_WORD, decode_words
+
+_MIN_UNUSED_SLOT_COUNT = 100_000
+
+
+@dataclass(frozen=True)
+class RelationDelta:
+    """Delete the rows with `deleted_keys`, then add `inserted`. Columns are as in `model.deltas`."""
+
+    deleted_keys: pa.Table | None = None
+    inserted: Iterable[pa.Table] = ()
+
+
+TableDelta = Mapping[str, RelationDelta]
+"""By the name of each changed relation."""
+
+
+@dataclass(frozen=True, eq=False)
+class TableVersion:
+    """An immutable state of a table. `fact` has the columns of `view.fact`, then a slot per dimension."""
+
+    view: StoredView
+    fact: FactVersion
+    dimensions: tuple[DimensionVersion, ...]
+
+    def get_slot_index(self, dimension_index: int) -> int:
+        return len(self.view.fact.columns) + dimension_index
+
+
+class StoredTable:
+    """The writer's side, for one thread at a time. Readers see only the results of `freeze_version`."""
+
+    def __init__(self, pool: BufferPool, view: StoredView) -> None:
+        self._view = view
+        self._buffers = BufferGroup(pool)
+        self._dimensions = [DimensionTable(dimension) for dimension in view.dimensions]
+        arrow_types = [get_arrow_type(column.type) for column in view.fact.columns]
+        arrow_types += [pa.int64()] * len(view.dimensions)
+        self._fact = FactTable(self._buffers, arrow_types, view.fact.key_count)
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether the table must be discarded."""
+        return self._buffers.is_damaged
+
+    def apply_delta(self, delta: TableDelta) -> None:
+        """After an error, the table is either unchanged or `is_damaged`."""
+        self._buffers.pool.evict_buffers()
+        try:
+            for dimension, table in zip(self._view.dimensions, self._dimensions, strict=True):
+                if changes := delta.get(dimension.relation.name):
+                    if changes.deleted_keys:
+                        table.delete_keys(_get_keys(changes.deleted_keys))
+                    for rows in coalesce_tables(changes.inserted):
+                        table.insert_rows(rows)
+            if changes := delta.get(self._view.fact.name):
+                self._change_fact_rows(changes)
+            self._free_unused_slots()
+        except BaseException:
+            self._buffers.is_damaged = True
+            raise
+
+    def freeze_version(self) -> TableVersion:
+        dimensions = tuple(dimension.freeze_version() for dimension in self._dimensions)
+        return TableVersion(self._view, self._fact.freeze_version(), dimensions)
+
+    def _change_fact_rows(self, changes: RelationDelta) -> None:
+        if changes.deleted_keys:
+            self._fact.delete_keys(_get_keys(changes.deleted_keys))
+        names = [column.name for column in self._view.fact.columns]
+        for rows in coalesce_tables(changes.inserted):
+            arrays = get_arrays(rows, [get_data_name(index) for index in range(len(names))])
+            for dimension, table in zip(self._view.dimensions, self._dimensions, strict=True):
+                slots = table.assign_slots([arrays[names.index(name)] for name in dimension.fact_columns])
+                arrays.append(decode_words(slots, pa.int64()))
+            self._fact.insert_rows([*arrays, *_get_keys(rows)])
+        self._fact.merge_segments()
+
+    def _free_unused_slots(self) -> None:
+        """Once most slots must be unused, which takes as many changes as the scan has rows."""
+        for index, table in enumerate(self._dimensions, len(self._view.fact.columns)):
+            if len(table.slots) > 2 * (self._fact.row_count + table.row_count) + _MIN_UNUSED_SLOT_COUNT:
+                is_referenced = np.zeros(len(table.slots), np.bool_)
+                for slots in self._fact.read_live_words(index):
+                    is_referenced[slots[slots != NULL_WORD]] = True
+                self._fact.map_words(index, np.append(NULL_WORD, table.retain_slots(is_referenced)))
+
+
+def _get_keys(rows: pa.Table) -> list[pa.Array]:
+    return get_arrays(rows, get_key_names(rows.schema))
+
+
+def coalesce_tables(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
+    """Regroup `tables` into non-empty ones of about one segment each."""
+    pending: list[pa.Table] = []
+    row_count = byte_count = 0
+    for table in filter(len, tables):
+        row_size = table.get_total_buffer_size() // len(table)
+        while table:
+            pending.append(table.slice(0, MAX_SEGMENT_ROW_COUNT - row_count))
+            table = table.slice(len(pending[-1]))
+            row_count, byte_count = row_count + len(pending[-1]), byte_count + len(pending[-1]) * row_size
+            if row_count == MAX_SEGMENT_ROW_COUNT or byte_count >= 2 * MAX_SEGMENT_BYTES:
+                yield pa.concat_tables(pending).combine_chunks()
+                pending, row_count, byte_count = [], 0, 0
+    if pending:
+        yield pa.concat_tables(pending).combine_chunks()
