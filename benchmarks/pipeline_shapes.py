@@ -112,6 +112,14 @@ SHAPES = {
         changes_per_second=5_000,
         backlog_change_count=500_000,
     ),
+    "100-views": Shape(
+        _ORDERS,
+        [f"SELECT o.id, o.amount, c.tier {_JOIN} WHERE o.item_count >= {2 * index}" for index in range(100)],
+        row_count=100_000,
+        changes_per_second=2_000,
+        backlog_change_count=0,
+        transaction_row_count=10,
+    ),
     "tiny": Shape(
         _ORDERS,
         [_ORDERS_VIEW],
