@@ -1,25 +1,29 @@
 """How much a node's host delays it, measured so that a busy node and an idle one can be compared.
 
-A *probe* is a fixed piece of work: a write to the object store, a read of the metadata store, a write to the
-local disk, and some short sleeps. Its *delay* is the time in which the process neither progressed nor
+A *probe* is a fixed piece of work: a write and some reads of an object, a read of the metadata store, a write
+to the disk, and some short sleeps. Its *delay* is the time in which the process neither progressed nor
 computed. So a slow link, a slow disk and a stolen CPU all count, and the node's own work does not.
 """
 
 import os
+import random
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.errors import TransientError
+from crossfeed.storage.object_store import create_directory
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import PIPELINE_KEY
 
 MIN_SLOW_DELAY = 0.4
 """A node with a shorter delay keeps its role, however fast its standby is."""
 _SLOW_FACTOR = 4
-_FAILURE_DELAY = 1.0
-_WRITE_SIZE = 256 << 10
+_TIMEOUT = 1.0
+_WRITE_SIZE, _READ_COUNT, _OBJECT_COUNT = 256 << 10, 4, 64
 _SLEEP_SECONDS, _SLEEPING_DURATION = 0.01, 0.3
 
 
@@ -31,29 +35,32 @@ def is_much_slower(delay: float, other_delay: float) -> bool:
 def measure_delay(storage: PipelineStorage, directory: Path | None = None) -> float:
     """Run a probe, and return its delay in seconds. The disk counts only if a `directory` is given."""
 
-    def read_metadata() -> bool:
-        storage.metadata.get(PIPELINE_KEY)
-        return True
+    def transfer_object() -> None:
+        storage.objects.put(name := f"probes/{random.randrange(_OBJECT_COUNT)}", bytes(_WRITE_SIZE))
+        map_concurrently(storage.objects.get, [name] * _READ_COUNT)
 
-    def write_file() -> bool:
+    def write_file(directory: Path) -> None:
+        create_directory(directory)
         with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
             file.write(os.urandom(_WRITE_SIZE))
             os.fsync(file.fileno())
-        return True
 
-    delay = _measure_stall_ratio() + _time_operation(read_metadata)
-    delay += _time_operation(lambda: storage.objects.probe_writes(_WRITE_SIZE))
-    return delay + (_time_operation(write_file) if directory else 0.0)
+    delay = _measure_stall_ratio() + _time_operation(lambda: storage.metadata.get(PIPELINE_KEY))
+    if directory:
+        delay += _time_operation(lambda: write_file(directory))
+    return delay + _time_operation(transfer_object)
 
 
-def _time_operation(operation: Callable[[], bool]) -> float:
+def _time_operation(operation: Callable[[], object]) -> float:
+    """Return the delay of `operation`, which is `_TIMEOUT` if it fails."""
     started_at, cpu_seconds = time.monotonic(), time.process_time()
     try:
-        has_succeeded = operation()
+        ThreadPoolExecutor(1).submit(operation).result(_TIMEOUT)
+    except TimeoutError:
+        pass
     except (TransientError, OSError):
-        has_succeeded = False
-    delay = max(0.0, time.monotonic() - started_at - (time.process_time() - cpu_seconds))
-    return delay if has_succeeded else delay + _FAILURE_DELAY
+        return _TIMEOUT
+    return max(0.0, time.monotonic() - started_at - (time.process_time() - cpu_seconds))
 
 
 def _measure_stall_ratio() -> float:

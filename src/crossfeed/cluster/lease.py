@@ -22,6 +22,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
+from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.health import MIN_SLOW_DELAY, is_much_slower
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import FencedError, TransientError
@@ -43,7 +44,7 @@ _OFFER_DELAY = 1.5
 _SUSPECT_OVERSLEEP, _SUSPECT_REQUEST_SECONDS = 0.04, 0.2
 _PROMPT_PROBE_COUNT = 4
 """After this many slow probes in a row, no standby is faster, and further probes are spaced out."""
-_PROBE_INTERVAL = 2.0
+_PROBE_INTERVAL, _MAX_BACKLOG_PROBE_INTERVAL = 2.0, 120.0
 _FIRST_TENURE, _TENURE_FACTOR, _MAX_TENURE = 10.0, 4, 3600.0
 _PARTITION_KEY = "leases/coordinator-partition"
 _logger = logging.getLogger(__name__)
@@ -103,6 +104,7 @@ class Lease:
         self._is_offered = False
         self._slow_delays: tuple[float, ...] = ()
         self._renewal_seconds = 0.0
+        self._is_behind = False
         self._record = self._wait_for_lease(address, has_exited)
         self._acquired_at = self._renewed_at = time.monotonic()
         self._move_count = self._record.value.move_count
@@ -123,6 +125,10 @@ class Lease:
     def is_overdue(self) -> bool:
         """Return whether another process may have taken over, unknown to this one."""
         return time.monotonic() - self._renewed_at >= LEASE_DURATION * self._time_scale
+
+    def report_progress(self, is_behind: bool) -> None:
+        """A role that falls behind its input may have a slow host."""
+        self._is_behind = is_behind
 
     def abandon(self) -> None:
         """Release the lease in the background, so that a standby need not wait for its expiry."""
@@ -183,6 +189,7 @@ class Lease:
         """Probe while there is a sign of slowness and a standby. A healthy holder makes no request."""
         min_tenure = get_min_tenure(self._move_count)
         interval = min_tenure or _POLL_INTERVAL
+        backlog_probes = Backoff(_PROBE_INTERVAL, _MAX_BACKLOG_PROBE_INTERVAL)  # The source may be the cause.
         while True:
             due_at = time.monotonic() + interval
             if self._has_ended.wait(interval):
@@ -191,11 +198,11 @@ class Lease:
             if now - self._acquired_at > 2 * min_tenure:
                 self._move_count = 0
             request_seconds = max(self._renewal_seconds, store.get_wait_seconds())
-            if (
-                self._slow_delays
-                or now - due_at > _SUSPECT_OVERSLEEP
-                or request_seconds > _SUSPECT_REQUEST_SECONDS
-            ):
+            is_stalled = now - due_at > _SUSPECT_OVERSLEEP or request_seconds > _SUSPECT_REQUEST_SECONDS
+            if not self._is_behind:
+                backlog_probes.reset()
+            if self._slow_delays or is_stalled or (self._is_behind and backlog_probes.is_due()):
+                backlog_probes.record_attempt()
                 delay = 0.0
                 with suppress(TransientError):
                     if self._slow_delays or read_standby(self._metadata, self._key, self.epoch):

@@ -51,6 +51,7 @@ from crossfeed.storage.segments import Stream
 _TRANSIENT_RETRY_DELAY = 0.5
 _PERMANENT_RETRY_DELAY = 10.0
 _HANDOVER_TIMEOUT = 10.0
+_MAX_HEALTHY_LAG = 1.5
 _STORE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
 _CATALOG_POLL_INTERVAL = 1.0
 _WAIT_POLL_INTERVAL = 1.0
@@ -262,6 +263,10 @@ class _ActiveCapture:
 
     def _report_progress(self, complete_at: float) -> None:
         self._complete_at, self._last_success_at = complete_at, time.monotonic()
+        max_lag = (
+            _MAX_HEALTHY_LAG + self._config.cluster.version_interval_seconds * self._config.polling_scale
+        )
+        self._lease.report_progress(is_behind=time.time() - complete_at > max_lag)
         self._send_report(None)
 
     def _send_report(self, error: str | None, is_blocked: bool = False) -> None:
