@@ -5,6 +5,7 @@ from collections import Counter
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
 from crossfeed.model.errors import DataError
@@ -42,11 +43,13 @@ def update_without_body(old_key, key, ref):
 
 
 class View:
+    """Stored flat, so that the workers compute every join."""
+
     def __init__(self, sql=CHAIN_SQL):
         def describe_table(source, parts):
             return TableDescription(get_schema(parts[0]), ROW_COUNTS[parts[0]])
 
-        self.plan = plan_view("view", {"view": sql}, describe_table)
+        self.plan = replace(plan_view("view", {"view": sql}, describe_table), binding=None)
         self.cluster = LocalCluster(self.plan, 3)
 
     def run_step(self, is_exact=True, **changes):

@@ -122,7 +122,7 @@ def test_expression_recovers_when_its_row_is_corrected(shop, table):
     shop.wait_until_exact()
 
 
-def test_correction_that_is_too_far_on_in_the_log_is_reached_by_repair(shop, table):
+def test_correction_that_is_far_on_in_the_log_is_reached_without_a_repair(shop, table):
     shop.execute(f"ALTER TABLE {table} ADD body text")
     add_sales_view(shop, table, "CAST(s.code AS INTEGER) AS code, length(s.body) AS size")
     shop.wait_until_exact()
@@ -132,7 +132,7 @@ def test_correction_that_is_too_far_on_in_the_log_is_reached_by_repair(shop, tab
     shop.execute(f"UPDATE {table} SET body = NULL, code = '2' WHERE id IN (1, 9)")
     shop.wait_until_exact()
     [build] = shop.pipeline.list_builds(table)
-    assert shop.pipeline.read_views().records[build].repair_counts
+    assert not shop.pipeline.read_views().records[build].repair_counts
 
 
 def test_keys_of_rows_with_unlogged_values_change_during_copy_and_repair(shop, table):

@@ -11,6 +11,7 @@ from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.pipeline import Config
 from crossfeed.model.access import AccessEstimate
+from crossfeed.model.cell_errors import get_value_column_name
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
@@ -55,7 +56,9 @@ def compute_column_digests(config: Config, table: TableSchema) -> dict[str, str]
     settings = section.model_dump(exclude_defaults=True) if section else {}
     columns = settings.pop("columns", {})
     shared = [source.type, len(source.urls), section is not None, settings] if source else None
-    return {column.name: _compute_digest([shared, columns.get(column.name)]) for column in table.columns}
+    return {
+        column.name: _compute_digest([shared, columns.get(column.name)]) for column in table.value_columns
+    }
 
 
 def compute_table_digests(config: Config, plan: Plan) -> tuple[dict[str, str], ...]:
@@ -110,7 +113,7 @@ def _freeze_altered(
 def _describe_alteration(planned: TableSchema, actual: TableSchema) -> str | None:
     if (planned.name, set(planned.primary_key)) != (actual.name, set(actual.primary_key)):
         return f"the name or the primary key of table {planned.label} has changed"
-    altered = [column.name for column in planned.columns if column not in actual.columns]
+    altered = [column.name for column in planned.value_columns if column not in actual.columns]
     return (
         f"column {altered[0]!r} of table {planned.label} was dropped or has another type" if altered else None
     )
@@ -128,8 +131,15 @@ def _choose_donors(
             continue
         if (other.table.primary_key, other.shard_count) == (key, mirror.shard_count):
             other_digests = candidate.table_digests[candidate.plan.mirrors.index(other)]
-            common = set(mirror.table.columns) & set(other.table.columns)
-            names = {column.name for column in common if digests[column.name] == other_digests[column.name]}
+            # A column comes together with its error column.
+            names = {
+                column.name
+                for name, _ in digests.items() & other_digests.items()
+                for columns in [set(mirror.table.select_columns([name]).columns)]
+                if columns == set(other.table.select_columns([name]).columns)
+                for column in columns
+                if get_value_column_name(column.name) == name
+            }
             if names.issuperset(key):
                 offers.append((other.name not in candidate.invalid_mirrors, names, candidate.build))
     missing = {column.name for column in mirror.table.columns}.difference(key)
@@ -236,6 +246,7 @@ def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) ->
         return description
 
     plan = plan_view(name, config.view_sql, describe_table)
+    plan = replace(plan, binding=None)  # The serving store reads no dimensions yet.
     digests = compute_sql_digest(config, name), compute_table_digests(config, plan)
     return ViewDefinition(
         name, build, *digests, plan, {m.name: references[m.table.label] for m in plan.mirrors}

@@ -10,7 +10,7 @@ from crossfeed.engine.binding import split_view
 from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.deltas import get_data_name
 from crossfeed.model.partitions import PARTITION_COLUMN
-from crossfeed.model.plan import Mirror, Plan, Stage
+from crossfeed.model.plan import ROW_ID_COLUMN, Mirror, Plan, Stage
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.model.stored_view import Dimension, StoredRelation, StoredView
 from crossfeed.model.types import get_arrow_type
@@ -50,7 +50,9 @@ class RelationLayout:
     companion_names: dict[str, str] = field(default_factory=dict)
 
     def get_stored_names(self, names: Iterable[str]) -> tuple[str, ...]:
-        return tuple(self.stored_names[name] for name in names)
+        return tuple(
+            "id0" if name == ROW_ID_COLUMN.name and self.table else self.stored_names[name] for name in names
+        )
 
     def select_blocking_columns(self, names: Iterable[str]) -> list[str]:
         """Return those of `names` that can have an error which does not count as NULL."""

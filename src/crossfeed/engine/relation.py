@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, get_arrays, get_validity
+from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, get_array, get_arrays, get_validity
 from crossfeed.columnar.indexed_table import NO_SLOTS, IndexedTable
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.errors import DataError
@@ -47,6 +47,10 @@ class _Version:
     number: float = math.inf
     added: list[Indexes] = field(default_factory=list)
     deleted: list[Indexes] = field(default_factory=list)
+
+
+def _drop_rows(table: pa.Table, rows: Indexes) -> pa.Table:
+    return table.filter(np.bincount(rows, minlength=table.num_rows) == 0)
 
 
 class Relation(IndexedTable):
@@ -123,6 +127,21 @@ class Relation(IndexedTable):
                 raise DataError(f"{delta.deleted.num_rows} deleted keys match {len(slots)} stored rows")
             self.delete_slots(slots)
         self.add_rows(delta.inserted)
+
+    def cancel_updates(self, delta: Delta) -> Delta:
+        """Return `delta` without the rows that it replaces by equal ones."""
+        if delta.deleted.num_rows == 0 or delta.inserted.num_rows == 0:
+            return delta
+        rows, slots = self.probe(self.key_names, get_arrays(delta.inserted, self.key_names), UNCHANGED)
+        for name in self.schema.names:
+            is_equal = compare_arrays(get_array(delta.inserted, name), self.read_column(name, slots), rows)
+            rows, slots = rows[is_equal], slots[is_equal]
+        keys = get_arrays(delta.deleted, self.key_names)
+        deleted_rows, deleted_slots = self.probe(self.key_names, keys, UNCHANGED)
+        return Delta(
+            _drop_rows(delta.deleted, deleted_rows[np.isin(deleted_slots, slots)]),
+            _drop_rows(delta.inserted, rows),
+        )
 
     def list_slots(self, part: Slice, states: Mask) -> Indexes:
         starts = np.arange(0, len(self.states), _SLICE_BLOCK_SIZE)[part.number :: part.total]

@@ -62,8 +62,7 @@ class TupleReader:
             self.relations[right].create_index(self.right_names[right])
 
     def read_column(self, column: InputColumn, tuples: Tuples) -> pa.Array:
-        index = column.input_index
-        return self.relations[index].read_column(self.layouts[index].stored_names[column.name], tuples[index])
+        return self.read_columns([column], tuples)[column]
 
     def read_columns(self, columns: Iterable[InputColumn], tuples: Tuples) -> dict[InputColumn, pa.Array]:
         """Return `columns` for each of `tuples`, visiting each input's rows once."""

@@ -19,6 +19,7 @@ import msgspec
 
 from crossfeed.cluster.lease import Lease
 from crossfeed.config.pipeline import Config
+from crossfeed.migration.plans import upgrade_plans
 from crossfeed.migration.views import recompute_views
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.storage.fencing import FencedMetadataStore
@@ -27,7 +28,10 @@ from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineReco
 
 MigrationStep = Callable[[Config, PipelineStorage], None]
 
-STEPS: tuple[MigrationStep, ...] = (recompute_views,)
+STEPS: tuple[MigrationStep, ...] = (
+    upgrade_plans,
+    recompute_views,
+)
 
 _LEASE_KEY = "leases/migration"
 _logger = logging.getLogger(__name__)

@@ -109,8 +109,11 @@ def _read_mirrors(
 ) -> Iterator[dict[Channel, Changes]]:
     for mirror in plan.mirrors:
         tables = LayerFold(store, layers, mirror.name, ALL_PARTITIONS).read_all_rows()
-        for batch in split_mirror_rows(mirror.table, tables):
-            yield {(mirror.name, shard): Changes.from_rows(rows) for shard, rows in batch.items()}
+        for batch in split_mirror_rows(replace(mirror.table, columns=mirror.table.value_columns), tables):
+            yield {
+                (mirror.name, shard): Changes.from_rows(rows).conform_to(mirror.table)
+                for shard, rows in batch.items()
+            }
 
 
 def _read_mirror_layers(store: ObjectStore, plan: Plan, head: ManifestRef) -> list[Layer]:

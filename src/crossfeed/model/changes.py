@@ -1,12 +1,16 @@
 """Row changes as a source's log reports them: by primary key, with no before-images."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
+
+from crossfeed.model.cell_errors import get_value_column_name, is_error_column
+from crossfeed.model.errors import DataError
+from crossfeed.model.schema import TableSchema
 
 
 class Operation(IntEnum):
@@ -69,6 +73,19 @@ class Changes:
         """Return the same changes with only the columns in `names`, which include the primary key."""
         unchanged = {name: mask for name, mask in self.unchanged.items() if name in names}
         return Changes(self.rows.select(names), self.operations, unchanged, self.old_keys, self.truncate)
+
+    def conform_to(self, table: TableSchema) -> "Changes":
+        """Return the changes with the columns of `table`. The two may differ in their error columns."""
+        rows, unchanged = self.rows, dict(self.unchanged)
+        names, present = [column.name for column in table.columns], self.rows.column_names
+        for name in filter(is_error_column, {*names} ^ {*present}):
+            value_name = get_value_column_name(name)
+            if name in names:  # A connector that has no error column raises instead, so there are no errors.
+                rows = rows.append_column(name, pa.nulls(rows.num_rows, pa.uint8()))
+                unchanged |= {name: unchanged[value_name]} if value_name in unchanged else {}
+            elif value_name in names and rows[name].null_count < rows.num_rows:
+                raise DataError(f"a value of column {value_name!r} of {table.label} does not fit its type")
+        return replace(self, rows=rows, unchanged=unchanged).select_columns(names)
 
 
 def concatenate_changes(parts: Sequence[Changes]) -> Changes:

@@ -17,7 +17,10 @@ from typing import Literal
 import msgspec
 
 from crossfeed.model.predicates import Predicate
-from crossfeed.model.schema import Column, TableSchema
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableSchema
+
+ROW_ID_COLUMN = Column(f"{HIDDEN_COLUMN_PREFIX}mirror_row_id", "BIGINT")
+"""Stages can read this in any mirror. An update keeps its value, and no other row has it."""
 
 _ARGUMENT_PATTERN = re.compile(r"""'[^']*'|"[^"]*"|(?<![\w.])a([0-9]+)\b(?! :=)""")
 
@@ -85,6 +88,11 @@ class Join(msgspec.Struct, frozen=True):
     right_columns: tuple[str, ...]
     condition: Expression | None = None
 
+    def map_columns(self, convert: Callable[[InputColumn], InputColumn]) -> "Join":
+        key = [convert(InputColumn(self.left_input, name)) for name in self.left_columns]
+        condition = self.condition and self.condition.map_arguments(convert)
+        return Join(self.kind, key[0].input_index, tuple(c.name for c in key), self.right_columns, condition)
+
 
 class Semijoin(msgspec.Struct, frozen=True):
     """A mirror's row matters only if its `columns` equal the `relation_columns` of a row of `relation`.
@@ -137,6 +145,8 @@ class Stage(msgspec.Struct, frozen=True):
             input is omitted only if it has at most one match for each row of the left side.
         partition_by: Output columns whose hash places a row, in order. Empty replicates the output to
             every worker. Ignored for the last stage.
+        cancels_updates: Whether to compare each updated row with the stored one, and drop it if they are
+            equal.
     """
 
     name: str
@@ -146,6 +156,7 @@ class Stage(msgspec.Struct, frozen=True):
     outputs: tuple[Output, ...]
     key_inputs: tuple[int, ...]
     partition_by: tuple[str, ...] = ()
+    cancels_updates: bool = False
 
     @property
     def columns(self) -> tuple[Column, ...]:
@@ -187,6 +198,9 @@ class Plan(msgspec.Struct, frozen=True):
     def columns(self) -> tuple[Column, ...]:
         """The view's columns, with the names and types that DuckDB gives its SQL."""
         return self.get_columns(self.stages[-1].name)
+
+    def get_stage(self, name: str) -> Stage:
+        return next(stage for stage in self.stages if stage.name == name)
 
     def get_columns(self, relation: str) -> tuple[Column, ...]:
         """Return the columns of the mirror or the stage named `relation`."""

@@ -4,6 +4,8 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from crossfeed.model.row_errors import NO_ERRORS, ViewErrors
+
 Freshness = Literal["fresh", "lagging", "stale"]
 MAX_LAG_SECONDS = 60.0
 LAGGING_THRESHOLD = 10.0
@@ -58,6 +60,7 @@ class ViewStatus(msgspec.Struct, frozen=True):
     Attributes:
         version: None until the first version is published.
         message: The backfill's progress, or the error that has stopped the view.
+        errors: Those of the newest version, which may be unpublished.
     """
 
     name: str
@@ -65,3 +68,4 @@ class ViewStatus(msgspec.Struct, frozen=True):
     shards: tuple[ShardStatus, ...] = ()
     message: str = ""
     snapshot_id: SnapshotId | None = None
+    errors: ViewErrors = NO_ERRORS

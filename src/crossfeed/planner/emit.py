@@ -19,8 +19,9 @@ def emit_plan(pipeline: Pipeline, outputs: Sequence[tuple[str, Scalar]]) -> Plan
     emitter = _Emitter()
     emitter.stages.append(emitter.build_stage(pipeline, outputs, (), "view"))
     mirrors = tuple(
-        Mirror(name, table.schema.select_columns(emitter.mirror_columns[name]), table.shard_count)
+        Mirror(name, schema.select_columns(emitter.mirror_columns[name]), table.shard_count)
         for name, table in emitter.mirror_tables.items()
+        for schema in [table.schema.add_error_columns(table.fallible_columns)]
     )
     return Plan(mirrors, tuple(emitter.stages))
 
@@ -100,9 +101,10 @@ class _Emitter:
         names: dict[Variable, str] = {}
         # A partition key may repeat a variable, as in `b.x = a.k1 AND b.x = a.k2`.
         for variable in dict.fromkeys([*variables, *exchange.partition_by]):
-            names[variable] = _make_unique_name(variable.name, names.values())
+            names[variable] = make_unique_name(variable.name, names.values())
         outputs = [(name, exchange.computed.get(v) or Scalar.from_variable(v)) for v, name in names.items()]
         stage = self.build_stage(exchange.source, outputs, tuple(names[v] for v in exchange.partition_by), "")
+        stage = msgspec.structs.replace(stage, cancels_updates=exchange.cancels_updates)
         name = next(
             (other.name for other in self.stages if msgspec.structs.replace(other, name="") == stage), ""
         )
@@ -113,12 +115,12 @@ class _Emitter:
         return name, [names[variable] for variable in variables]
 
     def _reserve_name(self, text: str) -> str:
-        name = _make_unique_name(re.sub("[^a-z0-9_]", "_", text.lower())[:60], self._relation_names)
+        name = make_unique_name(re.sub("[^a-z0-9_]", "_", text.lower())[:60], self._relation_names)
         self._relation_names.add(name)
         return name
 
 
-def _make_unique_name(name: str, used_names: Collection[str]) -> str:
+def make_unique_name(name: str, used_names: Collection[str]) -> str:
     candidates = itertools.chain([name], (f"{name}_{number}" for number in itertools.count(2)))
     return next(candidate for candidate in candidates if candidate not in used_names)
 

@@ -11,7 +11,7 @@ def format_plan(plan: Plan) -> str:
     """Return the mirrors in backfill order, then the stages in dependency order, as lines of text."""
     lines = [line for mirror in plan.mirrors for line in _format_mirror(mirror)]
     for stage in plan.stages:
-        lines += _format_stage(stage, is_view=stage is plan.stages[-1])
+        lines += _format_stage(stage, plan)
     return "\n".join(lines)
 
 
@@ -33,10 +33,14 @@ def _format_mirror(mirror: Mirror) -> list[str]:
     return lines
 
 
-def _format_stage(stage: Stage, is_view: bool) -> list[str]:
+def _format_stage(stage: Stage, plan: Plan) -> list[str]:
+    is_view = stage is plan.stages[-1]
     lines = ["view" if is_view else f"stage {stage.name}: {_format_partitioning(stage.partition_by)}"]
     lines.append(f"  from {stage.inputs[0]} t0")
     for index, join in enumerate(stage.joins, 1):
+        if is_view and plan.binding and index == plan.binding.fact_input_count:
+            check = "" if plan.binding.safety_condition else ", checked row by row"
+            lines.append(f"  -- dimensions, joined when a query runs{check}")
         conditions = [
             f"t{join.left_input}.{_format_name(left)} = t{index}.{_format_name(right)}"
             for left, right in zip(join.left_columns, join.right_columns, strict=True)

@@ -29,7 +29,7 @@ _TOTAL_OPERATORS = {
     "OPERATOR_IS_NULL",
     "OPERATOR_IS_NOT_NULL",
 }
-_TOTAL_FUNCTIONS = {
+TOTAL_FUNCTIONS = {
     *("lower", "upper", "trim", "ltrim", "rtrim", "length", "len", "replace", "concat", "||", "md5"),
     *("starts_with", "ends_with", "~~", "!~~", "~~*", "!~~*"),
 }
@@ -137,7 +137,7 @@ class _ExpressionBinder:
         if node["class"] == "FUNCTION":
             name = node["function_name"].lower()
             has_constant_pattern = name in _PATTERN_FUNCTIONS and all(map(self._is_constant, children[1:]))
-            return name in _TOTAL_FUNCTIONS or has_constant_pattern
+            return name in TOTAL_FUNCTIONS or has_constant_pattern
         if node["type"].startswith("COMPARE_") or node["type"] == "OPERATOR_COALESCE":
             return self._has_total_casts(children)
         return node["type"] in _TOTAL_OPERATORS

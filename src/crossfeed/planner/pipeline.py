@@ -6,15 +6,14 @@ the partition of all the rows that it matches. A `Pipeline` tracks its partition
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from typing import Literal
 
-from crossfeed.planner.logical import Scan
+from crossfeed.model.plan import ROW_ID_COLUMN
+from crossfeed.planner.logical import EquiJoin, Filter, JoinKind, KeyPair, LogicalNode, Scan
 from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars, guard_scalar
-
-JoinKind = Literal["inner", "left"]
 
 SMALL_TABLE_ROW_COUNT = 100_000
 DIMENSION_ROW_COUNT = 2_000_000
+MAX_LATE_BOUND_ROW_COUNT = 10_000_000
 MAX_REPLICATED_ROW_COUNT = 50_000_000
 REPLICATION_SIZE_RATIO = 5
 
@@ -29,6 +28,7 @@ class Exchange:
     source: "Pipeline"
     computed: dict[Variable, Scalar]
     partition_by: tuple[Variable, ...]
+    cancels_updates: bool = False
 
 
 @dataclass(frozen=True)
@@ -83,22 +83,29 @@ class Pipeline:
         return replace(self, filters=(*self.filters, condition))
 
     def is_identified_by(self, keys: Sequence[Scalar]) -> bool:
+        if not self.joins and any(key.variable and key.variable.name == ROW_ID_COLUMN.name for key in keys):
+            return True
         return self.identity is not None and self.identity <= {key.variable for key in keys}
 
 
-@dataclass(frozen=True)
-class KeyPair:
-    """An equality between the two sides of a join. `condition` is the same equality as an expression."""
-
-    left: Scalar
-    right: Scalar
-    condition: Scalar
+def build_pipeline(node: LogicalNode) -> Pipeline:
+    """Return the pipeline that computes the ordered tree `node`, with the exchanges that it needs."""
+    if isinstance(node, Filter):
+        return build_pipeline(node.source).add_filter(node.condition)
+    if isinstance(node, EquiJoin):
+        left, right = build_pipeline(node.left), build_pipeline(node.right)
+        return join_pipelines(node.kind, left, right, node.pairs, node.conditions)
+    assert isinstance(node, Scan)
+    pipeline = Pipeline.from_scan(node)
+    if node.is_projected:
+        return replace(pipeline, inputs=(Exchange(pipeline, {}, node.primary_key, cancels_updates=True),))
+    return pipeline
 
 
 def rank_join(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair], is_selective: bool) -> int:
     """Return 0 for a co-partitioned join, 2 if `left` needs a new stage, and 1 or 3 for a replicated one.
 
-    Only the last stage has overlays and staged fan-outs. So a replicated join comes before a new stage only
+    Only the last stage has late-bound dimensions. So a replicated join comes before a new stage only
     if it `is_selective`, and so makes that stage smaller.
     """
     if _choose_probe_pairs(left, right, pairs) is None:

@@ -1,4 +1,4 @@
-"""Plans a view: parse and check, bind and inline, order the joins, emit the stages."""
+"""Plans a view: parse and check, bind and inline, rewrite the tree, emit the stages, rewrite the plan."""
 
 import re
 from collections.abc import Mapping
@@ -7,11 +7,20 @@ from contextlib import closing
 from crossfeed.model.plan import Plan
 from crossfeed.planner.binder import NULL_TYPE, Binder, DescribeTable
 from crossfeed.planner.emit import emit_plan
-from crossfeed.planner.join_order import order_joins
+from crossfeed.planner.logical import LogicalView
+from crossfeed.planner.pipeline import build_pipeline
 from crossfeed.planner.references import parse_views
+from crossfeed.planner.rules.bind_dimensions_late import bind_dimensions_late
+from crossfeed.planner.rules.detach_left_dimensions import detach_left_dimensions
+from crossfeed.planner.rules.merge_dimensions import merge_dimensions
+from crossfeed.planner.rules.order_joins import order_joins
+from crossfeed.planner.rules.push_down_conditions import push_down_conditions
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.syntax import build_refusal, name_view_in_errors
+
+_TREE_RULES = (push_down_conditions, detach_left_dimensions, order_joins)
+_PLAN_RULES = (merge_dimensions, bind_dimensions_late)
 
 # The text form of these types cannot be cast back. It omits the type of the value, or in a list of JSON
 # writes a NULL element as text that is not JSON.
@@ -28,8 +37,19 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
         queries = parse_views(view_name, view_sql, sandbox)
         query = Binder(queries, describe_table, sandbox).bind_view(view_name)
     with name_view_in_errors(view_name):
-        outputs = [(name, _make_storable(name, value)) for name, value in query.outputs]
-        return emit_plan(order_joins(query.block), outputs)
+        view = LogicalView(query.block, tuple((n, _make_storable(n, value)) for n, value in query.outputs))
+        for rewrite_tree in _TREE_RULES:
+            view = rewrite_tree(view)
+        plan = emit_plan(build_pipeline(view.root), view.outputs)
+    sizes = {scan.table.schema.label: scan.table.estimated_row_count for scan in query.block.list_all_scans()}
+    return rewrite_plan(plan, {mirror.name: sizes[mirror.table.label] for mirror in plan.mirrors})
+
+
+def rewrite_plan(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
+    """Apply the rules that need no SQL, and keep the mirrors. `row_counts` are by mirror name."""
+    for apply_rule in _PLAN_RULES:
+        plan = apply_rule(plan, row_counts)
+    return plan
 
 
 def _make_storable(column_name: str, value: Scalar) -> Scalar:

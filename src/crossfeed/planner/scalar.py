@@ -1,6 +1,6 @@
 """Scalar expressions over variables, as SQL text that composes by concatenation."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from crossfeed.model.errors import ConfigError
@@ -48,6 +48,10 @@ class Scalar:
     def variable(self) -> Variable | None:
         """The variable, if the expression is nothing else."""
         return self.parts[0] if len(self.parts) == 1 and isinstance(self.parts[0], Variable) else None
+
+    def substitute_variables(self, substitutes: Mapping[Variable, Variable]) -> "Scalar":
+        parts = (part if isinstance(part, str) else substitutes.get(part, part) for part in self.parts)
+        return replace(self, parts=tuple(parts))
 
     def format_sql(self, format_variable: Callable[[Variable], str]) -> str:
         return "".join(part if isinstance(part, str) else format_variable(part) for part in self.parts)

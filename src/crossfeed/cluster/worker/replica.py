@@ -38,9 +38,7 @@ class Replica:
         self._store = store
         self._ranges = split_partitions(replica_id.range_count)
         self._range = self._ranges[replica_id.range_index]
-        self._columns = {
-            mirror.name: [column.name for column in mirror.table.columns] for mirror in plan.mirrors
-        }
+        self._tables = {mirror.name: mirror.table for mirror in plan.mirrors}
         self._dataflow = self._create_dataflow()
         self._versions = [ManifestRef()]  # Those that the dataflow can return to, oldest first.
         self._open_version: ManifestRef | None = None  # Its steps so far have succeeded, and more may follow.
@@ -143,7 +141,7 @@ class Replica:
                 result.lookups[name] + lookups.totals[name] if name in result.lookups else None,
                 lookups.next_page_tokens[name],
             )
-            for name in self._columns.keys() & {*result.deltas, *result.lookups}
+            for name in self._tables.keys() & {*result.deltas, *result.lookups}
             for delta in [result.deltas.get(name) or Delta.from_tables([], [])]
         }
         pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in writer.finish()]
@@ -159,7 +157,7 @@ class Replica:
         extents = [extent for _, extent in request.reads]
         all_changes = map_concurrently(lambda extent: read_changes(self._store, extent), extents)
         for (channel, _), changes in zip(request.reads, all_changes, strict=True):
-            parts[channel].append(changes.select_columns(self._columns[channel[0]]))
+            parts[channel].append(changes.conform_to(self._tables[channel[0]]))
         return {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}
 
     def _fold_layers(self, layers: Sequence[Layer]) -> Iterator[tuple[str, LayerFold]]:

@@ -20,6 +20,7 @@ class ExchangeOperator(Operator):
         self._relation, self._layout = state.relations[name], state.layouts[name]
         self._key_names = self._layout.get_stored_names(state.plan.get_partition_key(name))
         self._relation.create_index(self._relation.key_names)
+        self._cancels_updates = state.plan.get_stage(name).cancels_updates
         self._channels = [(name, 0), (name, 1)]
 
     def list_inputs(self, step: Step) -> Sequence[str]:
@@ -28,7 +29,10 @@ class ExchangeOperator(Operator):
     def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
         [delta] = deltas
         if received := (yield self._list_deliveries(delta) if delta else []):
-            self._relation.apply_delta(Delta.from_tables(*(received[item] for item in self._channels)))
+            delta = Delta.from_tables(*(received[channel] for channel in self._channels))
+            self._relation.apply_delta(
+                self._relation.cancel_updates(delta) if self._cancels_updates else delta
+            )
         if hot_keys := context.step.hot_keys.get(self._name):
             yield from move_rows(self._relation, self._key_names, hot_keys, self._router)
         return OperatorResult(self._relation.read_delta())

@@ -39,7 +39,8 @@ class BuildReports:
         """Return the view's status while no build of it is served."""
         record = self.report.record
         progress = self.report.message if record.version is None else "its rows are being loaded"
-        return ViewStatus(record.name, None, (), error or self._find_pipeline_error() or progress)
+        message = error or self._find_pipeline_error() or progress
+        return ViewStatus(record.name, None, (), message, errors=record.latest.errors)
 
     def build_status(self, record: ViewRecord, error: str | None = None) -> ViewStatus:
         cause = error or self._find_pipeline_error()
@@ -55,7 +56,9 @@ class BuildReports:
             for cursor in record.cursors
         )
         snapshot_id = SnapshotId(record.build, record.manifest.sequence)
-        return ViewStatus(record.name, record.version, shards, cause, snapshot_id)
+        return ViewStatus(
+            record.name, record.version, shards, cause, snapshot_id, self.report.record.latest.errors
+        )
 
     def _find_pipeline_error(self) -> str:
         if time.monotonic() - self._reported_at > _COORDINATOR_SILENCE_TIMEOUT:

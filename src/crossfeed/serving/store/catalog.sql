@@ -38,6 +38,15 @@ SELECT v.name AS view_name, if(v.is_published, v.version, NULL) AS version,
 FROM (SELECT v, [postgres_catalog.get_shard_status(v, s) FOR s IN v.shards] AS statuses
     FROM (SELECT unnest(postgres_catalog.get_view_statuses()) AS v));
 
+CREATE VIEW crossfeed.errors AS
+SELECT v.name AS view_name, nullif(e.table, '') AS table_name, nullif(e.key, '') AS key,
+    e.column AS column_name, e.cause, e IN v.errors.blocking.examples AS is_blocking
+FROM (SELECT v, unnest(list_distinct(v.errors.blocking.examples || v.errors.cells.examples)) AS e
+    FROM (SELECT unnest(from_json(coalesce(getvariable('status'), '[]'), '[{"name": "VARCHAR", "errors": {
+        "blocking": {"examples": [{"table": "VARCHAR", "key": "VARCHAR", "column": "VARCHAR", "cause": "VARCHAR"}]},
+        "cells": {"examples": [{"table": "VARCHAR", "key": "VARCHAR", "column": "VARCHAR", "cause": "VARCHAR"}]}
+    }}]')) AS v));
+
 CREATE VIEW crossfeed.egress AS SELECT unnest(from_json(coalesce(getvariable('egress'), '[]'), '[{
     "source": "VARCHAR", "shard": "INTEGER", "cause": "VARCHAR", "queries": "BIGINT",
     "source_bytes": "BIGINT", "forwarded_bytes": "BIGINT", "cost": "DOUBLE", "source_cost": "DOUBLE"

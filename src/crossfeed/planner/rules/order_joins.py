@@ -9,8 +9,20 @@ infallible one can, and in written order. It then sees no row that the written o
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
-from crossfeed.planner.logical import Block, LeftJoin, Predicate, Scan
-from crossfeed.planner.pipeline import JoinKind, KeyPair, Pipeline, join_pipelines, rank_join
+from crossfeed.planner.logical import (
+    Block,
+    EquiJoin,
+    Filter,
+    JoinKind,
+    KeyPair,
+    LeftJoin,
+    LogicalNode,
+    LogicalView,
+    Predicate,
+    Scan,
+    rewrite_blocks,
+)
+from crossfeed.planner.pipeline import Pipeline, build_pipeline, join_pipelines, rank_join
 from crossfeed.planner.scalar import Scalar, conjoin_scalars, guard_scalar
 from crossfeed.planner.syntax import build_refusal
 
@@ -34,21 +46,26 @@ class _Candidate:
         return any(scalar.is_fallible for scalar in (*keys, *self.conditions))
 
 
-def order_joins(block: Block) -> Pipeline:
-    """Return a pipeline that computes `block`. Raises `ConfigError` if a join has no equality."""
-    return _JoinOrderer(block).order_joins()
+def order_joins(view: LogicalView) -> LogicalView:
+    """Replace each block by a tree of filters and joins. Raises `ConfigError` if a join has no equality."""
+    return rewrite_blocks(view, lambda block: _JoinOrderer(block).build_tree())
 
 
 class _JoinOrderer:
+    """A subtree's pipeline says which variables it has, and what a further join would cost."""
+
     def __init__(self, block: Block) -> None:
         self._scans = block.scans
         self._steps = list(block.steps)
-        self._pipelines = [Pipeline.from_scan(scan) for scan in block.scans]
+        self._trees: dict[Pipeline, LogicalNode] = {}
+        self._pipelines = list(map(self._add_tree, block.scans))
         self._right_sides = {
-            step: _plan_right_side(step) for step in block.steps if isinstance(step, LeftJoin)
+            step: self._add_tree(_JoinOrderer(step.right).build_tree())
+            for step in block.steps
+            if isinstance(step, LeftJoin)
         }
 
-    def order_joins(self) -> Pipeline:
+    def build_tree(self) -> LogicalNode:
         while self._steps:
             if self._apply_early_filter():
                 continue
@@ -66,7 +83,12 @@ class _JoinOrderer:
                 "IS NOT DISTINCT FROM and OR are not equalities, and lists, structs, TIMETZ and collated "
                 "text cannot be join keys.",
             )
-        return self._pipelines[0]
+        return self._trees[self._pipelines[0]]
+
+    def _add_tree(self, tree: LogicalNode, pipeline: Pipeline | None = None) -> Pipeline:
+        pipeline = pipeline or build_pipeline(tree)
+        self._trees[pipeline] = tree
+        return pipeline
 
     def _rank_candidate(self, candidate: _Candidate) -> tuple[int, int, int]:
         cost = rank_join(candidate.left, candidate.right, candidate.pairs, self._is_selective(candidate))
@@ -103,7 +125,8 @@ class _JoinOrderer:
     def _apply_filter(self, predicate: Predicate) -> bool:
         for index, pipeline in enumerate(self._pipelines):
             if pipeline.can_evaluate(predicate.condition):
-                self._pipelines[index] = pipeline.add_filter(predicate.condition)
+                tree = Filter(self._trees[pipeline], predicate.condition)
+                self._pipelines[index] = self._add_tree(tree, pipeline.add_filter(predicate.condition))
                 self._steps.remove(predicate)
                 return True
         return False
@@ -118,6 +141,8 @@ class _JoinOrderer:
 
     def _apply_join(self, join: _Candidate) -> None:
         joined = join_pipelines(join.kind, join.left, join.right, join.pairs, join.conditions)
+        sides = self._trees[join.left], self._trees[join.right]
+        self._add_tree(EquiJoin(join.kind, *sides, tuple(join.pairs), tuple(join.conditions)), joined)
         self._pipelines = [joined if p is join.left else p for p in self._pipelines if p is not join.right]
         self._steps = [step for step in self._steps if step not in join.steps]
 
@@ -144,7 +169,7 @@ class _JoinOrderer:
             yield _Candidate("inner", left, right, list(pairs.values()), [], list(pairs))
 
     def _find_left_joins(self, join: LeftJoin) -> Iterator[_Candidate]:
-        right, predicates = self._right_sides[join]
+        right, predicates = self._right_sides[join], join.predicates
         variables = {v for predicate in predicates for v in predicate.condition.variables}
         for left in self._pipelines:
             if variables - right.input_indexes.keys() <= left.input_indexes.keys():
@@ -157,16 +182,6 @@ class _JoinOrderer:
         if len(self._pipelines) > 1:
             scans = [s for s in self._scans if s.primary_key[0] not in self._pipelines[0].input_indexes]
         return scans[0]
-
-
-def _plan_right_side(join: LeftJoin) -> tuple[Pipeline, list[Predicate]]:
-    """Return the right side with the infallible predicates on it alone, and the remaining predicates."""
-    variables = join.right.variables
-    pushed = [
-        p for p in join.predicates if not p.condition.is_fallible and variables >= set(p.condition.variables)
-    ]
-    right = order_joins(Block(join.right.scans, (*join.right.steps, *pushed)))
-    return right, [predicate for predicate in join.predicates if predicate not in pushed]
 
 
 def _orient_keys(predicate: Predicate, left: Pipeline, right: Pipeline) -> KeyPair | None:

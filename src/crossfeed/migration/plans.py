@@ -1,0 +1,59 @@
+"""Gives the stored plans error columns and late-bound dimensions, without planning their SQL again."""
+
+import logging
+
+import msgspec
+from msgspec.structs import replace
+
+from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.config.pipeline import Config
+from crossfeed.model.errors import CrossfeedError
+from crossfeed.model.plan import Mirror
+from crossfeed.planner.planner import rewrite_plan
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition, get_view_key
+
+_logger = logging.getLogger(__name__)
+
+
+def upgrade_plans(config: Config, storage: PipelineStorage) -> None:
+    sources = SourceCatalog(config, storage.pipeline_id)
+
+    def upgrade_definition(definition: ViewDefinition) -> ViewDefinition:
+        entry, plan = storage.metadata.get(get_view_key(definition.build)), definition.plan
+        partial_names = {name for name, estimate in definition.estimates.items() if estimate.path != "mirror"}
+        if entry:
+            partial_names = msgspec.msgpack.decode(entry.value)["partial_mirrors"].keys()
+        mirrors = []
+        for mirror in plan.mirrors:
+            # A semijoin on a dimension prevents its merging, and a full mirror does not depend on one.
+            is_unused = mirror.name not in partial_names
+            if is_unused and mirror.semijoin and not plan.get_partition_key(mirror.semijoin.relation):
+                mirror = replace(mirror, semijoin=None)
+            mirrors.append(_add_error_columns(definition, mirror, sources))
+        row_counts = {mirror.name: definition.get_estimate(mirror).row_count for mirror in mirrors}
+        plan = rewrite_plan(replace(plan, mirrors=tuple(mirrors)), row_counts)
+        return replace(definition, plan=replace(plan, binding=None))
+
+    def upgrade_catalog(stored: Catalog | None) -> Catalog:
+        catalog = stored or Catalog()
+        return replace(catalog, definitions=tuple(map(upgrade_definition, catalog.definitions)))
+
+    OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, upgrade_catalog)
+
+
+def _add_error_columns(definition: ViewDefinition, mirror: Mirror, sources: SourceCatalog) -> Mirror:
+    if mirror.name in definition.invalid_mirrors:
+        return mirror
+    try:
+        description = sources.describe_table(mirror.table.source, definition.table_references[mirror.name])
+    except CrossfeedError as error:
+        _logger.warning(
+            "until view %r is rebuilt, any value of table %s that does not fit its type will stop it: %s",
+            definition.name,
+            mirror.table.label,
+            error.message,
+        )
+        return mirror
+    return replace(mirror, table=mirror.table.add_error_columns(description.fallible_columns))

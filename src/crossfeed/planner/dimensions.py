@@ -1,0 +1,65 @@
+"""Recognizes the dimensions among the inputs of a view's stage, and rearranges those inputs."""
+
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from crossfeed.model.plan import ROW_ID_COLUMN, InputColumn, Plan, Stage
+from crossfeed.planner.pipeline import MAX_LATE_BOUND_ROW_COUNT
+
+
+def is_dimension(plan: Plan, input_index: int, row_counts: Mapping[str, int]) -> bool:
+    """Return whether an input of the view is small, replicated and joined on a key of each shard.
+
+    `row_counts` are by mirror name.
+    """
+    view = plan.stages[-1]
+    name = driver = view.inputs[input_index]
+    while driver not in row_counts:
+        driver = plan.get_stage(driver).inputs[0]
+    return (
+        not plan.get_partition_key(name)
+        and row_counts[driver] <= MAX_LATE_BOUND_ROW_COUNT
+        and _is_key(plan, name, view.joins[input_index - 1].right_columns)
+    )
+
+
+def list_used_columns(stage: Stage) -> set[InputColumn]:
+    """Return the columns that `stage` reads, other than as the right key of a join."""
+    expressions = [stage.filter, *(j.condition for j in stage.joins), *(o.expression for o in stage.outputs)]
+    keys = {InputColumn(join.left_input, name) for join in stage.joins for name in join.left_columns}
+    return keys.union(*(expression.arguments for expression in expressions if expression))
+
+
+def rearrange_inputs(stage: Stage, order: Sequence[int], moved: Mapping[InputColumn, InputColumn]) -> Stage:
+    """Return `stage` with the inputs at the indexes `order`. `moved` replaces the columns of any others."""
+
+    def convert_column(column: InputColumn) -> InputColumn:
+        column = moved.get(column, column)
+        return InputColumn(order.index(column.input_index), column.name)
+
+    return replace(
+        stage,
+        inputs=tuple(stage.inputs[index] for index in order),
+        joins=tuple(stage.joins[index - 1].map_columns(convert_column) for index in order[1:]),
+        filter=stage.filter and stage.filter.map_arguments(convert_column),
+        outputs=tuple(
+            replace(o, expression=o.expression.map_arguments(convert_column)) for o in stage.outputs
+        ),
+        key_inputs=tuple(sorted(map(order.index, stage.key_inputs))),
+    )
+
+
+def _is_key(plan: Plan, relation: str, names: Sequence[str]) -> bool:
+    """Return whether the columns `names` would identify a row of `relation` if each table had one shard."""
+    for mirror in plan.mirrors:
+        if mirror.name == relation:
+            return ROW_ID_COLUMN.name in names or set(names) >= set(mirror.table.primary_key)
+    stage = plan.get_stage(relation)
+    copied = [
+        o.expression.arguments[0] for o in stage.outputs if o.expression.is_column and o.column.name in names
+    ]
+    return _is_key(plan, stage.inputs[0], [item.name for item in copied if item.input_index == 0]) and all(
+        _is_key(plan, name, join.right_columns)
+        for name, join in zip(stage.inputs[1:], stage.joins, strict=True)
+    )

@@ -1,0 +1,23 @@
+"""Moves a left join's conditions on its right side alone into that side, unless they can fail."""
+
+from dataclasses import replace
+
+from crossfeed.planner.logical import Block, LeftJoin, LogicalView, Predicate, rewrite_blocks
+
+
+def push_down_conditions(view: LogicalView) -> LogicalView:
+    return rewrite_blocks(view, _rewrite_block)
+
+
+def _rewrite_block(block: Block) -> Block:
+    steps = (step if isinstance(step, Predicate) else _rewrite_join(step) for step in block.steps)
+    return replace(block, steps=tuple(steps))
+
+
+def _rewrite_join(join: LeftJoin) -> LeftJoin:
+    variables = join.right.variables
+    pushed = [
+        p for p in join.predicates if not p.condition.is_fallible and variables >= {*p.condition.variables}
+    ]
+    right = _rewrite_block(replace(join.right, steps=(*join.right.steps, *pushed)))
+    return LeftJoin(right, tuple(predicate for predicate in join.predicates if predicate not in pushed))

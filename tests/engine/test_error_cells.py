@@ -1,0 +1,148 @@
+"""A value that does not fit blocks a view only if the view's rows depend on it, and only until it changes."""
+
+from dataclasses import replace
+from random import Random
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+from crossfeed.engine.partial_mirror import PartialAccess
+from crossfeed.engine.relation import Slice
+from crossfeed.model.access import AccessEstimate
+from crossfeed.model.cell_errors import CellError, get_error_column_name
+from crossfeed.model.changes import Changes
+from crossfeed.model.row_errors import NO_ERRORS, RowError
+from crossfeed.planner.access import add_reductions
+from tests.engine.local_cluster import LocalCluster, list_tuples
+from tests.engine.random_view import RandomView
+from tests.engine.restartable_cluster import RestartableCluster
+from tests.planner.catalog import build_table, plan_sql
+
+TABLES = [
+    msgspec.structs.replace(
+        build_table(f"db.{name}", "id BIGINT; ref BIGINT; x BIGINT; y BIGINT", row_count),
+        fallible_columns=frozenset(["ref", "x", "y"]),
+    )
+    for name, row_count in {"orders": 10**9, "shipments": 10**8, "rates": 100}.items()
+]
+SHIPPED = "FROM db.orders o LEFT JOIN db.shipments s ON s.ref = o.id"
+RATED = "FROM db.orders o JOIN db.rates r ON r.id = o.ref"
+# Every table has the row (1, 1, 1, 1). Each case has a view, the cell with the error, and whether it blocks.
+CASES = {
+    "output": ("SELECT x FROM db.orders", "orders.x", True),
+    "filter": ("SELECT id FROM db.orders WHERE x > 5", "orders.x", True),
+    "test for NULL": ("SELECT id FROM db.orders WHERE x IS NOT NULL", "orders.x", True),
+    "output of an excluded row": ("SELECT x FROM db.orders WHERE y > 5", "orders.x", False),
+    "filter of an excluded row": ("SELECT id FROM db.orders WHERE x > 5 AND y > 5", "orders.x", False),
+    "output of a match": (f"SELECT s.x {SHIPPED}", "shipments.x", True),
+    "match of an excluded row": (f"SELECT s.x {SHIPPED} WHERE o.y > 5", "shipments.x", False),
+    "join condition": (f"SELECT s.id {SHIPPED} AND s.x > o.x", "shipments.x", True),
+    "condition of an excluded row": (
+        f"SELECT s.id {SHIPPED} AND s.x > 5 WHERE o.y > 5",
+        "shipments.x",
+        False,
+    ),
+    "unknown padding": (f"SELECT o.id {SHIPPED} AND s.x > 5 WHERE s.id IS NULL", "shipments.x", True),
+    "known padding": (f"SELECT s.x {SHIPPED} WHERE s.id IS NULL", "shipments.x", False),
+    "right key": (f"SELECT s.id {SHIPPED}", "shipments.ref", True),
+    "right key of an excluded row": (f"SELECT s.id {SHIPPED} AND s.y > 5", "shipments.ref", False),
+    "left key": (f"SELECT o.id {RATED} WHERE r.x > o.x", "orders.ref", True),
+    "left key of an excluded row": (f"SELECT o.id {RATED} WHERE o.y > 5", "orders.ref", False),
+    "dimension": (f"SELECT r.x {RATED}", "rates.x", True),
+    "dimension filter": (f"SELECT o.id {RATED} WHERE r.x > 5", "rates.x", True),
+    "unreferenced dimension": (f"SELECT r.x {RATED} WHERE r.x > 5 AND o.y > 5", "rates.x", False),
+    "row that a dimension hides": (f"SELECT o.x {RATED} WHERE r.y > o.y", "orders.x", False),
+}
+
+
+def set_errors(changes, name, is_error):
+    rows, error_name = changes.rows, get_error_column_name(name)
+    codes = pa.array(np.full(len(rows), CellError.WRONG_TYPE, np.uint8), mask=~is_error)
+    columns = {name: pc.if_else(is_error, None, rows[name]), error_name: codes}
+    return replace(changes, rows=pa.table({n: columns.get(n, rows[n]) for n in rows.column_names}))
+
+
+def build_inputs(plan, error_cell=""):
+    inputs = {}
+    for mirror in plan.mirrors:
+        rows = pa.table({column.name: [1] for column in mirror.table.value_columns})
+        changes = Changes.from_rows(rows).conform_to(mirror.table)
+        table_name, _, name = error_cell.partition(".")
+        has_error = table_name == mirror.table.name
+        inputs[mirror.name, 0] = set_errors(changes, name, np.array([True])) if has_error else changes
+    return inputs
+
+
+@pytest.mark.parametrize("path", ["mirror", "prefilter", "lookup"])
+@pytest.mark.parametrize(("sql", "cell", "is_blocking"), CASES.values(), ids=CASES)
+def test_error_blocks_only_a_view_that_needs_its_cell(sql, cell, is_blocking, path):
+    def run_version(inputs):
+        def look_up_rows(lookups):
+            rows = inputs[lookups.mirror_name, 0].rows
+            return [
+                (0, rows.join(keys, keys.column_names, join_type="left semi")) for _, keys in lookups.keys
+            ]
+
+        for step_inputs in (inputs, {}):  # The second step evicts the rows that are not needed.
+            cluster.run_step(step_inputs, True, accesses, look_up_rows)
+        cluster.commit()
+        cluster.restart_workers(3)
+        return cluster.read_view()
+
+    plan, _ = add_reductions(plan_sql(sql, TABLES), lambda _: AccessEstimate())
+    accesses = {
+        mirror.name: PartialAccess(path == "lookup" and bool(mirror.semijoin), evicted=Slice(0, 1))
+        for mirror in plan.mirrors
+        if path != "mirror"
+    }
+    cluster = RestartableCluster(plan, 2, Random(0))
+    expected = run_version(build_inputs(plan))
+    rows = run_version(build_inputs(plan, cell))
+    table_name, column = cell.split(".")
+    error = RowError(f"db.{table_name}", column, CellError.WRONG_TYPE.describe_cause("BIGINT"), "id = 1")
+    assert cluster.errors.blocking.examples == (error,) * is_blocking
+    assert is_blocking or rows == expected
+    assert path != "mirror" or cluster.errors.cells.examples == (error,)
+    assert run_version(build_inputs(plan)) == expected and cluster.errors == NO_ERRORS
+
+
+def test_column_that_opts_in_to_null_is_listed_and_blocks_nothing():
+    schema = msgspec.structs.replace(TABLES[0].schema, null_on_error=("x",))
+    plan = plan_sql("SELECT id, x FROM db.orders", [msgspec.structs.replace(TABLES[0], schema=schema)])
+    cluster = LocalCluster(plan, 2)
+    cluster.apply(build_inputs(plan, "orders.x"))
+    assert (cluster.errors.blocking.count, cluster.errors.cells.count) == (0, 1)
+    assert list_tuples(cluster.read_view(), ["id", "x"]) == [(1, None)]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_view_is_blocked_or_has_the_rows_that_the_correct_values_give(seed):
+    def read_table(mirror, shard):
+        rows = list(view.tables[mirror.table.name].shards[shard].values())
+        return Changes.from_rows(pa.Table.from_pylist(rows, mirror.table.arrow_schema))
+
+    random = Random(seed)
+    view = RandomView(random, condition_probability=0.4)
+    mirrors = tuple(
+        msgspec.structs.replace(item, table=item.table.add_error_columns(item.table.arrow_schema.names))
+        for item in view.plan.mirrors
+    )
+    cluster = RestartableCluster(msgspec.structs.replace(view.plan, mirrors=mirrors), 2, random)
+    tables = {mirror.name: mirror.table for mirror in mirrors}
+    cells = [(m, c.name) for m in mirrors for c in m.table.value_columns if c.name not in m.table.primary_key]
+    for step in range(5):
+        changes = view.change_tables(is_first_step=step < 2)
+        cluster.apply({channel: part.conform_to(tables[channel[0]]) for channel, part in changes.items()})
+        chosen = random.sample(cells, min(2, len(cells)))
+        for mirror, name in chosen:
+            rows = read_table(mirror, 0)
+            is_error = np.array([random.random() < 0.2 for _ in range(len(rows))], np.bool_)
+            cluster.apply({(mirror.name, 0): set_errors(rows, name, is_error)})
+            if not cluster.errors.blocking.count:
+                view.assert_exact(cluster)
+        cluster.apply({(mirror.name, 0): read_table(mirror, 0) for mirror, _ in chosen})
+        assert cluster.errors == NO_ERRORS
+        view.assert_exact(cluster)
