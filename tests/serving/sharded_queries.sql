@@ -10,7 +10,8 @@ FROM freight
 20 SELECT amount * 2 AS doubled FROM freight WHERE doubled < 40
 20 SELECT order_id AS amount FROM freight WHERE amount < 20
 9 SELECT * EXCLUDE (tier) REPLACE (amount + 1 AS amount) FROM freight WHERE order_id < 9
-9 SELECT COLUMNS('.*_id') FROM freight WHERE COLUMNS('.*_id') < 9
+9 SELECT COLUMNS('.*_id') FROM freight WHERE order_id < 9
+SELECT COLUMNS('.*_id') FROM freight WHERE COLUMNS('.*_id') < 9
 9 SELECT f, f::VARCHAR, to_json(f) FROM freight f WHERE order_id < 9
 9 SELECT #2, #3 FROM freight WHERE #1 < 9
 9 SELECT city.upper(), f.tier.lower() FROM freight f WHERE order_id.abs() < 9
@@ -87,6 +88,8 @@ SELECT extract(hour FROM created_at AT TIME ZONE 'Asia/Tokyo'), to_json(details)
 15 SELECT city FROM freight ORDER BY tier NULLS FIRST, 1, order_id LIMIT '5'::BIGINT
 15 SELECT count(*) FROM (FROM freight LIMIT 5)
 0 SELECT * FROM freight LIMIT 0
+(FROM freight ORDER BY order_id LIMIT 2) OFFSET 1
+(FROM freight ORDER BY order_id LIMIT 2) ORDER BY order_id DESC
 SELECT order_id FROM freight ORDER BY order_id LIMIT 1%
 SELECT order_id FROM freight ORDER BY order_id LIMIT NULL OFFSET 2990
 SELECT order_id FROM freight ORDER BY order_id LIMIT (SELECT count(*) FROM customers)
@@ -97,7 +100,8 @@ SELECT order_id FROM freight QUALIFY row_number() OVER (PARTITION BY tier ORDER 
 -- Subqueries and CTEs
 12 SELECT t, sum(a) FROM (SELECT upper(tier) AS t, amount * 2 AS a FROM freight WHERE is_express) GROUP BY t
 12 WITH a(x) AS (SELECT tier, amount FROM freight), b AS (FROM a WHERE amount > 5) SELECT y, max(amount) FROM b c(y) GROUP BY y
-3 SELECT sum(tag) FROM (SELECT unnest(tags) AS tag FROM freight)
+9 SELECT sum(DISTINCT tag), count(*) FROM freight, unnest(tags) t(tag)
+SELECT sum(tag) FROM (SELECT unnest(tags) AS tag FROM freight)
 12 SELECT * FROM (SELECT tier, sum(amount), count(*) + 1, avg(f.rate) FROM freight f GROUP BY tier)
 12 SELECT max("sum(amount)") FROM (SELECT sum(amount) FROM freight GROUP BY tier)
 3 SELECT * FROM (SELECT (SELECT max(order_id) FROM freight))

@@ -204,19 +204,9 @@ def test_random_query(check_query, seed):
     assert check_query(generate_query(random.Random(seed)))
 
 
-@pytest.mark.parametrize(
-    ("sql", "hint"),
-    [
-        (
-            "FROM freight WHERE EXISTS (FROM (SELECT 1 AS rate) freight WHERE public.freight.rate = 2)",
-            "alias",
-        ),
-        ("(FROM freight ORDER BY order_id LIMIT 2) OFFSET 1", "subquery"),
-        ("(FROM freight LIMIT 2) ORDER BY order_id", "subquery"),
-    ],
-)
-def test_query_that_would_change_its_meaning_is_refused(sharded, sql, hint):
-    with sharded.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported, match=hint):
+def test_query_that_would_change_its_meaning_is_refused(sharded):
+    sql = "FROM freight WHERE EXISTS (FROM (SELECT 1 AS rate) freight WHERE public.freight.rate = 2)"
+    with sharded.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported, match="alias"):
         connection.execute(sql)
 
 

@@ -17,10 +17,7 @@ from tests.serving.gateway import FREIGHT_SQL, apply_delta, build_keys, build_st
 from tests.serving.shards import ShardedGateway
 
 USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": ["freight"]}}
-ENDLESS_FRAGMENT_SQL = """
-    SELECT count(*) FROM freight
-    WHERE order_id IN (FROM range(1000000000000) t(i) WHERE hash(i) % 99999989 = 1)
-"""
+SLOW_FRAGMENT_SQL = "SELECT sum(levenshtein(repeat(i::VARCHAR, 30), repeat('x', 300))) FROM numbers"
 
 
 @pytest.fixture
@@ -72,17 +69,19 @@ def test_shard_without_the_view_is_an_error_and_not_a_partial_answer(sharded, co
 
 
 def test_cancel_and_timeout_stop_the_fragments(sharded, connection):
+    sharded.load_view("numbers", "FROM range(2000000) t(i)")
+
     def is_running():
         return any(node.running_count for node in sharded.nodes)
 
     with ThreadPoolExecutor() as pool, pytest.raises(psycopg.errors.QueryCanceled, match="user request"):
-        query = pool.submit(connection.execute, ENDLESS_FRAGMENT_SQL)
+        query = pool.submit(connection.execute, SLOW_FRAGMENT_SQL)
         wait_until(is_running)
         connection.cancel_safe()
         query.result()
     wait_until(lambda: not is_running())
     with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
-        connection.execute(f"SET LOCAL statement_timeout = 500; {ENDLESS_FRAGMENT_SQL}")
+        connection.execute(f"SET LOCAL statement_timeout = 500; {SLOW_FRAGMENT_SQL}")
     wait_until(lambda: not is_running())
     assert fetch_count(connection) == 1000
 
@@ -103,7 +102,7 @@ def test_explain_shows_the_fragments(sharded, connection, prefix, fragment_count
     first_line = connection.execute(
         f"{prefix} SELECT avg(amount) FROM freight WHERE order_id > 5"
     ).fetchone()[0]
-    assert "from every shard" in first_line and "order_id > 5" in first_line
+    assert "from every shard" in first_line and '"order_id" > 5' in first_line
     assert len(sharded.nodes[0].fragments) == fragment_count
 
 

@@ -145,6 +145,14 @@ def translate_duckdb_error(error: Exception) -> SqlError:
 
 
 @contextmanager
+def limit_nesting() -> Iterator[None]:
+    try:
+        yield
+    except RecursionError:
+        raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "the query is nested too deeply") from None
+
+
+@contextmanager
 def translate_transient_errors() -> Iterator[None]:
     try:
         yield

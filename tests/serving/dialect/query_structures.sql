@@ -30,6 +30,7 @@ SELECT id, b IS TRUE, b IS NOT TRUE, b IS FALSE, b IS NOT FALSE, b IS UNKNOWN, b
 
 -- Comparisons
 SELECT id, n2 = n0, n2 < n9, n4 >= 0.12500001, n2 = '2.014', n9 < 1e50, n2 > -1e-50, n2 < 'NaN', n2 <> 3.0000000000000000000000000000000000000000 FROM typed
+SELECT id, x, n2 < x, n2 = x, n0 >= x, n4 > x, n9 <= x FROM typed, (VALUES (1e50), (-1e50), (2.01), (2.01000), (2.010001), (-0.0100001), (-0.009), (3), (0.99999), ('NaN'), ('-inf'), (NULL)) v(x)
 SELECT id, i2 < i8, t < t2, u > '80000000-0000-0000-0000-000000000000', iv > '30 days', iv = '1 day 1 hour', ia < '{3,1}', ta = '{a}', bin > '\x01', b < true FROM typed
 SELECT id, i4 IS DISTINCT FROM i8, n2 IS NOT DISTINCT FROM n0, d IS DISTINCT FROM ts, t IS DISTINCT FROM NULL, (i2, t) IS DISTINCT FROM (i4, t2) FROM typed
 SELECT id, i4 IN (0, 2), i4 NOT IN (0, NULL), n2 IN (3, 0.5, 2.011), t IN ('a', t2), t::varchar IN ('a', 'A'), d IN ('2000-01-01', '2024-02-29') FROM typed

@@ -105,10 +105,15 @@ class QueryNodeClient:
                         replicas.append(_Node(entry))
                         tasks.create_task(self._maintain_connection(replicas[-1]))
 
-    async def gather_rows(self, request: RunFragment, spool: Spool) -> None:
+    def has_one_shard(self) -> bool:
+        """Return whether every known node has all rows. Any thread may call this."""
+        return {entry.shard.shard_count for entry in self._entries} == {1}
+
+    async def gather_rows(self, request: RunFragment, spool: Spool, needs_one_shard: bool = False) -> None:
         """Fill `spool` with the result of `request` on one replica of every shard.
 
-        While the shard count is being changed, all the shards of either count will do.
+        While the shard count is being changed, all the shards of either count will do, unless
+        `needs_one_shard`.
         """
         results: dict[QueryShard, list[ChunkLocation]] = {}
         deadline = None
@@ -116,6 +121,8 @@ class QueryNodeClient:
             missing_shards: list[QueryShard] = []
             lost_shards: set[QueryShard] = set()
             for shard_count in dict.fromkeys(shard.shard_count for shard in self._replicas):
+                if needs_one_shard and shard_count > 1:
+                    continue
                 shards = [QueryShard(index, shard_count) for index in range(shard_count)]
                 pending = [shard for shard in shards if shard not in results]
                 if unreachable := [shard for shard in pending if not self._list_connected(shard)]:
@@ -137,6 +144,10 @@ class QueryNodeClient:
                     SqlState.SERIALIZATION_FAILURE,
                     f"no query node of {min(lost_shards)} has this transaction's version any more",
                     "start a new transaction",
+                )
+            if needs_one_shard and not self.has_one_shard():
+                raise SnapshotLostError(
+                    SqlState.SERIALIZATION_FAILURE, "the shard count has changed", "start a new transaction"
                 )
             deadline = deadline or time.monotonic() + UNAVAILABLE_TIMEOUT
             if time.monotonic() > deadline:

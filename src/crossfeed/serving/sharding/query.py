@@ -1,115 +1,137 @@
-"""One query of a gateway that holds no rows."""
+"""One query of a gateway that holds no rows. Each of its scans is a *fragment*, which every shard runs."""
 
 import time
+from collections.abc import Collection
 from contextlib import ExitStack
-from dataclasses import dataclass, field
-from typing import Any
 
 import duckdb
+import msgspec
 
 from crossfeed.cluster.messages import RunFragment
-from crossfeed.model.schema import Column
+from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.sharding import syntax
-from crossfeed.serving.sharding.normalization import build_split_error
-from crossfeed.serving.sharding.splitter import Fragment, QuerySplitter, get_gathered_name
+from crossfeed.serving.errors import SqlError
+from crossfeed.serving.planning.carried_values import (
+    STATE_TYPE,
+    build_carried_value,
+    build_restored_value,
+    is_carried,
+)
+from crossfeed.serving.planning.plan import ScanRequest
+from crossfeed.serving.planning.runner import PlanRunner
+from crossfeed.serving.planning.syntax import VIEW_SCHEMA
+from crossfeed.serving.scan.requests import Call
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
-from crossfeed.serving.sharding.templates import run_template
-from crossfeed.serving.sql.access import QueryReferences
 from crossfeed.serving.store.view_writer import ViewStates
 
+_DATA_EXCEPTION_CLASS = "22"
+# Values such as -0.0 and 0.0, or 1 month and 30 days, are equal, yet an expression can tell them apart.
+_TYPES_WITH_EQUAL_VARIANTS = ("FLOAT", "DOUBLE", "INTERVAL")
 
-@dataclass
-class ShardedQuery:
-    """Gathers fragments into tables of `cursor`, which can be read until `close`.
 
-    Splitting is mostly Python, so it holds an admission slot: otherwise new queries would take the
+class ShardedQuery(PlanRunner):
+    """`views` are the states in the transaction's snapshot. A dry run reads the gateway's own empty tables.
+
+    Planning is mostly Python, so it holds an admission slot: otherwise new queries would take the
     interpreter from those that are about to finish. The slot is released while the query nodes work.
-
-    Attributes:
-        views: The states in the transaction's snapshot.
-        is_dry_run: Fragments run on the gateway's own empty tables.
-        explanations: A line of EXPLAIN for each fragment.
     """
 
-    context: ReaderContext
-    cursor: duckdb.DuckDBPyConnection
-    views: ViewStates
-    time_zone: str
-    cancellation: Cancellation
-    is_dry_run: bool
-    explanations: list[str] = field(default_factory=list)
-    _spools: list[Spool] = field(default_factory=list)
-    _slot: ExitStack = field(default_factory=ExitStack)
+    def __init__(
+        self,
+        context: ReaderContext,
+        cursor: duckdb.DuckDBPyConnection,
+        views: ViewStates,
+        view_names: Collection[str],
+        time_zone: str,
+        cancellation: Cancellation,
+        is_dry_run: bool,
+    ) -> None:
+        assert context.query_nodes
+        columns = {name: table.layout.columns for name in sorted(view_names) if (table := views[name].table)}
+        has_one_shard = context.query_nodes.has_one_shard()
+        functions = context.database.system_catalog.functions
+        super().__init__(cursor, columns, functions, has_one_shard, cancellation.raise_if_canceled)
+        self._context = context
+        self._views = views
+        self._time_zone = time_zone
+        self._cancellation = cancellation
+        self._is_dry_run = is_dry_run
+        self._budget = ByteBudget(context.config.max_gathered_bytes)
+        self._spools: list[Spool] = []
+        self._slot = ExitStack()
 
-    def __post_init__(self) -> None:
-        self._budget = ByteBudget(self.context.config.max_gathered_bytes)
-
-    def split_query(self, references: QueryReferences, expected_types: list[Any]) -> str:
-        """Run the query's fragments, and return the SQL that computes its result from theirs."""
-        view_columns = {
-            name: table.layout.columns for name in references.view_names if (table := self.views[name].table)
-        }
-        functions = self.context.database.system_catalog.functions
-        try:
+    def run_steps(self, sql: str, is_generated: bool) -> str:
+        with self._slot:
             self._acquire_slot(is_continuation=False)
-            root = syntax.decode_query(references.tree_text)
-            template = run_template(root, view_columns, functions, self)
-            if template is None:
-                sql = QuerySplitter(root, view_columns, functions, self).split_query()
-                self._check_types(sql, expected_types)
-                return sql
-            if not template.is_verified:
-                self._check_types(template.gateway_sql, expected_types)
-                template.is_verified = True
-            return template.gateway_sql
-        except RecursionError:
-            raise build_split_error() from None
-        finally:
-            self._slot.close()
-
-    def gather_fragment(self, fragment: Fragment) -> str:
-        table_name, summary = get_gathered_name(len(self.explanations)), ""
-        if self.is_dry_run:
-            self.cursor.register(table_name, self.cursor.sql(fragment.sql).to_arrow_table())
-        else:
-            started_at = time.monotonic()
-            self.cursor.register(table_name, self._gather_rows(fragment))
-            summary = f" ({time.monotonic() - started_at:.3f} s)"
-        self.explanations.append(f"{table_name}, from every shard{summary}: {fragment.sql}")
-        return table_name
-
-    def bind_query(self, sql: str) -> list[Column] | None:
-        self.cancellation.raise_if_canceled()
-        try:
-            relation = self.cursor.sql(sql)
-            return [Column(*pair) for pair in zip(relation.columns, map(str, relation.types), strict=True)]
-        except (duckdb.BinderException, duckdb.CatalogException, duckdb.ParserException):
-            return None
-
-    def fetch_rows(self, sql: str) -> list[tuple[Any, ...]]:
-        return self.cursor.execute(sql).fetchall()
+            return super().run_steps(sql, is_generated)
 
     def close(self) -> None:
+        super().close()
         for spool in self._spools:
             spool.close()
 
-    def _check_types(self, sql: str, expected_types: list[Any]) -> None:
-        if self.cursor.sql(sql).types != expected_types:
-            raise build_split_error()
+    def _run_scan(self, request: ScanRequest) -> str | None:
+        view_sql = f"{VIEW_SCHEMA}.{quote_identifier(request.view_name)}"
+        unfiltered_sql = msgspec.structs.replace(request, conditions=()).format_select(view_sql)
+        types = list(map(str, self._cursor.sql(unfiltered_sql).types))
+        if not all(sql_type == STATE_TYPE or is_carried(sql_type) for sql_type in types):
+            return None
+        try:
+            table_name = self._gather_fragment(request, _format_fragment(request, view_sql, types))
+        except SqlError as error:
+            if request.has_extra_rows and error.state.startswith(_DATA_EXCEPTION_CLASS):
+                return None
+            raise
+        # The type of an aggregate's state has no name, so it is taken from the fragment's own columns.
+        outputs = [
+            f"cast_to_type(r.c{index}, typed.c{index})"
+            if sql_type == STATE_TYPE
+            else build_restored_value(f"r.c{index}", sql_type)
+            for index, sql_type in enumerate(types)
+        ]
+        type_source = f" LEFT JOIN ({unfiltered_sql}) typed ON false" if STATE_TYPE in types else ""
+        return f"SELECT {', '.join(outputs)} FROM {table_name} r{type_source}"
+
+    def _gather_fragment(self, request: ScanRequest, sql: str) -> str:
+        started_at = time.monotonic()
+        rows = self._cursor.sql(sql).to_arrow_table() if self._is_dry_run else self._gather_rows(request, sql)
+        table_name = self._register_table(rows)
+        duration = "" if self._is_dry_run else f" ({time.monotonic() - started_at:.3f} s)"
+        self.explanations.append(f"{table_name}, from every shard{duration}: {sql}")
+        return table_name
 
     def _acquire_slot(self, is_continuation: bool) -> None:
-        queue = self.context.database.query_queue
-        self._slot.enter_context(queue.hold_slot(self.cancellation, is_continuation))
+        queue = self._context.database.query_queue
+        self._slot.enter_context(queue.hold_slot(self._cancellation, is_continuation))
 
-    def _gather_rows(self, fragment: Fragment) -> Spool:
-        query_nodes, snapshot_id = self.context.query_nodes, self.views[fragment.view_name].status.snapshot_id
+    def _gather_rows(self, request: ScanRequest, sql: str) -> Spool:
+        view_name = request.view_name
+        query_nodes, snapshot_id = self._context.query_nodes, self._views[view_name].status.snapshot_id
         assert query_nodes is not None and snapshot_id is not None
-        spool = Spool(self.context.database.cache_directory, self._budget)
+        spool = Spool(self._context.database.cache_directory, self._budget)
         self._spools.append(spool)
-        request = RunFragment(fragment.view_name, snapshot_id, fragment.sql, self.time_zone)
+        fragment = RunFragment(view_name, snapshot_id, sql, self._time_zone)
         self._slot.close()
-        self.cancellation.wait_for_coroutine(query_nodes.gather_rows(request, spool), self.context.loop)
+        gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard=request.kind == "groups")
+        self._cancellation.wait_for_coroutine(gathering, self._context.loop)
         self._acquire_slot(is_continuation=True)
         return spool
+
+
+def _format_fragment(request: ScanRequest, view_sql: str, types: list[str]) -> str:
+    """Return SQL for the result of `request`, whose columns have `types`, as flat Arrow columns."""
+    texts = tuple(
+        Call("CAST({0} AS VARCHAR)", (value,))
+        for value, sql_type in zip(request.values, types, strict=False)
+        if request.kind == "partial groups" and any(name in sql_type for name in _TYPES_WITH_EQUAL_VARIANTS)
+    )
+    sql = msgspec.structs.replace(request, values=texts + request.values).format_select(view_sql)
+    if not texts and all(get_carried_type(sql_type) == sql_type for sql_type in types):
+        return sql
+    carried_types = ["VARCHAR" if sql_type == STATE_TYPE else sql_type for sql_type in types]
+    outputs = [
+        f"{build_carried_value(f'r.c{len(texts) + index}', sql_type)} AS c{index}"
+        for index, sql_type in enumerate(carried_types)
+    ]
+    return f"SELECT {', '.join(outputs)} FROM ({sql}) r"

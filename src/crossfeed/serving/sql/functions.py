@@ -3,6 +3,7 @@
 import re
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
 import duckdb
 
@@ -19,6 +20,8 @@ CLOCK_FUNCTIONS = frozenset(
 )
 # DuckDB gives these the same stability as the functions that depend on the time zone alone.
 _SESSION_FUNCTIONS = {"age", "current_setting", "getvariable", "in_search_path", "txid_current"}
+# These are volatile only so that DuckDB does not fold them. The fallback counts its rows by the query's id.
+_REPEATABLE_FUNCTIONS = {"crossfeed_call_postgres", "current_query_id", "error"}
 
 
 @dataclass(frozen=True)
@@ -29,12 +32,19 @@ class FunctionClasses:
         catalog_macros: The functions of catalog.sql, which replace DuckDB's own or add to them.
         unnesting: These return any number of rows for one input row.
         unstable: The result depends on more than the arguments and the time zone.
+        volatile: The result differs from call to call.
     """
 
     catalog_macros: frozenset[str]
     aggregates: frozenset[str]
     unnesting: frozenset[str]
     unstable: frozenset[str]
+    volatile: frozenset[str]
+
+    @cached_property
+    def not_row_wise(self) -> frozenset[str]:
+        """The functions whose result does not follow from one row, the same in every process."""
+        return self.aggregates | self.unnesting | self.unstable
 
 
 def read_function_classes(instance: duckdb.DuckDBPyConnection, catalog_schema: str) -> FunctionClasses:
@@ -44,6 +54,7 @@ def read_function_classes(instance: duckdb.DuckDBPyConnection, catalog_schema: s
         FROM duckdb_functions() GROUP BY ALL
     """, [catalog_schema]).fetchall()  # fmt: skip
     macros, aggregates, volatile = ({row[0] for row in rows if row[index]} for index in (1, 2, 3))
+    volatile -= _REPEATABLE_FUNCTIONS
     callees = {row[0]: set(re.findall(r"\w+", re.sub(r"'[^']*'", "", row[4]))) for row in rows if row[4]}
     # A macro's parameter may have the name of an aggregate, such as `list`.
     calls = {row[0]: set(re.findall(r'(\w+)"?\(', row[4])) for row in rows if row[4]}
@@ -52,6 +63,7 @@ def read_function_classes(instance: duckdb.DuckDBPyConnection, catalog_schema: s
         _add_callers(aggregates, calls),
         _add_callers({"unlist", "unnest"}, calls),
         _add_callers(volatile | macros | VALUE_KEYWORDS | CLOCK_FUNCTIONS | _SESSION_FUNCTIONS, callees),
+        _add_callers(volatile, callees),
     )
 
 

@@ -208,12 +208,13 @@ class SnapshotReader:
                     self._context,
                     self._cursor,
                     self._snapshot,
+                    references.view_names,
                     self._time_zone,
                     self._cancellation,
                     is_dry_run=prefix == "EXPLAIN",
                 )
                 resources.callback(sharded.close)
-                sql, plan_lines = sharded.split_query(references, relation.types), sharded.explanations
+                sql, plan_lines = sharded.run_steps(sql, is_generated=False), sharded.explanations
             with self._hold_slot(references, is_continuation=bool(plan_lines)):
                 if prefix:
                     plan = "\n".join([*plan_lines, self._cursor.execute(f"{prefix} {sql}").fetchall()[0][1]])

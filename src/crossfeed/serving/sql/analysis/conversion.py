@@ -6,12 +6,13 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from crossfeed.serving.errors import limit_nesting
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Catalog
 from crossfeed.serving.sql.analysis.node_text import RawNode, decode_name, parse_node_text
 from crossfeed.serving.sql.analysis.scalars import ScalarConverter
 from crossfeed.serving.sql.analysis.tree import Scalar
-from crossfeed.serving.sql.values.expression import limit_nesting, raise_unsupported
+from crossfeed.serving.sql.values.expression import raise_unsupported
 from crossfeed.serving.wire.pg_types import PgType
 
 _RELATION, _SUBQUERY, _JOIN, _FUNCTION, _VALUES, _CTE, _GROUP = "0", "1", "2", "3", "5", "6", "9"

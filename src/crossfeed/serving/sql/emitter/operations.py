@@ -4,13 +4,19 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from crossfeed.serving.sql.values.comparison import (
+    build_comparable_decimal,
     build_equality_key,
     build_sort_key,
     convert_to_text_numeric,
     has_key,
     unify_representations,
 )
-from crossfeed.serving.sql.values.expression import Expression, get_duckdb_type, raise_unsupported
+from crossfeed.serving.sql.values.expression import (
+    MAX_PRECISION,
+    Expression,
+    get_duckdb_type,
+    raise_unsupported,
+)
 from crossfeed.serving.sql.values.text_format import (
     build_constant,
     format_record,
@@ -35,6 +41,11 @@ def is_decided_by_keys(operator: str | None, left: PgType, right: PgType) -> boo
 
 
 def build_comparison_keys(operator: str, values: Sequence[Expression]) -> list[str]:
+    decimals = [value for value in values if value.precision and value.scale < MAX_PRECISION]
+    if len(decimals) == 1 and not decimals[0].is_constant:  # The common case is a column against an average.
+        values = [
+            value if value.precision else build_comparable_decimal(value, decimals[0]) for value in values
+        ]
     return list(map(_KEY_BUILDERS[operator], unify_representations(values)))
 
 

@@ -16,11 +16,11 @@ The SQL has generated aliases only. The client's text occurs in it only within q
 
 from typing import NamedTuple
 
+from crossfeed.serving.errors import limit_nesting
 from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.analysis.conversion import AnalyzedQuery
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.emitter.queries import QueryEmitter
-from crossfeed.serving.sql.values.expression import limit_nesting
 from crossfeed.serving.sql.values.text_format import format_text
 from crossfeed.serving.wire.pg_types import PgType
 

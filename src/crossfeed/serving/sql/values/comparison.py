@@ -72,7 +72,7 @@ def build_equality_key(value: Expression) -> str:
 def build_sort_key(value: Expression) -> str:
     """Like `build_equality_key`, and the keys also have the order of the values."""
     if value.type is NUMERIC and not value.precision:
-        return bind_once(value.sql, _build_numeric_sort_key)
+        return f"numeric_sort_key({value.sql})"
     if isinstance(value.type, EnumType):
         return f"list_position([{', '.join(map(quote_literal, value.type.labels))}], {value.sql})"
     return _build_key(value, build_sort_key)
@@ -94,15 +94,19 @@ def _build_key(value: Expression, build_part_key: Callable[[Expression], str]) -
     return raise_unsupported(f"sorting or grouping by type {value.type.sql_name}")
 
 
-def _build_numeric_sort_key(text: str) -> str:
-    """The key is the class of the value, the length of its integer part, and its digits."""
-    magnitude = (
-        f"lpad(CAST(length(split_part(ltrim({text}, '-'), '.', 1)) AS VARCHAR), 6, '0') "
-        f"|| rtrim(replace(ltrim({text}, '-'), '.', ''), '0')"
-    )
-    return (
-        f"CASE WHEN {text} = 'NaN' THEN '4' WHEN {text} = 'Infinity' THEN '3' "
-        f"WHEN {text} = '-Infinity' THEN '0' "
-        f"WHEN prefix({text}, '-') THEN '1' || translate({magnitude}, '0123456789', '9876543210') || ':' "
-        f"ELSE '2' || {magnitude} END"
-    )
+def build_comparable_decimal(number: Expression, other: Expression) -> Expression:
+    """Return a `DECIMAL` that compares with every value of the `DECIMAL` `other` as the text `number` does.
+
+    It has one more digit than `other`, which is not zero if `number` is out of range or has been truncated.
+    """
+    assert other.precision
+    precision, scale = min(other.precision + 1, MAX_PRECISION), other.scale + 1
+    greatest = f"{'9' * (precision - scale)}.{'9' * scale}"
+
+    def convert_text(text: str) -> str:
+        truncated = rf"regexp_replace({text}, '(\.\d{{{other.scale}}})0*([1-9])\d*', '\1\2')"
+        bound = f"CASE prefix({text}, '-') WHEN true THEN '-{greatest}' WHEN false THEN '{greatest}' END"
+        target = f"DECIMAL({precision},{scale})"
+        return f"coalesce(TRY_CAST({truncated} AS {target}), CAST({bound} AS {target}))"
+
+    return Expression(bind_once(number.sql, convert_text), NUMERIC, precision, scale)

@@ -11,8 +11,7 @@ DuckDB's equality and order are PostgreSQL's only for the keys that `comparison`
 """
 
 import zlib
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -100,14 +99,6 @@ def bind_once(sql: str, build_body: Callable[[str], str]) -> str:
     """Return `build_body(sql)`, but with `sql` written and evaluated once. The body has no subquery."""
     name = f"v{zlib.crc32(sql.encode()):x}"  # A nested binding must not hide this one.
     return f"invoke(lambda {name}: {build_body(name)}, {sql})"
-
-
-@contextmanager
-def limit_nesting() -> Iterator[None]:
-    try:
-        yield
-    except RecursionError:
-        raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "the query is nested too deeply") from None
 
 
 def raise_unsupported(construct: str) -> NoReturn:

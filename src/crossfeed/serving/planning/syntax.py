@@ -8,8 +8,13 @@ from typing import Any
 import duckdb
 
 from crossfeed.model.private_database import open_private_database
-from crossfeed.serving.sql.access import Node
 from crossfeed.serving.sql.lexer import fold_case
+
+Node = dict[str, Any]
+
+VIEW_SCHEMA = "public"
+# These take a name from the text of an unnamed argument.
+_NAMING_FUNCTIONS = ("alias", "struct_insert", "struct_pack", "struct_update", "union_value")
 
 
 class NodeSet:
@@ -39,7 +44,7 @@ def _serialize_query(sql: str) -> str:
 _serialize_template = functools.lru_cache(256)(_serialize_query)
 
 
-def decode_query(tree_text: str) -> Node:
+def _decode_query(tree_text: str) -> Node:
     """Return the query node in a result of `json_serialize_sql`. Equal expressions get equal trees."""
 
     def drop_locations(node: Node) -> Node:
@@ -51,12 +56,12 @@ def decode_query(tree_text: str) -> Node:
 
 
 def parse_query(sql: str) -> Node:
-    return decode_query(_serialize_query(sql))
+    return _decode_query(_serialize_query(sql))
 
 
 def parse_template(sql: str) -> Node:
     """Like `parse_query`, for text that has no user values and so recurs."""
-    return decode_query(_serialize_template(sql))
+    return _decode_query(_serialize_template(sql))
 
 
 def parse_expression(template: str) -> Node:
@@ -111,6 +116,10 @@ def replace_node(node: Node, replacement: Node) -> None:
     node.update(replacement)
 
 
+def replace_expression(node: Node, replacement: Node) -> None:
+    replace_node(node, replacement | {"alias": node["alias"]})
+
+
 def list_children(tree: Any) -> list[Node]:
     """Return the nodes directly below a node, or in a list."""
     children = []
@@ -150,3 +159,68 @@ def get_column_path(node: Node) -> list[str]:
 
 def find_modifier(query: Node, modifier_type: str) -> Node | None:
     return next((modifier for modifier in query["modifiers"] if modifier["type"] == modifier_type), None)
+
+
+def is_grouped(query: Node) -> bool:
+    """Return whether `query` has GROUP BY or HAVING."""
+    return bool(query["group_sets"] or query.get("having") or is_grouped_by_all(query))
+
+
+def is_grouped_by_all(query: Node) -> bool:
+    return bool(query["aggregate_handling"] == "FORCE_AGGREGATES")
+
+
+def is_ordered_by_all(query: Node) -> bool:
+    """DuckDB represents ORDER BY ALL as a star, which stands for the select list."""
+    order = find_modifier(query, "ORDER_MODIFIER")
+    expressions = [item["expression"] for item in order["orders"]] if order else []
+    return [item["class"] for item in expressions] == ["STAR"] and expressions == [
+        parse_expression("COLUMNS(*)")
+    ]
+
+
+def is_plain_star(node: Node) -> bool:
+    return node["class"] == "STAR" and node == parse_expression("*")
+
+
+def is_arrow(node: Node) -> bool:
+    """Return whether `node` is `a -> b`, which the parser cannot tell from a lambda."""
+    return node.get("class") == "LAMBDA" and node["syntax_type"] != "LAMBDA_KEYWORD"
+
+
+def reads_text(node: Node) -> bool:
+    return get_function_name(node) in _NAMING_FUNCTIONS and not all(
+        item["name"] for item in node["arguments"]
+    )
+
+
+def find_integer(node: Node | None) -> int | None:
+    """Return the value of an integer literal that is not negative."""
+    literal = (node or {}).get("literal", {})
+    return int(literal["text"]) if literal.get("kind") == "INTEGER" and literal["text"].isdecimal() else None
+
+
+def list_tables(table: Node) -> list[Node]:
+    """Return the tables that a FROM clause joins."""
+    return [*list_tables(table["left"]), *list_tables(table["right"])] if table["type"] == "JOIN" else [table]
+
+
+def list_output_clauses(select: Node) -> list[Any]:
+    return [select.get(key) for key in ("select_list", "group_expressions", "having", "qualify", "modifiers")]
+
+
+def find_output(select: Node, node: Node) -> Node | None:
+    """Return the item of the select list whose position or alias `node` is."""
+    items = select["select_list"]
+    if number := find_integer(node):
+        has_star = any(item.get("class") == "STAR" for item in walk_tree(items[:number], is_query))
+        return items[number - 1] if number <= len(items) and not has_star else None
+    path = get_column_path(node) if node["class"] == "COLUMN_REF" else []
+    return next((item for item in reversed(items) if [fold_case(item["alias"])] == path), None)
+
+
+def list_output_references(select: Node) -> list[Node]:
+    """Return the ORDER BY items that mean outputs, whatever columns the tables have."""
+    order = find_modifier(select, "ORDER_MODIFIER")
+    expressions = [item["expression"] for item in order["orders"]] if order else []
+    return [node for node in expressions if find_output(select, node) or is_ordered_by_all(select)]

@@ -1,16 +1,17 @@
-"""Prepares a query for splitting, so that its parts keep their meaning when they are moved or rewritten."""
+"""Prepares a query for planning, so that its parts keep their meaning when they are moved or rewritten."""
 
 import copy
 import itertools
-from collections import Counter
-from collections.abc import Collection, Iterator, Mapping
+import re
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
+from crossfeed.model.schema import Column
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.sharding import syntax
-from crossfeed.serving.sharding.scans import ScanFinder
-from crossfeed.serving.sql.access import Node
+from crossfeed.serving.planning import syntax
+from crossfeed.serving.planning.sources import SourceFinder
+from crossfeed.serving.planning.syntax import VIEW_SCHEMA, Node
+from crossfeed.serving.sql.functions import CLOCK_FUNCTIONS, CLOCK_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
-from crossfeed.serving.store.tables import VIEW_SCHEMA
 
 _MODIFIER_TYPES = ("DISTINCT_MODIFIER", "ORDER_MODIFIER", "LIMIT_MODIFIER")
 
@@ -19,26 +20,28 @@ class QueryNormalizer:
     """Changes the query `root` in place."""
 
     def __init__(
-        self, root: Node, finder: ScanFinder, view_names: Collection[str], unique_names: Iterator[str]
+        self, root: Node, finder: SourceFinder, view_names: Collection[str], unique_names: Iterator[str]
     ) -> None:
         self._root = root
         self._finder = finder
         self._view_names = {fold_case(name): name for name in view_names}
         self._unique_names = unique_names
-        self._cte_reference_counts: Counter[str] = Counter()
+        self._used_ctes: dict[str, Node] = {}
         self._resolved_nodes = syntax.NodeSet()
 
-    def normalize_query(self) -> Counter[str]:
-        """Return the number of references to each remaining CTE. Raises SqlError for what cannot be split."""
+    def fix_expressions(self) -> None:
         nodes = list(syntax.walk_tree(self._root))
-        for query in filter(syntax.is_query, nodes):
-            _check_modifiers(query)
-        self._fix_column_names()
+        queries = list(filter(syntax.is_query, nodes))
+        self._fix_column_names(queries)
         self._remove_schema_qualifiers(nodes)
-        for query in filter(syntax.is_query, nodes):
+        for query in queries:
             _share_grouped_subqueries(query)
+            _nest_repeated_modifiers(query)
+
+    def resolve_tables(self) -> dict[str, Node]:
+        """Return the entry of each remaining CTE, by its new name."""
         self._resolve_tables(self._root, {})
-        return self._cte_reference_counts
+        return self._used_ctes
 
     def _remove_schema_qualifiers(self, nodes: list[Node]) -> None:
         """`public.freight.tier` would not refer to the subquery that replaces the view."""
@@ -47,35 +50,30 @@ class QueryNormalizer:
             if len(path) > 2 and path[0] == VIEW_SCHEMA and path[1] in self._view_names:
                 table_names = (item.get("alias") or item.get("key") for item in nodes if "class" not in item)
                 if any(isinstance(name, str) and fold_case(name) in path[:2] for name in table_names):
-                    raise build_split_error(
-                        f"give {VIEW_SCHEMA}.{path[1]} an alias, and use that for its columns"
+                    raise SqlError(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        f"another table of the query is also named {path[1]}",
+                        f"give {VIEW_SCHEMA}.{path[1]} an alias, and use that for its columns",
                     )
                 del node["column_names"][0]
 
-    def _fix_column_names(self) -> None:
+    def _fix_column_names(self, queries: list[Node]) -> None:
         """Make explicit what depends on the text of an expression, which may be rewritten."""
-        for query in filter(syntax.is_query, list(syntax.walk_tree(self._root))):
+        for query in queries:
             order = syntax.find_modifier(query, "ORDER_MODIFIER")
             if order and query["type"] == "SET_OPERATION_NODE":
                 for item, select in itertools.product(order["orders"], _list_operands(query)):
                     outputs = [output | {"alias": ""} for output in select["select_list"]]
-                    if item["expression"] in outputs and self._is_rewritable(item["expression"]):
+                    if item["expression"] in outputs and _is_rewritable(item["expression"]):
                         item["expression"] = syntax.parse_expression(
                             str(outputs.index(item["expression"]) + 1)
                         )
             for output in query.get("select_list", ()) if query is not self._root else ():
-                has_star = any(n.get("class") == "STAR" for n in syntax.walk_tree(output, syntax.is_query))
-                if not output["alias"] and not has_star and self._is_rewritable(output):
+                if not output["alias"] and _is_rewritable(output):
                     output["alias"] = syntax.format_expression(output)
 
-    def _is_rewritable(self, expression: Node) -> bool:
-        return expression["class"] != "COLUMN_REF" and any(
-            syntax.is_query(node) or self._finder.is_aggregate(node) or self._finder.is_clock(node)
-            for node in syntax.walk_tree(expression)
-        )
-
     def _resolve_tables(self, node: Node, ctes: Mapping[str, Node]) -> None:
-        """Qualify views, name each CTE uniquely, and inline the CTEs that are scans.
+        """Qualify views, name each CTE uniquely, and inline the CTEs that are sources.
 
         After that, a part of the query means the same wherever it is moved. `ctes` are the entries in scope.
         """
@@ -98,7 +96,7 @@ class QueryNormalizer:
         for child in syntax.list_children(node | {"cte_map": None}):
             is_recursive_branch = own_entry and child is node["right"]
             self._resolve_tables(child, {**ctes, name: own_entry} if is_recursive_branch else ctes)
-        entries[:] = [entry for entry in entries if self._cte_reference_counts[entry["key"]]]
+        entries[:] = [entry for entry in entries if entry["key"] in self._used_ctes]
 
     def _resolve_table(self, table: Node, ctes: Mapping[str, Node]) -> None:
         *qualifiers, name = map(fold_case, table["qualified_name"]["path"])
@@ -106,10 +104,10 @@ class QueryNormalizer:
         if not qualifiers and (entry := ctes.get(name)):
             query, names = entry["value"]["query_node"], table["column_name_alias"]
             aliases = {"alias": alias, "column_name_alias": names + entry["value"]["aliases"][len(names) :]}
-            if self._finder.find_scan(inlined := syntax.build_subquery_table(query, table | aliases)):
+            if self._finder.find_source(inlined := syntax.build_subquery_table(query, table | aliases)):
                 syntax.replace_node(table, copy.deepcopy(inlined))
                 return
-            self._cte_reference_counts[entry["key"]] += 1
+            self._used_ctes[entry["key"]] = entry
             path = [entry["key"]]
         elif qualifiers in ([], [VIEW_SCHEMA]) and name in self._view_names:
             path = [VIEW_SCHEMA, self._view_names[name]]
@@ -119,15 +117,33 @@ class QueryNormalizer:
         table["qualified_name"]["path"] = path
 
 
-def build_split_error(hint: str | None = None) -> SqlError:
-    return SqlError(SqlState.FEATURE_NOT_SUPPORTED, "the query cannot be split across the query nodes", hint)
+def list_clock_nodes(root: Node, view_columns: Mapping[str, Sequence[Column]]) -> list[Node]:
+    """Return the nodes that read the time at which the transaction began."""
+    nodes = list(syntax.walk_tree(root))
+    clocks = [node for node in nodes if syntax.get_function_name(node) in CLOCK_FUNCTIONS]
+    references = [(".".join(syntax.get_column_path(node)), node) for node in nodes if "column_names" in node]
+    for keyword in sorted(CLOCK_KEYWORDS & {name for name, _ in references}):
+        uses = [node for name, node in references if name == keyword]
+        # If it occurs only as a reference, no column, field or alias hides it.
+        if len(re.findall(rf"(?i)\b{keyword}\b", repr([root, view_columns]))) == len(uses):
+            clocks += uses
+    return clocks
 
 
-def _check_modifiers(query: Node) -> None:
-    """DuckDB formats `(... LIMIT 2) OFFSET 1` without the parentheses."""
-    types = [modifier["type"] for modifier in query["modifiers"]]
-    if types != [name for name in _MODIFIER_TYPES if name in types]:
-        raise build_split_error("to sort or limit a query in parentheses again, make it a subquery in FROM")
+def _is_rewritable(expression: Node) -> bool:
+    return expression["class"] not in ("COLUMN_REF", "CONSTANT", "POSITIONAL_REFERENCE") and not any(
+        node.get("class") == "STAR" or syntax.get_function_name(node) in ("unlist", "unnest")
+        for node in syntax.walk_tree(expression, syntax.is_query)
+    )
+
+
+def _nest_repeated_modifiers(query: Node) -> None:
+    """DuckDB would format `(... LIMIT 2) OFFSET 1` without the parentheses."""
+    ranks = [_MODIFIER_TYPES.index(modifier["type"]) for modifier in query["modifiers"]]
+    if start := next((index for index in range(1, len(ranks)) if ranks[index] <= ranks[index - 1]), 0):
+        table = syntax.build_subquery_table(query | {"modifiers": query["modifiers"][:start]}, {})
+        syntax.replace_node(query, syntax.build_select(table) | {"modifiers": query["modifiers"][start:]})
+        _nest_repeated_modifiers(query)
 
 
 def _share_grouped_subqueries(query: Node) -> None:

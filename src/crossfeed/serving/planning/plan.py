@@ -1,0 +1,125 @@
+"""A query as steps, each of which yields the SQL text for its placeholder in the later ones."""
+
+import secrets
+from collections.abc import Callable
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from crossfeed.model.plan import InputColumn
+from crossfeed.model.types import quote_identifier
+from crossfeed.serving.scan.requests import Value
+
+PLACEHOLDER_PREFIX = f"p{secrets.token_hex(12)}_"
+"""Clients cannot know it, since every placeholder is replaced before DuckDB binds or runs anything."""
+
+Decision = tuple[str, int]
+"""An optimization, and the number of the node to which it applies."""
+
+FormatValue = Callable[[Value], str]
+
+
+def format_value(value: Value) -> str:
+    """Return SQL for `value` over the columns of its view."""
+    if isinstance(value, InputColumn):
+        return f"scanned.{quote_identifier(value.name)}"
+    return value.template.format(*map(format_value, value.arguments))
+
+
+class SortValue(msgspec.Struct, frozen=True):
+    value: Value
+    is_descending: bool
+    has_nulls_first: bool
+
+
+class AggregateCall(msgspec.Struct, frozen=True):
+    name: str
+    arguments: tuple[Value, ...] = ()
+    filter: Value | None = None
+    is_distinct: bool = False
+    order: tuple[SortValue, ...] = ()
+    exports_state: bool = False
+
+    def format_call(self, format_operand: FormatValue) -> str:
+        arguments = ", ".join(map(format_operand, self.arguments)) + format_order(self.order, format_operand)
+        sql = f"{quote_identifier(self.name)}({'DISTINCT ' if self.is_distinct else ''}{arguments})"
+        if self.filter:
+            sql += f" FILTER (WHERE {format_operand(self.filter)})"
+        return f"{sql} EXPORT_STATE" if self.exports_state else sql
+
+
+class ScanRequest(msgspec.Struct, frozen=True):
+    """`SELECT values, aggregates FROM view WHERE conditions`. A column of a value is an output of the view.
+
+    Attributes:
+        kind: `groups` has each distinct combination of `values` once, and one row if there are no values.
+            `partial groups` may split a group into several, and has no empty one. It also tells apart values
+            that compare as equal, such as -0.0 and 0.0.
+        limit: Only the first rows by `order` are needed. Others may be returned too.
+        has_extra_rows: The query may discard some of the rows, so an error in one is not yet the query's.
+    """
+
+    view_name: str
+    conditions: tuple[Value, ...]
+    values: tuple[Value, ...]
+    kind: Literal["rows", "groups", "partial groups"] = "rows"
+    aggregates: tuple[AggregateCall, ...] = ()
+    order: tuple[SortValue, ...] = ()
+    limit: int | None = None
+    has_extra_rows: bool = False
+
+    def format_select(self, table_sql: str, format_operand: FormatValue = format_value) -> str:
+        """The columns are `c0`, `c1` and so on. There is at least one."""
+        outputs = [
+            *map(format_operand, self.values),
+            *(call.format_call(format_operand) for call in self.aggregates),
+        ]
+        outputs = outputs or ["true" if self.kind == "rows" else "count(*)"]
+        sql = f"SELECT {', '.join(f'{item} AS c{index}' for index, item in enumerate(outputs))}"
+        sql += f" FROM {table_sql} scanned"
+        if self.conditions:
+            sql += f" WHERE {' AND '.join(map(format_operand, self.conditions))}"
+        if self.kind != "rows" and self.values:
+            sql += f" GROUP BY {', '.join(str(index + 1) for index in range(len(self.values)))}"
+        elif self.kind == "partial groups":
+            sql += " HAVING count(*) > 0"
+        return (
+            sql
+            if self.limit is None
+            else f"{sql}{format_order(self.order, format_operand)} LIMIT {self.limit}"
+        )
+
+
+def format_order(order: tuple[SortValue, ...], format_operand: FormatValue) -> str:
+    items = ", ".join(
+        f"{format_operand(item.value)} {'DESC' if item.is_descending else 'ASC'} "
+        f"NULLS {'FIRST' if item.has_nulls_first else 'LAST'}"
+        for item in order
+    )
+    return f" ORDER BY {items}" if items else ""
+
+
+class EvaluationRequest(msgspec.Struct, frozen=True):
+    """An uncorrelated query whose result is needed first, if it has at most `max_row_count` rows.
+
+    The result becomes one `constant`, a constant list of the distinct `keys`, or a `table`.
+    """
+
+    kind: Literal["constant", "keys", "table"]
+    sql: str
+    max_row_count: int
+
+
+class Step(NamedTuple):
+    """If `request` is declined, the query is planned again without `decision`."""
+
+    placeholder: str
+    request: ScanRequest | EvaluationRequest
+    decision: Decision
+
+
+class Plan(NamedTuple):
+    """`sql` has the query's rows and types, but not its column names. It reads no view."""
+
+    steps: list[Step]
+    sql: str

@@ -1,0 +1,321 @@
+"""Replaces each view in a query by a scan that filters, groups or limits its rows as far as possible.
+
+Two kinds of small intermediate results are computed first, so that scans can use them as constants:
+uncorrelated subqueries in WHERE, and the join keys of a filtered or grouped table. Planning does not bind
+anything. What depends on types or on data is a decision that a step can decline when it runs.
+"""
+
+import itertools
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import Literal
+
+from crossfeed.model.plan import InputColumn
+from crossfeed.model.schema import Column
+from crossfeed.serving.planning import syntax
+from crossfeed.serving.planning.grouping import GroupPusher
+from crossfeed.serving.planning.normalization import QueryNormalizer, list_clock_nodes
+from crossfeed.serving.planning.plan import (
+    PLACEHOLDER_PREFIX,
+    Decision,
+    EvaluationRequest,
+    Plan,
+    ScanRequest,
+    SortValue,
+    Step,
+)
+from crossfeed.serving.planning.sources import Source, SourceFinder, is_view
+from crossfeed.serving.planning.syntax import Node
+from crossfeed.serving.planning.values import ValueConverter, build_key_test, is_constant
+from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.sql.functions import FunctionClasses
+from crossfeed.serving.sql.lexer import fold_case
+
+_MAX_EVALUATED_ROW_COUNT = 100_000
+_MAX_EVALUATED_GROUP_COUNT = 2_000_000
+_MAX_PUSHED_LIMIT = 10**9
+
+
+class QueryPlanner:
+    """Plans the valid query `root`, which it modifies. `sees_all_rows` is false with several shards."""
+
+    def __init__(
+        self,
+        root: Node,
+        view_columns: Mapping[str, Sequence[Column]],
+        functions: FunctionClasses,
+        sees_all_rows: bool,
+        declined: Collection[Decision],
+    ) -> None:
+        self._root = root
+        self._view_columns = view_columns
+        self._functions = functions
+        self._sees_all_rows = sees_all_rows
+        self._declined = declined
+        self._finder = SourceFinder(
+            view_columns, functions, lambda table: bool(self._decide("flatten", table))
+        )
+        self._unique_names = (f"crossfeed:{index}" for index in itertools.count())
+        self._numbered_nodes: dict[int, tuple[int, Node]] = {}
+        self._ctes: dict[str, Node] = {}
+        self._visited_nodes = syntax.NodeSet()
+        self._steps: list[Step] = []
+
+    def plan_query(self) -> Plan:
+        normalizer = QueryNormalizer(self._root, self._finder, self._view_columns, self._unique_names)
+        normalizer.fix_expressions()
+        for node in list_clock_nodes(self._root, self._view_columns):
+            request = EvaluationRequest("constant", f"SELECT {syntax.format_expression(node)}", 1)
+            node["alias"] = node["alias"] or "".join(node.get("column_names", ()))
+            syntax.replace_expression(node, syntax.build_column(self._add_step(request, ("clock", 0))))
+        self._ctes = normalizer.resolve_tables()
+        self._numbered_nodes = {
+            id(node): (number, node) for number, node in enumerate(syntax.walk_tree(self._root))
+        }
+        self._visit_node(self._root)
+        return Plan(self._steps, syntax.format_query(self._root))
+
+    def _decide(self, optimization: str, node: Node) -> Decision | None:
+        """Return the decision to apply `optimization` to `node`, unless it has been declined."""
+        decision = (optimization, self._numbered_nodes.get(id(node), (-1, node))[0])
+        return None if decision in self._declined else decision
+
+    def _add_step(self, request: ScanRequest | EvaluationRequest, decision: Decision) -> str:
+        for step in self._steps:
+            if (step.request, step.decision) == (request, decision):
+                return step.placeholder
+        self._steps.append(Step(f"{PLACEHOLDER_PREFIX}{len(self._steps)}", request, decision))
+        return self._steps[-1].placeholder
+
+    def _visit_node(self, node: Node) -> None:
+        """Replace every view below `node`, inner queries first."""
+        if is_view(node):  # Such as the source of a PIVOT, which uses columns without naming them.
+            names = [column.name for column in self._view_columns[node["table_name"]]]
+            request = ScanRequest(node["table_name"], (), tuple(InputColumn(0, name) for name in names))
+            aliases = node["column_name_alias"]
+            self._replace_table(node, self._add_step(request, ("scan", 0)), aliases + names[len(aliases) :])
+        elif node.get("show_type") != "DESCRIBE" and self._visited_nodes.add_node(node):
+            self._prepare_query(node)
+            self._replace_sources(node)
+
+    def _prepare_query(self, query: Node) -> None:
+        """Replace the views below `query`, except those that are part of its sources."""
+        tables = syntax.list_tables(query["from_table"]) if "from_table" in query else []
+        for entry in query["cte_map"]["map"] if syntax.is_query(query) else ():
+            self._visit_node(entry["value"]["query_node"])
+        handled_tables = set()
+        for table in tables:
+            if table["type"] == "SUBQUERY":
+                self._prepare_query(table["subquery"]["node"])
+            if self._finder.find_source(table):
+                handled_tables.add(id(table))
+            elif table["type"] == "SUBQUERY":
+                self._replace_sources(table["subquery"]["node"])
+        has_sources = bool(handled_tables)
+        handled_tables |= {id(table) for table in tables if table["type"] == "SUBQUERY"}
+
+        def is_boundary(node: Node) -> bool:
+            return id(node) in handled_tables or syntax.is_query(node) or is_view(node) or "show_type" in node
+
+        for child in list(syntax.walk_tree(syntax.list_children(query | {"cte_map": None}), is_boundary)):
+            if is_boundary(child) and id(child) not in handled_tables:
+                self._visit_node(child)
+        for node in list(syntax.walk_tree(query.get("where_clause"), syntax.is_query)) if has_sources else ():
+            self._inline_subquery(node)
+
+    def _inline_subquery(self, node: Node) -> None:
+        if node.get("subquery_type") == "SCALAR":
+            if placeholder := self._evaluate_query(
+                "constant", node["subquery"]["node"], self._decide("inline", node)
+            ):
+                syntax.replace_expression(node, syntax.build_column(placeholder))
+        elif node.get("subquery_type") == "ANY" and (
+            placeholder := self._evaluate_query(
+                "keys", node["subquery"]["node"], self._decide("inline", node)
+            )
+        ):
+            node["subquery"]["node"] = syntax.parse_template(f"SELECT unnest({placeholder})")
+
+    def _evaluate_query(
+        self, kind: Literal["constant", "keys", "table"], query: Node, decision: Decision | None
+    ) -> str | None:
+        """Add a step that evaluates `query`, whose views have been replaced, unless it is correlated."""
+        nodes = list(syntax.walk_tree(query))
+        if (
+            not decision
+            or _is_correlated(nodes)
+            or any(is_view(node) or "collation" in node for node in nodes)
+        ):
+            return None
+        names = {node.get("table_name") for node in nodes} - {node.get("key") for node in nodes}
+        entries = [entry for name, entry in self._ctes.items() if name in names]
+        if not all(self._materialize_query(entry["value"]["query_node"]) for entry in entries):
+            return None
+        limit = 1 if kind == "constant" else _MAX_EVALUATED_ROW_COUNT
+        steps = [step for step in self._steps if step.placeholder in names]
+        if kind == "table" and steps and all(step.request.kind != "rows" for step in steps):
+            limit = _MAX_EVALUATED_GROUP_COUNT
+        if entries:
+            query = syntax.build_select(syntax.build_subquery_table(query, {})) | {
+                "cte_map": {"map": entries}
+            }
+        return self._add_step(EvaluationRequest(kind, syntax.format_query(query), limit), decision)
+
+    def _materialize_query(self, query: Node) -> bool:
+        """Make every reader of `query` see the same rows, also if ties or rounding could make them vary."""
+        if query.get("from_table", {}).get("alias") == "crossfeed:materialized":
+            return True
+        if query["type"] == "RECURSIVE_CTE_NODE":
+            return False
+        if placeholder := self._evaluate_query("table", query, self._decide("materialize", query)):
+            syntax.replace_node(
+                query, syntax.build_select(_build_table(placeholder, "crossfeed:materialized", []))
+            )
+        return bool(placeholder)
+
+    def _replace_sources(self, select: Node) -> None:
+        sources = list(self._finder.list_sources(select["from_table"])) if "from_table" in select else []
+        for source in sources:
+            source.is_preserved &= not select.get("sample")
+            self._push_conditions(select, source)
+        # A source with conditions is likely to be small, and its keys then reduce the others.
+        sources.sort(key=lambda source: not source.conditions)
+        large_tables = {id(source.table) for source in sources}
+        for source in sources:
+            if source.is_joined:
+                source.conditions += self._build_key_conditions(select, source, large_tables)
+            self._replace_source(select, source)
+            if source.conditions:
+                large_tables.remove(id(source.table))
+
+    def _push_conditions(self, select: Node, source: Source) -> None:
+        def resolve_alias(node: Node) -> Value | None:
+            output = syntax.find_output(select, node) if node["class"] == "COLUMN_REF" else None
+            return source.resolve_column(node) or (source.converter.find_value(output) if output else None)
+
+        converter = source.converter
+        if select is self._root and not source.is_joined:
+            converter = ValueConverter(resolve_alias, self._functions.not_row_wise)
+        clauses = [(join, "condition") for join in source.filtering_joins if join.get("condition")]
+        for owner, key in [*clauses, (select, "where_clause")] if source.is_preserved else clauses:
+            residual = []
+            for condition in syntax.split_conjunction(owner.get(key)):
+                if value := converter.find_value(condition):
+                    source.conditions.append(value)
+                else:
+                    residual.append(condition)
+            default = None if owner is select else syntax.parse_expression("true")
+            owner[key] = syntax.build_conjunction(residual) or default
+
+    def _build_key_conditions(
+        self, select: Node, source: Source, large_tables: Collection[int]
+    ) -> Iterator[Value]:
+        """Yield `value IN keys` for each equality of a value of `source` with a column of a small table."""
+        tables = {fold_case(table["alias"]): table for table in syntax.list_tables(select["from_table"])}
+        for index, (own, other) in enumerate(_list_equalities(select, source)):
+            path = syntax.get_column_path(other) if other["class"] == "COLUMN_REF" else []
+            table, value = tables.get(path[0]) if len(path) == 2 else None, source.converter.find_value(own)
+            decision = self._decide(f"reduce {index}", source.table)
+            if not (table and value and decision) or id(table) in large_tables or is_constant(value):
+                continue
+            is_stable = table["type"] == "BASE_TABLE" or (
+                table["type"] == "SUBQUERY" and self._materialize_query(table["subquery"]["node"])
+            )
+            query = syntax.build_select(table) | {"select_list": [other]}
+            if (
+                is_stable
+                and not table.get("sample")
+                and (keys := self._evaluate_query("keys", query, decision))
+            ):
+                yield build_key_test(value, keys)
+
+    def _replace_source(self, select: Node, source: Source) -> None:
+        decision = self._decide("group", source.table) if source.is_preserved else None
+        if decision and (
+            groups := GroupPusher(select, source, self._unique_names).push_groups(self._sees_all_rows)
+        ):
+            request, names = groups
+        else:
+            clauses = [syntax.list_output_clauses(select), select.get("where_clause"), select["from_table"]]
+            used_names = source.find_used_names(clauses, syntax.list_output_references(select))
+            columns = dict(
+                source.columns[name] for name in (source.columns if used_names is None else used_names)
+            )
+            order, limit = self._find_top_rows(select, source) or ((), None)
+            values, names = tuple(columns.values()), list(columns)
+            request = ScanRequest(
+                source.view_name, tuple(source.conditions), values, order=order, limit=limit
+            )
+            decision = self._decide("flatten", source.table) or ("scan", 0)
+        self._replace_table(source.table, self._add_step(request, decision), names)
+
+    def _find_top_rows(self, select: Node, source: Source) -> tuple[tuple[SortValue, ...], int] | None:
+        limit = syntax.find_modifier(select, "LIMIT_MODIFIER")
+        if not limit or limit["limit_type"] != "ROW_COUNT" or source.is_joined or not source.is_preserved:
+            return None
+        if (
+            select.get("where_clause")
+            or syntax.is_grouped(select)
+            or syntax.find_modifier(select, "DISTINCT_MODIFIER")
+        ):
+            return None
+        excluded = self._functions.aggregates | self._functions.unnesting
+        nodes = syntax.walk_tree(syntax.list_output_clauses(select))
+        if any(node.get("class") == "WINDOW" or syntax.get_function_name(node) in excluded for node in nodes):
+            return None
+        row_count = _find_row_count(limit.get("limit"))
+        offset = _find_row_count(limit["offset"]) if limit.get("offset") else 0
+        if row_count is None or offset is None or row_count + offset > _MAX_PUSHED_LIMIT:
+            return None
+        items = (syntax.find_modifier(select, "ORDER_MODIFIER") or {"orders": []})["orders"]
+        stars = [node for node in syntax.walk_tree(select["select_list"]) if node.get("class") == "STAR"]
+        if items and not all(map(syntax.is_plain_star, stars)):
+            return None
+        expressions = [syntax.find_output(select, item["expression"]) or item["expression"] for item in items]
+        if syntax.is_ordered_by_all(select):
+            items, expressions = items * len(select["select_list"]), select["select_list"]
+        order = source.find_order(items, expressions)
+        return None if order is None else (order, row_count + offset)
+
+    def _replace_table(self, table: Node, placeholder: str, names: Sequence[str]) -> None:
+        scan = _build_table(placeholder, table["alias"] or next(self._unique_names), names)
+        if not table["alias"]:  # DuckDB numbers the subqueries that have no alias.
+            scan = syntax.build_subquery_table(syntax.build_select(scan), {})
+        syntax.replace_node(table, scan | {"sample": table.get("sample")})
+
+
+def _build_table(name: str, alias: str, column_names: Sequence[str]) -> Node:
+    return syntax.parse_template(f"FROM {name}")["from_table"] | {
+        "alias": alias,
+        "column_name_alias": list(column_names),
+    }
+
+
+def _find_row_count(node: Node | None) -> int | None:
+    """Evaluate a literal, a cast of one to an integer, as for a parameter, or a sum."""
+    match node:
+        case {"function_name": "+", "arguments": [{"expression": left}, {"expression": right}]}:
+            counts = [count for item in (left, right) if (count := _find_row_count(item)) is not None]
+            return sum(counts) if len(counts) == 2 else None
+        case {"class": "CAST", "child": {"literal": {"text": text}}, "type_expr": {"type_name": name}}:
+            return int(text) if text.isdecimal() and "INT" in name.upper() else None
+    return syntax.find_integer(node)
+
+
+def _is_correlated(nodes: Sequence[Node]) -> bool:
+    """A correlated query that this misses fails to bind, so that its step is declined."""
+    aliases = {fold_case(node["alias"]) for node in nodes if "column_name_alias" in node}
+    paths = [node["column_names"] for node in nodes if node.get("class") == "COLUMN_REF"]
+    return any(len(path) > 1 and fold_case(path[0]) not in aliases for path in paths)
+
+
+def _list_equalities(select: Node, source: Source) -> Iterator[tuple[Node, Node]]:
+    """Yield, in both orders, the pairs that must be equal for a row of `source` to have any effect."""
+    conditions = syntax.split_conjunction(select.get("where_clause")) if source.is_preserved else []
+    for join in source.filtering_joins:
+        conditions += syntax.split_conjunction(join.get("condition"))
+        aliases = [join[side]["alias"] for side in ("left", "right")]
+        for name in join["using_columns"] if all(aliases) else ():
+            yield from itertools.permutations([syntax.build_column(alias, name) for alias in aliases], 2)
+    for condition in conditions:
+        if condition["class"] == "COMPARISON" and condition["type"] == "COMPARE_EQUAL":
+            yield from itertools.permutations([condition["left"], condition["right"]], 2)

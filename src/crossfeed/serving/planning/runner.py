@@ -1,0 +1,180 @@
+"""Runs the steps of a query's plan."""
+
+import functools
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+
+import duckdb
+import pyarrow as pa
+
+from crossfeed.model.schema import Column
+from crossfeed.model.types import quote_identifier, quote_literal
+from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
+from crossfeed.serving.planning import syntax
+from crossfeed.serving.planning.carried_values import build_carried_value, build_restored_value, is_carried
+from crossfeed.serving.planning.plan import Decision, EvaluationRequest, Plan, ScanRequest
+from crossfeed.serving.planning.planner import QueryPlanner
+from crossfeed.serving.planning.shapes import replace_placeholders, split_literals
+from crossfeed.serving.sql.functions import FunctionClasses
+
+MAX_KEY_COUNT = 10_000
+_MAX_CONSTANT_LENGTH = 2**20
+_MAX_TABLE_BYTES = 64 * 2**20
+_MAX_CACHED_LENGTH = 50_000
+
+
+class PlanRunner(ABC):
+    """Runs one query. The results of its steps are tables of `cursor`, which can be read until `close`.
+
+    Attributes:
+        explanations: A line of EXPLAIN for each scan.
+    """
+
+    def __init__(
+        self,
+        cursor: duckdb.DuckDBPyConnection,
+        view_columns: Mapping[str, tuple[Column, ...]],
+        functions: FunctionClasses,
+        sees_all_rows: bool,
+        check_canceled: Callable[[], None],
+    ) -> None:
+        self.explanations: list[str] = []
+        self._cursor = cursor
+        self._planner_arguments = (tuple(view_columns.items()), functions, sees_all_rows)
+        self._check_canceled = check_canceled
+        self._results: dict[ScanRequest | EvaluationRequest, str | None] = {}
+        self._table_names: list[str] = []
+
+    def run_steps(self, sql: str, is_generated: bool) -> str:
+        """Return SQL that computes the result of the valid query `sql` from the results of the steps.
+
+        `is_generated` promises that every output has an alias, and that equal expressions have equal text.
+        """
+        shape, literals = split_literals(sql) if is_generated else (sql, {})
+        build_plan = _build_cached_plan if len(shape) <= _MAX_CACHED_LENGTH else _build_plan
+        declined: frozenset[Decision] = frozenset()
+        with limit_nesting():
+            while True:
+                plan, texts = build_plan(shape, *self._planner_arguments, declined), dict(literals)
+                for step in plan.steps:
+                    if (text := self._run_request(replace_placeholders(step.request, texts))) is None:
+                        break
+                    texts[step.placeholder] = text
+                else:
+                    return replace_placeholders(plan.sql, texts)
+                if step.decision in declined:
+                    raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "a column has an unsupported type")
+                declined |= {step.decision}
+
+    def close(self) -> None:
+        # An error may have aborted the transaction, and with it the tables.
+        with suppress(duckdb.Error):
+            while self._table_names:
+                self._cursor.unregister(self._table_names.pop())
+
+    @abstractmethod
+    def _run_scan(self, request: ScanRequest) -> str | None:
+        """Return a SELECT of the result, or None to decline anything but the plain columns of a view."""
+
+    def _register_table(self, rows: object) -> str:
+        self._table_names.append(name := f"scanned_rows_{len(self._table_names)}")
+        self._cursor.register(name, _ArrowStream(rows) if isinstance(rows, pa.Table) else rows)
+        return f"temp.{name}"
+
+    def _bind_query(self, sql: str) -> list[Column] | None:
+        """Return the columns of `sql`, or None if it is not valid outside the query that it is part of."""
+        try:
+            relation = self._cursor.sql(sql)
+            return [
+                Column(name, str(sql_type))
+                for name, sql_type in zip(relation.columns, relation.types, strict=True)
+            ]
+        except duckdb.BinderException:
+            return None
+
+    def _run_request(self, request: ScanRequest | EvaluationRequest) -> str | None:
+        self._check_canceled()
+        if request not in self._results:
+            text = (
+                self._run_scan(request) if isinstance(request, ScanRequest) else self._evaluate_query(request)
+            )
+            self._results[request] = text and f"({text})"
+        return self._results[request]
+
+    def _evaluate_query(self, request: EvaluationRequest) -> str | None:
+        columns = self._bind_query(request.sql)
+        if not columns or not all(is_carried(column.type) for column in columns):
+            return None
+        outputs = [
+            f"{build_carried_value(f'#{index + 1}', column.type)} AS c{index}"
+            for index, column in enumerate(columns)
+        ]
+        sql = f"SELECT {', '.join(outputs)} FROM ({request.sql}) LIMIT {request.max_row_count + 1}"
+        if request.kind == "table":
+            return self._materialize_rows(sql, columns, request.max_row_count)
+        if len(columns) > 1:
+            return None
+        if request.kind == "constant":
+            rows = self._cursor.execute(f"SELECT c0::VARCHAR FROM ({sql})").fetchall() or [(None,)]
+            text, sql_type = rows[0][0], columns[0].type
+            if len(rows) > 1 or len(text or "") > _MAX_CONSTANT_LENGTH or "\0" in (text or ""):
+                return None
+            return build_restored_value("NULL" if text is None else quote_literal(text), sql_type)
+        # One JSON literal is parsed and bound much faster than a literal for each value.
+        [(row_count, key_count, text)] = self._cursor.execute(
+            "SELECT sum(row_count), count(*), to_json(coalesce(list(key ORDER BY key), [])) "
+            f"FROM (SELECT c0::VARCHAR AS key, count(*) AS row_count FROM ({sql}) GROUP BY 1 "
+            f"LIMIT {MAX_KEY_COUNT + 1})"
+        ).fetchall()
+        if (
+            (row_count or 0) > request.max_row_count
+            or key_count > MAX_KEY_COUNT
+            or len(text) > _MAX_CONSTANT_LENGTH
+        ):
+            return None
+        texts_sql = f"""from_json(CAST({quote_literal(text)} AS VARCHAR), '["VARCHAR"]')"""
+        return build_restored_value(texts_sql, f"{columns[0].type}[]")
+
+    def _materialize_rows(self, sql: str, columns: list[Column], max_row_count: int) -> str | None:
+        batches, row_count, byte_count = [], 0, 0
+        with self._cursor.sql(sql).to_arrow_reader(2**14) as reader:
+            for batch in reader:
+                batches.append(batch)
+                row_count, byte_count = row_count + batch.num_rows, byte_count + batch.nbytes
+                if row_count > max_row_count or byte_count > _MAX_TABLE_BYTES:
+                    return None
+            table_name = self._register_table(pa.Table.from_batches(batches, reader.schema))
+        outputs = [
+            f"{build_restored_value(f'r.c{index}', column.type)} AS {quote_identifier(column.name)}"
+            for index, column in enumerate(columns)
+        ]
+        return f"SELECT {', '.join(outputs)} FROM {table_name} r"
+
+
+class _ArrowStream:
+    """DuckDB scans a table itself through a pyarrow dataset, which starts threads and evaluates filters."""
+
+    def __init__(self, table: pa.Table) -> None:
+        self._table = table
+
+    def __arrow_c_schema__(self) -> object:
+        return self._table.schema.__arrow_c_schema__()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._table.__arrow_c_stream__()
+
+
+def _build_plan(
+    sql: str,
+    view_columns: tuple[tuple[str, tuple[Column, ...]], ...],
+    functions: FunctionClasses,
+    sees_all_rows: bool,
+    declined: frozenset[Decision],
+) -> Plan:
+    return QueryPlanner(
+        syntax.parse_query(sql), dict(view_columns), functions, sees_all_rows, declined
+    ).plan_query()
+
+
+_build_cached_plan = functools.lru_cache(2048)(_build_plan)
