@@ -220,7 +220,8 @@ class QueryPlanner:
             is_stable = table["type"] == "BASE_TABLE" or (
                 table["type"] == "SUBQUERY" and self._materialize_query(table["subquery"]["node"])
             )
-            query = syntax.build_select(table) | {"select_list": [other]}
+            has_key = syntax.parse_expression("key IS NOT NULL") | {"children": [other]}
+            query = syntax.build_select(table, [has_key]) | {"select_list": [other]}
             if (
                 is_stable
                 and not table.get("sample")

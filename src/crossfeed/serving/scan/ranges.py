@@ -78,6 +78,9 @@ def find_members(condition: Value, evaluator: Evaluator) -> tuple[Value, ColumnV
     if not isinstance(constant, Call) or list_columns([constant]):
         return None
     with suppress(duckdb.Error):
+        has_null = Call("list_count({0}) IS DISTINCT FROM len({0})", (constant,), "", constant.time_zone)
+        if evaluator.fetch_constants(has_null)[0]:
+            return None
         sql_type, list_type = evaluator.get_type(value), evaluator.get_type(constant)
         if (sql_type, list_type) == ("VARCHAR", "VARCHAR[]"):
             return value, evaluator.fetch_list(constant, sql_type)

@@ -22,7 +22,7 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
         operator: What `template` computes, if the kernel may implement it. `IF` has three arguments, `NOT`,
             `IS NULL`, `CAST` and `HOURLY` have one, and the others have two. `HOURLY` is any function that
             depends only on the date and the hour of a timestamp, in some time zone. `IN` tests whether
-            a value is in a constant list, and is NULL only if the value is.
+            a value is in a constant list.
         time_zone: The setting under which `template` is evaluated.
     """
 

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 import pyarrow as pa
 
 from crossfeed.model.deltas import get_data_name
+from crossfeed.model.types import get_carried_type
 from crossfeed.serving.scan.aggregation import compute_groups
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.plan import ScanContext, ScanPlan
@@ -35,6 +36,15 @@ class Scan:
         self.residual_indexes = self._plan.residual_indexes
         self.max_row_count = self._plan.max_row_count
         self._has_residuals = bool(self.residual_indexes or self._plan.residual_view_filters)
+
+    def get_compiled_type(self, value: Value) -> str:
+        """Return the type of `value`. Raises UnsupportedError unless the kernel computes it."""
+        return self._plan.compiler.compile_value(value).sql_type
+
+    def has_flat_operand(self, value: Value) -> bool:
+        """Return whether the kernel computes `value`, in a type that an Arrow column has."""
+        operand = self._plan.compiler.find_operand(value)
+        return operand is not None and get_carried_type(operand.sql_type) == operand.sql_type
 
     def aggregate_rows(self, keys: Sequence[Value], aggregates: Sequence[Aggregate]) -> pa.Table | None:
         """Return `keys` and `aggregates` for each group, or None if the kernel cannot compute them."""

@@ -1,0 +1,93 @@
+"""Expresses DuckDB's aggregates in terms of the kernel's."""
+
+import re
+
+from crossfeed.model.types import get_carried_type
+from crossfeed.serving.planning.plan import AggregateCall, format_value
+from crossfeed.serving.planning.values import build_choice
+from crossfeed.serving.scan.operands import UnsupportedError, get_exact_limits
+from crossfeed.serving.scan.requests import Aggregate, Call, Value
+from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.scan.values import ViewBinder
+
+_FRACTION = re.compile(r"(?:CAST\(')?(0?\.\d+|[01](?:\.0*)?)(?:' AS DOUBLE\))?")
+
+
+class AggregateLowering:
+    """Collects the kernel's `aggregates`, whose results are the columns of `r` from `first_index` on."""
+
+    def __init__(self, scan: Scan, binder: ViewBinder, first_index: int) -> None:
+        self.aggregates: dict[Aggregate, str] = {}
+        self._scan = scan
+        self._binder = binder
+        self._first_index = first_index
+
+    def add_aggregate(self, aggregate: Aggregate) -> str:
+        return self.aggregates.setdefault(aggregate, f"r.c{self._first_index + len(self.aggregates)}")
+
+    def lower_call(self, call: AggregateCall) -> str:
+        """Return SQL for the result of `call`, in its type. Raises UnsupportedError."""
+        if call.order or call.exports_state or (call.is_distinct and call.name != "count"):
+            raise UnsupportedError
+        if call.name in ("count", "count_star") and not call.is_distinct:
+            return self._count_rows(call)
+        match call.arguments:
+            case [value] | [value, Call(arguments=())]:
+                sql_type = self._scan.get_compiled_type(self._binder.bind_value(value))
+                argument = self._binder.bind_value(_apply_filter(value, call.filter, sql_type))
+            case _:
+                raise UnsupportedError
+        if call.is_distinct:
+            return self.add_aggregate(Aggregate("count_distinct", argument))
+        if get_carried_type(sql_type) != sql_type:
+            raise UnsupportedError
+        if len(call.arguments) == 2:
+            return self._find_quantile(call.name, argument, sql_type, format_value(call.arguments[1]))
+        match call.name:
+            case "min" | "bool_and" | "any_value":
+                return self.add_aggregate(Aggregate("min", argument))
+            case "max" | "bool_or":
+                return self.add_aggregate(Aggregate("max", argument))
+            case "sum":
+                total = self.add_aggregate(Aggregate("sum", argument))
+                return (
+                    total
+                    if sql_type.startswith(("DECIMAL", "DOUBLE", "FLOAT"))
+                    else f"CAST({total} AS HUGEINT)"
+                )
+            case "avg":
+                total = self.add_aggregate(Aggregate("sum", argument))
+                return f"CAST({total} AS DOUBLE) / {self.add_aggregate(Aggregate('count', argument))}"
+            case "median":
+                result = self.add_aggregate(Aggregate("quantile", argument))
+                return f"list_aggregate([{result}.lower, {result}.upper], 'median')"
+        raise UnsupportedError
+
+    def _count_rows(self, call: AggregateCall) -> str:
+        counted = call.arguments[0] if call.arguments else None
+        if condition := call.filter:
+            if counted:
+                has_value = Call("(NOT {0})", (Call("({0} IS NULL)", (counted,), "IS NULL"),), "NOT")
+                condition = Call("({0} AND {1})", (condition, has_value), "AND")
+            counted = _apply_filter(Call("true"), condition, "BOOLEAN")
+        return self.add_aggregate(Aggregate("count", counted and self._binder.bind_value(counted)))
+
+    def _find_quantile(self, name: str, argument: Value, sql_type: str, fraction_sql: str) -> str:
+        is_double = sql_type == "DOUBLE" or (
+            get_exact_limits(sql_type) and not sql_type.startswith("DECIMAL")
+        )
+        match = _FRACTION.fullmatch(fraction_sql)
+        if not match or not (name == "quantile_disc" or (name == "quantile_cont" and is_double)):
+            raise UnsupportedError
+        result = self.add_aggregate(Aggregate("quantile", argument, float(match[1])))
+        index = f"(({result}.count - 1) * CAST('{match[1]}' AS DOUBLE))"
+        if name == "quantile_disc":
+            rank = f"{result}.count - floor({result}.count - {result}.count * {fraction_sql})"
+            return f"CASE WHEN {rank} - 1 > floor({index}) THEN {result}.next ELSE {result}.lower END"
+        lower, upper = f"CAST({result}.lower AS DOUBLE)", f"CAST({result}.upper AS DOUBLE)"
+        interpolated = f"{lower} * (1 - {index} % 1) + {upper} * ({index} % 1)"
+        return f"CASE WHEN {lower} = {upper} THEN {lower} ELSE {interpolated} END"
+
+
+def _apply_filter(value: Value, condition: Value | None, sql_type: str) -> Value:
+    return build_choice(condition, value, Call(f"CAST(NULL AS {sql_type})")) if condition else value
