@@ -6,7 +6,7 @@ import pytest
 
 from crossfeed.cluster.messages import CompactorHello, Done, FragmentDone, StepDone
 from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message
+from crossfeed.cluster.node import ignore_message, wait_for_event
 from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, DataError, TransientError
@@ -109,3 +109,13 @@ def test_request_fails_when_the_peer_falls_silent():
 
     with pytest.raises(TransientError, match="was lost"):
         asyncio.run(request_through_blackhole())
+
+
+def test_idle_connection_survives_between_nodes_with_different_timeouts():
+    async def request_after_silence():
+        address = await create_network(silence_timeout_seconds=20).listen(LOOPBACK, None, ignore_message)
+        connection = await create_network(silence_timeout_seconds=1).connect(address, ignore_message, 60)
+        assert not await wait_for_event(connection.closed, 2)
+        await connection.request(CompactorHello(), Done)
+
+    asyncio.run(request_after_silence())

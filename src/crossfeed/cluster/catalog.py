@@ -18,7 +18,7 @@ from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.planner.access import add_reductions, choose_first_paths
 from crossfeed.planner.cost_model import can_shrink_mirrors
 from crossfeed.planner.planner import plan_view
-from crossfeed.planner.references import find_references
+from crossfeed.planner.references import find_all_references, find_references
 from crossfeed.sources.base import Source
 from crossfeed.storage.definition_records import (
     DefinitionRequest,
@@ -47,6 +47,11 @@ def _compute_digest(value: object) -> str:
 
 def compute_sql_digest(config: Config, view_name: str) -> str:
     return _compute_digest(find_references(view_name, config.view_sql).canonical_sql)
+
+
+def _compute_sql_digests(config: Config) -> dict[str, str]:
+    references = find_all_references(config.view_sql)
+    return {name: _compute_digest(item.canonical_sql) for name, item in references.items()}
 
 
 def compute_column_digests(config: Config, table: TableSchema) -> dict[str, str]:
@@ -160,7 +165,7 @@ class _Reconciliation:
         self._config = config
         self._stored = stored
         self._sources = SourceCatalog(config, pipeline_id)
-        self._sql_digests = {name: compute_sql_digest(config, name) for name in config.views}
+        self._sql_digests = _compute_sql_digests(config)
         self._added: dict[str, ViewDefinition] = {}
         self._planning_errors: dict[str, str] = {}
         self._definitions = []
@@ -360,10 +365,8 @@ def check_config(config: Config, storage: PipelineStorage) -> None:
 def is_planned_from(catalog: Catalog, config: Config) -> bool:
     """Return whether the newest builds in `catalog` are exactly the views of `config`."""
     newest = {item.name: item for item in catalog.definitions if not item.is_removed}
-    return newest.keys() == config.views.keys() and all(
-        item.sql_digest == compute_sql_digest(config, name) and not find_reconfigured_mirrors(config, item)
-        for name, item in newest.items()
-    )
+    has_same_sql = {name: item.sql_digest for name, item in newest.items()} == _compute_sql_digests(config)
+    return has_same_sql and not any(find_reconfigured_mirrors(config, item) for item in newest.values())
 
 
 def store_catalog(config: Config, storage: PipelineStorage) -> str:

@@ -20,6 +20,7 @@ ReplyT = TypeVar("ReplyT")
 
 _MAX_SILENT_INTERVAL_COUNT = 6
 _FRAME_PREFIX = struct.Struct("<IQ")
+"""The sizes of the header and the payload. A heartbeat has 0, and its sender's timeout in milliseconds."""
 _logger = logging.getLogger(__name__)
 
 
@@ -44,6 +45,9 @@ class Connection:
 
     Requests have no timeout of their own: they fail when the connection closes. Closing also cancels
     the handlers that are running for it.
+
+    Heartbeats cost a process time for each of its connections. So each end asks for the timeout that it can
+    afford, in every heartbeat, and both use the longer one.
     """
 
     def __init__(
@@ -52,7 +56,7 @@ class Connection:
         writer: asyncio.StreamWriter,
         handler: Handler,
         peer_name: str,
-        silence_timeout: float,
+        get_silence_timeout: Callable[[], float],
     ) -> None:
         self.peer_name = peer_name
         self.closed = asyncio.Event()
@@ -63,9 +67,10 @@ class Connection:
         self._replies: dict[int, asyncio.Future[Message]] = {}
         self._silent_interval_count = 0
         self._has_sent_recently = False
+        self._peer_timeout = 0.0
         self._tasks: set[asyncio.Task[None]] = set()
         self._start_task(self._read_frames())
-        self._start_task(self._exchange_heartbeats(silence_timeout))
+        self._start_task(self._exchange_heartbeats(get_silence_timeout))
 
     def notify(self, message: Message) -> None:
         """Send `message` without waiting. It is lost if the connection closes."""
@@ -106,20 +111,25 @@ class Connection:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    def _send(self, envelope: _Envelope | None, payload: Sequence[pa.Buffer] = ()) -> None:
-        if not self._writer.is_closing():
-            header = b"" if envelope is None else msgspec.msgpack.encode(envelope)
-            prefix = _FRAME_PREFIX.pack(len(header), sum(buffer.size for buffer in payload))
-            self._has_sent_recently = True
-            self._writer.write(b"".join([prefix, header, *payload]))
+    def _send(self, envelope: _Envelope, payload: Sequence[pa.Buffer] = ()) -> None:
+        header = msgspec.msgpack.encode(envelope)
+        prefix = _FRAME_PREFIX.pack(len(header), sum(buffer.size for buffer in payload))
+        self._write_frame(b"".join([prefix, header, *payload]))
 
-    async def _exchange_heartbeats(self, silence_timeout: float) -> None:
+    def _write_frame(self, frame: bytes) -> None:
+        if not self._writer.is_closing():
+            self._has_sent_recently = True
+            self._writer.write(frame)
+
+    async def _exchange_heartbeats(self, get_silence_timeout: Callable[[], float]) -> None:
+        announced_timeout = silence_timeout = 0.0
         # Counting intervals instead of seconds keeps a stall of this process from looking like the peer's.
         while self._silent_interval_count < _MAX_SILENT_INTERVAL_COUNT:
-            if self._has_sent_recently:
+            if (own_timeout := get_silence_timeout()) == announced_timeout and self._has_sent_recently:
                 self._has_sent_recently = False
             else:
-                self._send(None)
+                self._write_frame(_FRAME_PREFIX.pack(0, round(1000 * own_timeout)))
+            announced_timeout, silence_timeout = own_timeout, max(own_timeout, self._peer_timeout)
             await asyncio.sleep(silence_timeout / _MAX_SILENT_INTERVAL_COUNT)
             self._silent_interval_count += 1
         _logger.warning("%s has been silent for %.0f s", self.peer_name, silence_timeout)
@@ -141,6 +151,7 @@ class Connection:
             while True:
                 header_size, payload_size = _FRAME_PREFIX.unpack(await self._read_bytes(_FRAME_PREFIX.size))
                 if header_size == 0:
+                    self._peer_timeout = payload_size / 1000
                     continue
                 envelope = _DECODER.decode(await self._read_bytes(header_size))
                 payload = await self._read_bytes(payload_size)

@@ -22,6 +22,7 @@ MAX_HANDSHAKE_TIMEOUT = 20.0
 
 _NONCE_SIZE = _PROOF_SIZE = 32
 _MISMATCH_MESSAGE = "the peer has another cluster secret or belongs to another pipeline"
+_CONNECTIONS_PER_TIMEOUT_SECOND = 150
 _STREAM_BUFFER_SIZE = 8 << 20
 _logger = logging.getLogger(__name__)
 
@@ -41,6 +42,7 @@ class Network:
         self._key = f"{pipeline_id}:{secret}".encode()
         self._server_tls = self._create_tls_context(config, ssl.PROTOCOL_TLS_SERVER)
         self._client_tls = self._create_tls_context(config, ssl.PROTOCOL_TLS_CLIENT)
+        self._accepted_count = 0
         self._servers: list[asyncio.Server] = []
 
     async def listen(self, address: Address, advertised_host: str | None, handler: Handler) -> Address:
@@ -56,7 +58,9 @@ class Network:
                 _logger.warning("refused a connection from %s: %r", peer_name, error)
                 writer.transport.abort()
             else:
-                await Connection(reader, writer, handler, peer_name, self._silence_timeout).closed.wait()
+                self._accepted_count += 1
+                await Connection(reader, writer, handler, peer_name, self._get_silence_timeout).closed.wait()
+                self._accepted_count -= 1
 
         try:
             server = await asyncio.start_server(
@@ -86,7 +90,10 @@ class Network:
             if isinstance(error, OSError | EOFError):
                 raise TransientError(f"cannot connect to {address}: {str(error) or 'timeout'}") from error
             raise
-        return Connection(reader, writer, handler, str(address), self._silence_timeout)
+        return Connection(reader, writer, handler, str(address), self._get_silence_timeout)
+
+    def _get_silence_timeout(self) -> float:
+        return max(self._silence_timeout, self._accepted_count // _CONNECTIONS_PER_TIMEOUT_SECOND)
 
     def _check_secret(self, address: Address) -> None:
         if not self._has_secret and not address.is_loopback:

@@ -91,7 +91,7 @@ class ClusterConfig(Section):
 
     Attributes:
         standby_count: Warm copies of each worker's state. Defaults to 1 with etcd, otherwise 0.
-        silence_timeout_seconds: When a silent node counts as lost. It also sets the rate of heartbeats.
+        silence_timeout_seconds: When a silent node counts as lost. A node with many connections raises it.
         shrink_delay_seconds: How long lost workers are awaited before views are split into fewer ranges.
         version_interval_seconds: The shortest time between two versions of a view.
         hot_key_rows: The rows from which those of one join key are spread over all workers, where a table is

@@ -38,7 +38,17 @@ class References:
 def find_references(view_name: str, view_sql: Mapping[str, str]) -> References:
     """Return the references of `view_name`. Raises `ConfigError` for a cycle or an unsupported construct."""
     with closing(Sandbox()) as sandbox:
-        queries = parse_views(view_name, view_sql, sandbox)
+        return _find_references(view_name, view_sql, sandbox)
+
+
+def find_all_references(view_sql: Mapping[str, str]) -> dict[str, References]:
+    """Like `find_references`, by view name. Opening a sandbox takes far longer than parsing a view."""
+    with closing(Sandbox()) as sandbox:
+        return {name: _find_references(name, view_sql, sandbox) for name in view_sql}
+
+
+def _find_references(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -> References:
+    queries = parse_views(view_name, view_sql, sandbox)
     lines = [
         ("" if name == view_name else f"{quote_identifier(name)}: ") + _normalize_sql(view_sql[name], query)
         for name, query in queries.items()
