@@ -4,34 +4,26 @@ import contextlib
 import dataclasses
 import itertools
 import re
-import subprocess
-import sys
 import threading
 
 import msgspec
 import psycopg
-import pyarrow as pa
 import pymongo
 import pytest
 import valkey
 
-from crossfeed.cluster.messages import Attempt
 from crossfeed.cluster.verification.verifier import verify_view
 from crossfeed.config.loader import load_config
-from crossfeed.engine.layout import build_layouts
-from crossfeed.model.deltas import get_key_names
-from crossfeed.model.partitions import PARTITION_COLUMN, PartitionRange
-from crossfeed.storage.layers import LayerFold, LayerWriter, PieceKind
-from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError
-from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import CaptureRecord, ViewRecord, get_view_key, read_view_snapshot
+from crossfeed.storage.records import CaptureRecord
 from crossfeed.storage.segments import parse_stream_name
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.pipeline import Pipeline
 from tests.background import run_repeatedly
 from tests.pipeline.checks import wait_until
+from tests.pipeline.damage import StoredRows, run_verify
 
 VIEWS = {
     "all orders": "SELECT * FROM erp.orders",
@@ -55,9 +47,7 @@ class Deployment:
         self.shipments = client.get_default_database().shipments
 
     def run_verify(self, *options):
-        command = [sys.executable, "-m", "crossfeed", "verify", self.environment.config_path, *options]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
-        return result.returncode, result.stdout + result.stderr
+        return run_verify(self.environment.config_path, *options)
 
     def wait_for_row(self, condition):
         self.pipeline.wait_until_served("freight")
@@ -78,27 +68,9 @@ class Deployment:
 
     def corrupt_stored_row(self, relation, key_name, key, column_name, value):
         """Commit a layer of `freight` that replaces one value. The pipeline must be stopped."""
-        views = read_view_snapshot(self.storage.metadata)
-        definition = next(item for item in views.catalog.definitions if item.name == "freight")
-        record, objects = views.records[definition.build], self.storage.objects
-        layout = build_layouts(definition.plan)[relation]
-        manifest = read_manifest(objects, record.manifest)
-        rows = pa.concat_tables(
-            LayerFold(objects, manifest.layers, relation, PartitionRange()).read_all_rows()
-        )
-        row = rows.filter(pa.compute.field(layout.stored_names[key_name]) == key)
-        attempt = Attempt(record.epoch, 10**6 + record.manifest.sequence)
-        writer = LayerWriter(objects, attempt.get_object_name(record.build, "rows"), PartitionRange())
-        writer.add_tables(
-            relation, PieceKind.DELETED, [row.select([PARTITION_COLUMN, *get_key_names(row.schema)])]
-        )
-        changed = [row.to_pylist()[0] | {layout.stored_names[column_name]: value}]
-        writer.add_tables(relation, PieceKind.INSERTED, [pa.Table.from_pylist(changed, row.schema)])
-        manifest = manifest.append_layers(
-            objects, attempt.get_object_name(record.build, "manifest"), [writer.finish()]
-        )
-        updated = msgspec.structs.replace(record, manifest=manifest.head)
-        OwnedRecord.acquire(self.storage.metadata, get_view_key(record.build), ViewRecord, lambda _: updated)
+        stored = StoredRows(self.environment.config_path, relation)
+        row = stored.find_rows(key_name, key)
+        stored.commit_layer([row], [stored.set_column(row, column_name, [value])])
 
 
 @pytest.fixture(scope="module")

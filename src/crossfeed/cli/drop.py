@@ -15,6 +15,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.damaged_builds import DAMAGED_BUILDS_KEY
 from crossfeed.cluster.lease import LEASE_DURATION
 from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
@@ -185,6 +186,7 @@ def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
     for prefix in _KEY_PREFIXES:
         for key in storage.metadata.get_prefix(prefix):
             storage.metadata.delete(key)
+    storage.metadata.delete(DAMAGED_BUILDS_KEY)
     storage.metadata.delete(STATUS_KEY)
     storage.metadata.delete(PIPELINE_KEY)
     _delete_local_files(config)

@@ -1,5 +1,6 @@
 """`crossfeed verify`: the comparison of views with their mirrors, and of mirrors with their sources."""
 
+from contextlib import closing
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -20,15 +21,24 @@ def verify_views(
     ] = None,
     stall_timeout: Annotated[
         float,
-        typer.Option(metavar="SECONDS", min=1, help="How long to wait for a capture that does not advance."),
+        typer.Option(metavar="SECONDS", min=1, help="How long to wait for a pipeline that does not advance."),
     ] = 60,
+    is_repairing: Annotated[
+        bool, typer.Option("--repair", help="Have the running pipeline repair each view that differs.")
+    ] = False,
+    is_forced: Annotated[
+        bool, typer.Option("--force", help="With --repair, repair without comparing first.")
+    ] = False,
 ) -> None:
     """Compare mirrors with the sources, and views with their mirrors. Exit with 3 if any row differs."""
     from crossfeed.cli.explain import select_view_names
-    from crossfeed.cluster.verification.verifier import verify_view
+    from crossfeed.cluster.verification.repair import repair_view
+    from crossfeed.cluster.verification.verifier import find_published_definition, verify_view
     from crossfeed.config.loader import load_config
     from crossfeed.storage.pipeline_storage import open_existing_storage
 
+    if is_forced and not is_repairing:
+        raise ConfigError("--force needs --repair")
     config = load_config(config_path)
     names = select_view_names(config, view_name)
     storage = open_existing_storage(config)
@@ -36,12 +46,28 @@ def verify_views(
         raise ConfigError(
             "the pipeline has never run", "Start it with `crossfeed run`, or correct storage.url."
         )
+
+    def count_failed_checks(name: str, stops_at_first: bool) -> int:
+        count = 0
+        with closing(verify_view(config, storage, name, stall_timeout)) as results:
+            for result in results:
+                print(_format_result(result), flush=True)
+                count += bool(result.differences)
+                if count and stops_at_first:
+                    break
+        return count
+
     failed_count = 0
     for name in names:
         print(name, flush=True)
-        for result in verify_view(config, storage, name, stall_timeout):
-            print(_format_result(result), flush=True)
-            failed_count += bool(result.differences)
+        if is_repairing:
+            definition = find_published_definition(config, storage, name)
+            if not (is_forced or count_failed_checks(name, stops_at_first=True)):
+                continue
+            print("  Repairing. `crossfeed status` shows the progress.", flush=True)
+            repair_view(storage.metadata, definition, stall_timeout)
+            print("  Repaired. Comparing again.", flush=True)
+        failed_count += count_failed_checks(name, stops_at_first=False)
     if failed_count:
         print(f"Differences found in {_format_count(failed_count, 'comparison')}.")
         raise typer.Exit(DIFFERENCE_EXIT_CODE)
@@ -50,11 +76,11 @@ def verify_views(
 
 def _format_result(result: "CheckResult") -> str:
     outcome = "DIFFERS" if result.differences else "equal"
-    lines = [
-        f"  {outcome:8}{result.subject} ({_format_count(result.row_count, 'row')}, version {result.version})"
-    ]
+    size = "" if result.row_count is None else f"{_format_count(result.row_count, 'row')}, "
+    lines = [f"  {outcome:8}{result.subject} ({size}version {result.version})"]
     for difference in result.differences:
         suffix = ", such as:" if difference.row_count > len(difference.examples) else ":"
+        suffix = suffix if difference.examples else ""
         lines.append(f"{'':10}{_format_count(difference.row_count, 'row')} {difference.description}{suffix}")
         lines += [f"{'':12}{example}" for example in difference.examples]
     return "\n".join(lines)

@@ -359,12 +359,16 @@ class LayersMerged(_Message, frozen=True):
 
 
 class DonorColumns(msgspec.Struct, frozen=True):
-    """`columns` of the mirror `mirror_name`, in the build with `plan` at `manifest`."""
+    """`columns` of the mirror `mirror_name`, in the build with `plan` at `manifest`.
+
+    If not `is_trusted`, repair checks the copied rows, so those that cannot be read may be left out.
+    """
 
     plan: Plan
     manifest: ManifestRef
     mirror_name: str
     columns: tuple[str, ...]
+    is_trusted: bool
 
 
 class CopyMirror(_Message, frozen=True):

@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.cluster.messages import CopyMirror, DonorColumns
-from crossfeed.columnar.arrays import get_arrays
+from crossfeed.columnar.arrays import drop_malformed_rows, get_arrays
 from crossfeed.columnar.hashing import compute_partitions
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
 from crossfeed.engine.layout import SHARD_COLUMN
@@ -43,6 +43,16 @@ def read_mirror_rows(
     table = next(mirror.table for mirror in plan.mirrors if mirror.name == mirror_name)
     fold = LayerFold(store, read_manifest(store, manifest).layers, mirror_name, partitions)
     return split_mirror_rows(table, fold.read_all_rows())
+
+
+def _salvage_rows(
+    store: ObjectStore, donor: DonorColumns, partitions: PartitionRange
+) -> Iterator[RowsByShard]:
+    """Like `read_mirror_rows`, but ignores unmatched deletes, malformed rows and unknown shards."""
+    mirror = next(mirror for mirror in donor.plan.mirrors if mirror.name == donor.mirror_name)
+    fold = LayerFold(store, read_manifest(store, donor.manifest).layers, mirror.name, partitions)
+    for batch in split_mirror_rows(mirror.table, map(drop_malformed_rows, fold.read_inserted())):
+        yield {shard: rows for shard, rows in batch.items() if shard < mirror.shard_count}
 
 
 def split_mirror_rows(schema: TableSchema, tables: Iterable[pa.Table]) -> Iterator[RowsByShard]:
@@ -97,6 +107,8 @@ def copy_mirror(store: ObjectStore, request: CopyMirror) -> int:
     table = request.table
 
     def read_donor(donor: DonorColumns) -> Iterator[RowsByShard]:
+        if not donor.is_trusted:
+            return _salvage_rows(store, donor, request.partitions)
         return read_mirror_rows(store, donor.plan, donor.manifest, donor.mirror_name, request.partitions)
 
     first, *others = request.donors

@@ -160,3 +160,14 @@ def find_distinct_rows(columns: Sequence[pa.Array]) -> Indexes:
     representatives = np.empty(group_count, np.int64)
     representatives[group_ids] = np.arange(len(group_ids))
     return representatives
+
+
+def drop_malformed_rows(rows: pa.Table) -> pa.Table:
+    """Return `rows` without those that have a value which its type forbids, such as invalid UTF-8."""
+    try:
+        rows.validate(full=True)
+    except pa.ArrowInvalid:
+        if middle := len(rows) // 2:
+            return pa.concat_tables(map(drop_malformed_rows, (rows[:middle], rows[middle:])))
+        return rows.schema.empty_table()
+    return rows

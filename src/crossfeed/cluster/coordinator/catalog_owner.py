@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.catalog import is_planned_from, prune_catalog, reconcile_catalog
 from crossfeed.cluster.coordinator.maintainer import Builds
+from crossfeed.cluster.damaged_builds import read_damaged_builds, replace_damaged_builds
 from crossfeed.cluster.node import RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.config.definitions import check_url_is_known, extract_definitions, merge_definitions
@@ -62,11 +63,19 @@ class CatalogOwner:
 
         tried_inputs, retry_at = None, 0.0
         while True:
-            request, request_revision = None, 0
+            request, request_revision, damaged_builds = None, 0, set()
             with suppress(TransientError):
                 request, request_revision, _ = await asyncio.to_thread(
                     read_request_state, self._storage.metadata
                 )
+                damaged_builds = await asyncio.to_thread(read_damaged_builds, self._storage.metadata)
+            if (
+                damaged_builds
+                and (catalog := replace_damaged_builds(get_views(), damaged_builds)) != self.catalog
+            ):
+                async with builds.catalog_lock:
+                    await asyncio.to_thread(self._record.write, catalog)
+                    await handle_change()
             blocked_shards = [key for key, item in builds.membership.captures.items() if item.is_blocked]
             inputs = (request_revision, self._watcher.file_config)
             is_due = inputs != tried_inputs or time.monotonic() >= retry_at

@@ -91,6 +91,7 @@ async def copy_next_mirror(
                     donor.record.manifest,
                     donor.get_mirror_name(mirror),
                     item.columns,
+                    donor.is_continued(mirror),
                 )
                 for donor, item in zip(donors, definition.donors[mirror.name], strict=False)
             ]

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from crossfeed.model.errors import DataError
+
 EXAMPLE_COUNT = 5
 
 
@@ -20,8 +22,16 @@ class CheckResult:
 
     subject: str
     version: int
-    row_count: int
+    row_count: int | None
     differences: tuple[Difference, ...]
+
+
+class UnreadableVersionError(DataError):
+    """A version's layers are damaged as `result` describes, so its rows cannot be compared."""
+
+    def __init__(self, result: CheckResult) -> None:
+        super().__init__(f"version {result.version} cannot be loaded")
+        self.result = result
 
 
 def format_value_sql(column: str) -> str:

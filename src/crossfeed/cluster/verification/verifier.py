@@ -2,7 +2,7 @@
 
 import functools
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Generator
 from contextlib import ExitStack, closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -14,7 +14,7 @@ from crossfeed.cluster.verification.join_check import compare_with_join
 from crossfeed.cluster.verification.log_copy import IncompleteLogError, LogCopy
 from crossfeed.cluster.verification.mirror_check import MirrorCheck
 from crossfeed.cluster.verification.needed_rows import define_needed_rows
-from crossfeed.cluster.verification.report import CheckResult
+from crossfeed.cluster.verification.report import CheckResult, UnreadableVersionError
 from crossfeed.cluster.verification.version_copy import VersionCopy
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import TransientError
@@ -28,16 +28,20 @@ _RETRY_DELAY = 2.0
 
 def verify_view(
     config: Config, storage: PipelineStorage, view_name: str, stall_timeout: float
-) -> Iterator[CheckResult]:
+) -> Generator[CheckResult, None, None]:
     """Yield the result of each comparison. Temporary files go to the system's temporary directory.
 
     `stall_timeout` limits the wait, in seconds, for a capture that does not advance.
     """
-    definition = _find_published_definition(config, storage, view_name)
+    definition = find_published_definition(config, storage, view_name)
     sources = SourceCatalog(config, storage.pipeline_id)
     with TemporaryDirectory(prefix="crossfeed-verify-") as directory_name:
         directory = Path(directory_name)
-        version = yield from _check_mirrors(storage, sources, definition, directory, stall_timeout)
+        try:
+            version = yield from _check_mirrors(storage, sources, definition, directory, stall_timeout)
+        except UnreadableVersionError as error:
+            yield error.result
+            return
         with open_scratch_database(directory) as database:
             differences = compare_with_join(
                 database, definition, version, config.view_sql, sources.describe_table
@@ -46,7 +50,7 @@ def verify_view(
         yield CheckResult("the view against a join of its mirrors", version.version, row_count, differences)
 
 
-def _find_published_definition(config: Config, storage: PipelineStorage, view_name: str) -> ViewDefinition:
+def find_published_definition(config: Config, storage: PipelineStorage, view_name: str) -> ViewDefinition:
     views = read_view_snapshot(storage.metadata)
     sql_digest = compute_sql_digest(config, view_name)
     for definition in reversed(views.catalog.definitions):

@@ -7,19 +7,22 @@ merged, so each attempt has less to do. The newest layers, which are replaced so
 
 import shutil
 import time
-from collections.abc import Collection, Iterator
-from contextlib import ExitStack
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 import pyarrow as pa
 
 from crossfeed.cluster.stored_flat_view import StoredFlatView
+from crossfeed.cluster.verification.layer_check import check_layers
+from crossfeed.cluster.verification.report import CheckResult, UnreadableVersionError
 from crossfeed.engine.layout import SHARD_COLUMN, build_layout, build_layouts, build_stored_view
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Mirror
 from crossfeed.sources.warehouse import coalesce_tables
+from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
 from crossfeed.storage.layers import Layer, LayerFold
 from crossfeed.storage.manifest import ManifestRef, read_manifest
 from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError, ObjectStore
@@ -29,14 +32,14 @@ from crossfeed.storage.records import ViewDefinition, ViewRecord, get_view_key
 
 _DOWNLOAD_THREAD_COUNT = 8
 _MISSING_OBJECT_TIMEOUT = 10.0
-_WRITE_OPTIONS = pa.ipc.IpcWriteOptions(compression="lz4")
 
 
 class VersionCopy:
     """The newest version of `definition`, in files below `directory`. Rows have only their data columns."""
 
     def __init__(self, storage: PipelineStorage, definition: ViewDefinition, directory: Path) -> None:
-        self._directory = directory
+        self._rows = LocalObjectStore(directory / "rows")
+        self._extents: dict[tuple[str, int], list[Extent]] = defaultdict(list)
         plan = definition.plan
         view = build_stored_view(plan)
         self._layouts = build_layouts(plan) | {view.fact.name: build_layout(view.columns, 0)}
@@ -46,11 +49,12 @@ class VersionCopy:
         }
         self._shard_counts = shard_counts
         objects = LocalObjectStore(directory / "objects")
-        names = {*shard_counts, *(relation.name for relation in view.relations)}
-        self.record, layers = _download_version(storage, definition, names, objects)
+        self.record, layers = _download_version(storage, definition, objects)
         assert self.record.version is not None
         self.version = self.record.version
-        self.row_counts: dict[tuple[str, int], int] = {}
+        if faults := check_layers(objects, layers):
+            raise UnreadableVersionError(CheckResult("the stored layers", self.version, None, faults))
+        self.row_counts: Counter[tuple[str, int]] = Counter()
         for relation, shard_count in shard_counts.items():
             if relation == view.fact.name:
                 tables = StoredFlatView(objects, view, ManifestRef()).read_all_rows(layers, keeps_rows=False)
@@ -73,30 +77,21 @@ class VersionCopy:
             yield from self._read_shard(relation, shard)
 
     def _write_shards(self, relation: str, shard_count: int, tables: Iterator[pa.Table]) -> None:
-        layout = self._layouts[relation]
-        schema = pa.schema(map(layout.schema.field, layout.stored_names.values()))
-        with ExitStack() as files:
-            writers = []
+        names = list(self._layouts[relation].stored_names.values())
+        for index, table in enumerate(tables):
+            builder = ObjectBuilder(f"{relation}-{index}")
             for shard in range(shard_count):
-                path = self._get_path(relation, shard)
-                writers.append(files.enter_context(pa.ipc.new_stream(path, schema, options=_WRITE_OPTIONS)))
-                self.row_counts[relation, shard] = 0
-            for table in tables:
-                for shard, writer in enumerate(writers):
-                    rows = table.filter(table[SHARD_COLUMN].to_numpy() == shard) if shard_count > 1 else table
-                    writer.write_table(rows.select(schema.names))
-                    self.row_counts[relation, shard] += rows.num_rows
+                rows = table.filter(table[SHARD_COLUMN].to_numpy() == shard) if shard_count > 1 else table
+                self._extents[relation, shard].append(builder.add_table(rows.select(names)))
+                self.row_counts[relation, shard] += rows.num_rows
+            builder.write(self._rows)
 
     def _read_shard(self, relation: str, shard: int) -> Iterator[pa.Table]:
-        with pa.OSFile(self._get_path(relation, shard)) as file:
-            yield from coalesce_tables(map(pa.table, pa.ipc.open_stream(file)))
-
-    def _get_path(self, relation: str, shard: int) -> str:
-        return str(self._directory / f"{relation}-{shard}.arrows")
+        return coalesce_tables(read_table(self._rows, extent) for extent in self._extents[relation, shard])
 
 
 def _download_version(
-    storage: PipelineStorage, definition: ViewDefinition, relations: Collection[str], target: ObjectStore
+    storage: PipelineStorage, definition: ViewDefinition, target: ObjectStore
 ) -> tuple[ViewRecord, tuple[Layer, ...]]:
     copied_names: set[str] = set()
     first_failure_times: dict[str, float] = {}
@@ -121,7 +116,7 @@ def _download_version(
                 piece.extent.object_name
                 for layer in reversed(layers)
                 for piece in layer
-                if piece.relation in relations and piece.extent.object_name not in copied_names
+                if piece.extent.object_name not in copied_names
             )
             errors = list(filter(None, map_in_threads(copy_object, names, _DOWNLOAD_THREAD_COUNT)))
         except ObjectNotFoundError as error:

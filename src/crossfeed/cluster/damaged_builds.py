@@ -1,0 +1,57 @@
+"""The replacement of a build whose stored rows are wrong.
+
+The build is frozen, and a copy of its definition succeeds it. The successor's mirrors are seeded from the
+frozen ones, which no log continues. So repair compares every one with its source before the successor is
+published, and all other relations are computed anew. No stored row is trusted, and only those that differ
+are fetched.
+"""
+
+from msgspec.structs import replace
+
+from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.owned_record import OwnedRecord, read_record
+from crossfeed.storage.records import Catalog, Donor, ViewDefinition, ViewRecord, ViewSnapshot
+
+DAMAGED_BUILDS_KEY = "damaged-builds"
+_FREEZE_CAUSE = "`crossfeed verify --repair` has requested a rebuild"
+
+
+def report_damaged_build(metadata: MetadataStore, build: int) -> None:
+    """Make the coordinator replace the published `build`."""
+    OwnedRecord.acquire(metadata, DAMAGED_BUILDS_KEY, set[int], lambda stored: {*(stored or ()), build})
+
+
+def read_damaged_builds(metadata: MetadataStore) -> set[int]:
+    return read_record(metadata, DAMAGED_BUILDS_KEY, set[int]) or set()
+
+
+def replace_damaged_builds(views: ViewSnapshot, damaged_builds: set[int]) -> Catalog:
+    """Return the catalog in which each of `damaged_builds` is frozen, and has a successor if it needs one."""
+    definitions, next_build = list(views.catalog.definitions), views.catalog.next_build
+    newest_builds = {item.name: item.build for item in definitions if not item.is_removed}
+    for index, item in enumerate(views.catalog.definitions):
+        if item.build not in damaged_builds or item.build not in views.records:
+            continue
+        names = frozenset(mirror.name for mirror in item.plan.mirrors)
+        definitions[index] = replace(item, invalid_mirrors=names, freeze_cause=_FREEZE_CAUSE)
+        if newest_builds.get(item.name) == item.build and not item.is_frozen:
+            definitions.append(_define_successor(item, views.records[item.build].latest, next_build))
+            next_build += 1
+    return replace(views.catalog, definitions=tuple(definitions), next_build=next_build)
+
+
+def _define_successor(definition: ViewDefinition, record: ViewRecord, build: int) -> ViewDefinition:
+    """Each mirror starts on the path that it has now. One on the `lookup` path fetches its rows again."""
+    mirrors, estimates, donors = [], {}, {}
+    for mirror in definition.plan.mirrors:
+        path, estimate, table = record.get_access_path(mirror), definition.get_estimate(mirror), mirror.table
+        reason = record.path_reasons.get(mirror.name, estimate.reason)
+        estimates[mirror.name] = replace(estimate, path=path, reason=reason)
+        mirrors.append(
+            replace(mirror, table=replace(table, predicate=() if path == "mirror" else mirror.predicate))
+        )
+        if path != "lookup":
+            names = tuple(column.name for column in table.columns if column.name not in table.primary_key)
+            donors[mirror.name] = (Donor(definition.build, names),)
+    plan = replace(definition.plan, mirrors=tuple(mirrors))
+    return replace(definition, build=build, plan=plan, estimates=estimates, donors=donors)

@@ -1,0 +1,32 @@
+"""Requests the repair of a view, and waits for it. `crossfeed.cluster.damaged_builds` has the method."""
+
+import time
+
+from crossfeed.cluster.damaged_builds import report_damaged_build
+from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, LEASE_DURATION
+from crossfeed.model.errors import TransientError
+from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.records import ViewDefinition, read_view_snapshot
+
+_POLL_INTERVAL = 0.5
+
+
+def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeout: float) -> None:
+    """Return once another build is published. Raise after `stall_timeout` seconds without a coordinator."""
+    report_damaged_build(metadata, definition.build)
+    lease, renewed_at = None, time.monotonic()
+    while _find_served_build(metadata, definition.name) == definition.build:
+        if (entry := metadata.get(COORDINATOR_LEASE_KEY)) != lease:
+            lease, renewed_at = entry, time.monotonic()
+        if time.monotonic() - renewed_at > max(stall_timeout, LEASE_DURATION):
+            raise TransientError(
+                f"view {definition.name!r} is not repaired yet, because no coordinator is running",
+                "The request is stored, and the pipeline repairs the view when it starts.",
+            )
+        time.sleep(_POLL_INTERVAL)
+
+
+def _find_served_build(metadata: MetadataStore, view_name: str) -> int | None:
+    views = read_view_snapshot(metadata)
+    builds = [item.build for item in views.catalog.definitions if item.name == view_name]
+    return max(filter(views.is_published, builds), default=None)
