@@ -7,6 +7,8 @@ import sys
 import time
 from contextlib import ExitStack
 
+import pytest
+
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.remote.sources import SourceName
@@ -32,7 +34,8 @@ def wait_for_message(process, text):
     assert any(text in line for line in process.stderr), f"The command exited without printing {text!r}."
 
 
-def test_recording_through_a_restart_is_checked_and_rereads_no_table(tmp_path):
+@pytest.mark.parametrize("view_options", [[], ["--extra-views"]])
+def test_recording_through_a_restart_is_checked_and_rereads_no_table(tmp_path, view_options):
     # No other test listens on these hosts, so the two ports after the reserved one are free too.
     reservation = PortReservation()
     addresses = {name: f"127.0.7.{index + 1}:{reservation.port}" for index, name in enumerate(SourceName)}
@@ -49,8 +52,10 @@ def test_recording_through_a_restart_is_checked_and_rereads_no_table(tmp_path):
         ]
         for server in servers:
             wait_for_message(server, "is ready")
-        run_command("load", directory, *source_options, "--orders=50000")
-        config_path.write_text(f'[storage]\nurl = "storage"\n{run_command("config", *source_options)}')
+        run_command("load", directory, *source_options, "--orders=50000", *view_options)
+        config_path.write_text(
+            f'[storage]\nurl = "storage"\n{run_command("config", *source_options, *view_options)}'
+        )
         pipeline = resources.enter_context(Pipeline(config_path, worker_count=1))
         options = [
             f"--gateway={pipeline.url}",

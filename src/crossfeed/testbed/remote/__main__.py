@@ -17,8 +17,16 @@ from crossfeed.testbed.progress import ProgressPrinter
 from crossfeed.testbed.remote import clients, report, sources
 
 SourceAddress = Annotated[str, typer.Option(metavar="HOST:PORT", help="The --listen of `serve`.")]
+HasExtraViews = Annotated[
+    bool,
+    typer.Option("--extra-views", help="Add three views of two sources each. Give it to config and load."),
+]
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+
+def _select_views(has_extra_views: bool) -> dict[str, str]:
+    return clients.VIEWS | (clients.EXTRA_VIEWS if has_extra_views else {})
 
 
 def _parse_addresses(*texts: str) -> dict[str, Address]:
@@ -45,10 +53,14 @@ def serve_source(
 
 @app.command("config")
 def print_config(
-    erp: SourceAddress, tms: SourceAddress, crm: SourceAddress, warehouse: SourceAddress
+    erp: SourceAddress,
+    tms: SourceAddress,
+    crm: SourceAddress,
+    warehouse: SourceAddress,
+    has_extra_views: HasExtraViews = False,
 ) -> None:
     """Print the sections of the pipeline's configuration file for the sources and the view."""
-    print(sources.format_config(_parse_addresses(erp, tms, crm, warehouse), clients.VIEWS))
+    print(sources.format_config(_parse_addresses(erp, tms, crm, warehouse), _select_views(has_extra_views)))
 
 
 @app.command("load")
@@ -61,11 +73,19 @@ def load_sources(
     orders: int = FreightSize.orders,
     shipments: int = FreightSize.shipments,
     seed: int = 1,
+    has_extra_views: HasExtraViews = False,
 ) -> None:
     """Load the initial rows. Start the pipeline afterwards."""
     addresses = _parse_addresses(erp, tms, crm, warehouse)
     progress = ProgressPrinter(interval_seconds=10)
-    clients.load_sources(directory, addresses, FreightSize(orders, shipments), seed, progress.print_message)
+    clients.load_sources(
+        directory,
+        addresses,
+        FreightSize(orders, shipments),
+        seed,
+        _select_views(has_extra_views),
+        progress.print_message,
+    )
 
 
 @app.command("record")

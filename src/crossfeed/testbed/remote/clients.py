@@ -37,6 +37,14 @@ from crossfeed.testbed.remote.sources import (
 from crossfeed.testbed.scale.analysts import run_clients
 
 VIEWS = {FREIGHT_VIEW_NAME: FREIGHT_VIEW_SQL}
+EXTRA_VIEWS = {
+    "order_tiers": "SELECT o.order_id, o.amount, t.tier "
+    "FROM erp.orders o JOIN crm.tiers t ON t.customer_id = o.customer_id",
+    "shipment_rates": "SELECT s._id AS shipment_id, s.city, r.rate "
+    "FROM tms.shipments s LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id",
+    "unshipped_orders": "SELECT o.order_id, o.amount "
+    "FROM erp.orders o LEFT JOIN tms.shipments s ON s.order_id = o.order_id WHERE s._id IS NULL",
+}
 
 _SETUP_FILE_NAME = "setup.json"
 _RECORDING_FILE_NAME = "recording.json"
@@ -48,6 +56,7 @@ _EXPORT_SAMPLE_INTERVAL_FACTOR = 3  # A sample downloads the whole table.
 class _Setup(msgspec.Struct, frozen=True):
     dataset: Dataset
     addresses: dict[str, Address]
+    views: dict[str, str]
 
     def configure_writers(self) -> None:
         os.environ.update(build_warehouse_options(self.addresses["warehouse"], LOAD_PORT_OFFSET))
@@ -77,6 +86,7 @@ class Recording(msgspec.Struct):
     waits: list[Wait] = []
     request_counts: dict[str, RequestCounts] = {}
     loads: dict[str, TableLoad] = {}
+    views: dict[str, str] = {}
 
 
 def load_sources(
@@ -84,12 +94,13 @@ def load_sources(
     addresses: dict[str, Address],
     size: FreightSize,
     seed: int,
+    views: dict[str, str],
     report_progress: Callable[[str], None],
 ) -> None:
     """Load the initial rows into the empty sources at `addresses`."""
     directory.mkdir(parents=True, exist_ok=True)
     urls = build_urls(addresses, LOAD_PORT_OFFSET)
-    setup = _Setup(Dataset(str(directory.resolve()), seed, size, urls), addresses)
+    setup = _Setup(Dataset(str(directory.resolve()), seed, size, urls), addresses, views)
     setup.configure_writers()
     load_dataset(setup.dataset, report_progress)
     (directory / _SETUP_FILE_NAME).write_bytes(msgspec.json.encode(setup))
@@ -106,7 +117,7 @@ def record_history(
     setup = _read_setup(directory)
     setup.configure_writers()
     with ExitStack() as resources:
-        recorder = HistoryRecorder(settings.gateway_urls, [*VIEWS], settings.sample_interval_seconds)
+        recorder = HistoryRecorder(settings.gateway_urls, [*setup.views], settings.sample_interval_seconds)
         resources.enter_context(recorder)
         while not recorder.wait_until_fresh(timeout_seconds=10):
             if stop_event.is_set():
@@ -120,14 +131,14 @@ def record_history(
             resources.callback(export_recorder.close)
         erp = resources.enter_context(psycopg.connect(setup.dataset.urls["erp"][0], autocommit=True))
         with LoadGenerator(setup.dataset, rates) as load:
-            recording = Recording(recorder.history, [setup.sample_egress()])
+            recording = Recording(recorder.history, [setup.sample_egress()], views=setup.views)
             resources.enter_context(run_clients(_create_clients(settings, setup, recording, erp)))
             while not stop_event.wait(_EGRESS_INTERVAL_SECONDS) and load.is_running():
                 recording.egress.append(setup.sample_egress())
                 recording.wal.append(sample_wal(erp, time.time()))
                 report_progress(f"Applying load. {_describe_gateways(recorder.history)}")
             recording.loads = load.stop()
-        with Oracle(CommitRecord(setup.dataset.record_directory), VIEWS) as oracle:
+        with Oracle(CommitRecord(setup.dataset.record_directory), setup.views) as oracle:
             last_positions = oracle.get_last_positions()
         recorder.record_final_samples(last_positions, _CATCH_UP_TIMEOUT_SECONDS)
         if export_recorder:

@@ -25,7 +25,7 @@ from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.freight.tables import TABLES
 from crossfeed.testbed.record import CommitRecord
 from crossfeed.testbed.remote.analysts import QUERIES, check_answers, check_waits, select_answers
-from crossfeed.testbed.remote.clients import VIEWS, Recording, read_recording
+from crossfeed.testbed.remote.clients import Recording, read_recording
 from crossfeed.testbed.remote.egress import check_egress
 
 _MAX_SHOWN_ERROR_COUNT = 5
@@ -39,7 +39,7 @@ def check_recording(directory: Path, faults: list[Fault], answers_per_kind: int)
         *(answer.read for answer in recording.answers),
         *(wait.read for wait in recording.waits),
     ]
-    result = check_history(replace(recording.history, reads=reads, faults=faults), record, VIEWS)
+    result = check_history(replace(recording.history, reads=reads, faults=faults), record, recording.views)
     with record.connect() as connection:
         commits = {table.source: read_commits(connection, table, 0) for table in TABLES.values()}
     answers = select_answers(recording.answers, answers_per_kind)
@@ -47,7 +47,7 @@ def check_recording(directory: Path, faults: list[Fault], answers_per_kind: int)
     load_started_at = recording.egress[0].sampled_at
     violations = [
         *result.violations,
-        *check_answers(answers, record, VIEWS),
+        *check_answers(answers, record, recording.views),
         *check_waits(recording.waits, commits, faults),
         *check_availability([read for read in reads if read.invoked_at >= load_started_at], faults),
         *check_log_release(recording.wal, faults),
