@@ -238,7 +238,9 @@ def _split_operands(node: Node) -> tuple[Node, list[Node]]:
         operands.append(part)
         return syntax.build_column(f"{PLACEHOLDER_PREFIX}operand{len(operands) - 1}")
 
-    return {key: copy_part(item) for key, item in node.items()} | {"alias": ""}, operands
+    parameters = {"lhs": node["lhs"]} if node["class"] == "LAMBDA" and not syntax.is_arrow(node) else {}
+    skeleton = {key: copy_part(item) for key, item in node.items() if key not in parameters}
+    return skeleton | parameters | {"alias": ""}, operands
 
 
 @functools.lru_cache(2048)
