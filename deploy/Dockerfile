@@ -4,8 +4,11 @@ FROM python:3.11-slim
 
 COPY pyproject.toml README.md /source/
 COPY src /source/src
+# The gateway's PostgreSQL is installed now, so that containers need no access to conda-forge.
+ENV CROSSFEED_CACHE_DIR=/opt/crossfeed
 RUN pip install --no-cache-dir '/source[clickhouse]' \
-    && rm -r /source \
+    && python -c 'from crossfeed.serving.sql.postgres.programs import locate_programs; locate_programs(None)' \
+    && rm -r /source /opt/crossfeed/downloads \
     && useradd --uid 10001 --create-home --home-dir /var/lib/crossfeed crossfeed
 
 USER 10001

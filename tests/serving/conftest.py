@@ -1,6 +1,6 @@
 import pytest
 
-from tests.serving.gateway import FREIGHT_SQL, Gateway, load_view
+from tests.serving.gateway import DUCKDB_OPTIONS, FREIGHT_SQL, Gateway, load_view
 
 
 @pytest.fixture
@@ -22,4 +22,10 @@ def shared_gateway(tmp_path_factory):
 @pytest.fixture
 def connection(shared_gateway):
     with shared_gateway.connect() as connection:
+        yield connection
+
+
+@pytest.fixture
+def duckdb_connection(shared_gateway):
+    with shared_gateway.connect(options=DUCKDB_OPTIONS) as connection:
         yield connection

@@ -27,7 +27,11 @@ FREIGHT_SQL = """
         DATE '2024-01-01' + (i % 365)::INTEGER AS day
     FROM range(1000) t(i)
 """
-ENDLESS_SQL = "SELECT count(*) FROM freight, range(1000000000000) t(i) WHERE hash(i + order_id) = 0"
+ENDLESS_ROWS = "freight a, freight b, freight c, freight d, freight e"
+ENDLESS_SQL = (
+    f"SELECT max(a.order_id + b.order_id + c.order_id + d.order_id + e.order_id) FROM {ENDLESS_ROWS}"
+)
+DUCKDB_OPTIONS = "-c crossfeed.dialect=duckdb"
 _SEQUENCES = itertools.count(1)
 
 

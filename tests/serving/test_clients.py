@@ -49,7 +49,7 @@ def run_psql(gateway, *commands):
         (r'\d "Odd"*', 'select|integer[]|||\nTax "%" $1|text|||\n'),
         (r"\dv crossfeed.*", "crossfeed|positions|view"),
         (r"\d crossfeed.positions", "lag_seconds|double precision"),
-        (r"\l", "crossfeed|crossfeed|UTF8"),
+        (r"\l", "crossfeed|crossfeed_owner|UTF8"),
         (r"\dn", "public|crossfeed"),
         (r"\df", "(0 rows)"),
         (r"\du", "crossfeed"),
@@ -94,7 +94,7 @@ def test_asyncpg(shared_gateway):
             assert tuple(row) == (4, decimal.Decimal("5.00"), "silver", datetime.date(2024, 1, 5))
             for array in ("$1", "$1::bigint[]"):
                 sql = (
-                    f"SELECT list(order_id + $2 ORDER BY order_id) FROM freight WHERE order_id = ANY({array})"
+                    f"SELECT array_agg(order_id + $2 ORDER BY day) FROM freight WHERE order_id = ANY({array})"
                 )
                 assert await pool.fetchval(sql, [5, 3], 10) == [13, 15]
             assert await pool.fetchval("SELECT crossfeed.wait_for($1, $2)", "erp", "0/1") is True
@@ -112,7 +112,13 @@ def test_sqlalchemy_reflection_and_pandas(shared_gateway):
     inspector = sqlalchemy.inspect(engine)
     assert sorted(inspector.get_table_names()) == [ODD_NAME, "freight"]
     assert "crossfeed" in inspector.get_schema_names()
-    assert sorted(inspector.get_view_names("crossfeed")) == ["egress", "positions", "shards", "views"]
+    assert sorted(inspector.get_view_names("crossfeed")) == [
+        "egress",
+        "errors",
+        "positions",
+        "shards",
+        "views",
+    ]
     metadata = sqlalchemy.MetaData()
     metadata.reflect(engine)
     freight = metadata.tables["freight"]

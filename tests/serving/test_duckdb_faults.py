@@ -12,7 +12,7 @@ from tests.serving.gateway import load_view
 
 def fetch_rows(gateway, sql, time_zone="UTC"):
     with gateway.connect() as connection:
-        connection.execute(f"SET TimeZone = '{time_zone}'")
+        connection.execute(f"SET crossfeed.dialect = 'duckdb'; SET TimeZone = '{time_zone}'")
         return connection.execute(sql).fetchall()
 
 

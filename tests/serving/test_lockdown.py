@@ -1,5 +1,7 @@
 """Analysts cannot write, read files, or read views that they have no access to."""
 
+from contextlib import closing
+
 import duckdb
 import psycopg
 import pytest
@@ -9,7 +11,7 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.serving.sql.egress import EgressRow
 from crossfeed.serving.wire.server import check_listen_address
-from tests.serving.gateway import FREIGHT_SQL, Gateway, load_view
+from tests.serving.gateway import DUCKDB_OPTIONS, FREIGHT_SQL, Gateway, build_status, load_view
 
 USERS = {"mo": {"password": "pässword ½"}, "intern": {"password": "other", "views": ["freight"]}}
 
@@ -102,8 +104,9 @@ def test_layer_3_only_queries_reach_duckdb(shared_gateway, connection, sql, sqls
         ("SELECT system.main.current_setting('temp_directory')", "42501"),
         ("SELECT json_serialize_plan('FROM salaries')", "42501"),
         ("FROM (WITH duckdb_tables AS (SELECT 1) SELECT 1), duckdb_tables", "42P01"),
+        ("SELECT postgres_call(1)", "42501"),
         ("FROM Salaries", "42501"),
-        ("FROM crossfeed.public.salaries", "42501"),
+        ("FROM public.salaries", "42501"),
         ("SUMMARIZE salaries", "42501"),
         ("EXPLAIN FROM salaries", "42501"),
         ("COPY salaries TO STDOUT", "42501"),
@@ -116,7 +119,7 @@ def test_layer_3_only_queries_reach_duckdb(shared_gateway, connection, sql, sqls
 )
 def test_layer_4_only_listed_tables_and_functions_are_readable(secured_gateway, sql, sqlstate):
     with (
-        secured_gateway.connect(user="intern", password="other") as connection,
+        secured_gateway.connect(user="intern", password="other", options=DUCKDB_OPTIONS) as connection,
         pytest.raises(psycopg.Error) as raised,
     ):
         connection.execute(sql.format(cache=secured_gateway.database.cache_directory))
@@ -126,22 +129,77 @@ def test_layer_4_only_listed_tables_and_functions_are_readable(secured_gateway, 
 def test_egress_lists_only_the_sources_of_readable_views(secured_gateway):
     rows = [("erp", 0, "log", 3, 2**40, 500, 0.25, 99.0), ("payroll", 1, "backfill", 1, 2, 3, 0.0, 0.0)]
     secured_gateway.egress_rows = [EgressRow(*row) for row in rows]
-    sql = "FROM crossfeed.egress"
+    sql = "TABLE crossfeed.egress"
     for user, expected in (("mo", rows), ("intern", rows[:1])):
         with secured_gateway.connect(user=user, password=USERS[user]["password"]) as connection:
             assert connection.execute(sql).fetchall() == expected
 
 
-def test_view_without_access_is_absent_from_every_listing(secured_gateway):
-    with secured_gateway.connect(user="intern", password="other") as connection:
+@pytest.mark.parametrize(
+    ("sql", "sqlstate"),
+    [
+        ("TABLE Salaries", "42501"),
+        ("TABLE crossfeed.public.salaries", "42501"),
+        ("EXPLAIN TABLE salaries", "42501"),
+        ("COPY salaries TO STDOUT", "42501"),
+        ("PREPARE p AS TABLE salaries", "42501"),
+        ("DECLARE c CURSOR WITH HOLD FOR TABLE salaries", "42501"),
+        ("SELECT 1 FROM freight ORDER BY (SELECT max(salary) FROM salaries)", "42501"),
+        ("SELECT 'salaries'::regclass", "42501"),
+        ("SELECT (NULL::salaries).*", "42704"),
+    ],
+)
+def test_query_that_another_user_has_run_is_still_denied(secured_gateway, sql, sqlstate):
+    with closing(secured_gateway.connect(user="mo", **USERS["mo"])) as connection:
+        assert not connection.pgconn.exec_(sql.encode()).error_message
+    with (
+        secured_gateway.connect(user="intern", password="other") as connection,
+        pytest.raises(psycopg.Error) as raised,
+    ):
+        connection.execute(sql)
+    assert raised.value.sqlstate == sqlstate
+
+
+@pytest.mark.parametrize("options", ["", DUCKDB_OPTIONS])
+@pytest.mark.parametrize("version", [1, None])
+def test_cause_that_quotes_source_rows_is_hidden_from_limited_users(tmp_path, options, version):
+    cause = "erp.payroll: the value 987654 of the row with key 42 does not fit"
+    with Gateway(tmp_path, users=USERS) as gateway:
+        if version:
+            load_view(gateway.database, "freight", FREIGHT_SQL)
+        gateway.database.set_status(build_status("freight", version, cause, cause, status="stale"))
+        for user in USERS:
+            with gateway.connect(user=user, password=USERS[user]["password"], options=options) as connection:
+                texts = []
+                connection.add_notice_handler(
+                    lambda notice, texts=texts: texts.append(notice.message_primary)
+                )
+                for source in (
+                    "freight",
+                    "crossfeed.views",
+                    "crossfeed.shards",
+                    "crossfeed.wait_for('erp', '0/0', 0, 'freight')",
+                ):
+                    try:
+                        texts.append(str(connection.execute(f"SELECT * FROM {source}").fetchone()))
+                    except psycopg.errors.ObjectNotInPrerequisiteState as error:
+                        texts.append(str(error))
+            assert sum("987654" in text for text in texts) == (3 if user == "mo" else 0)
+            assert ("is stale" if version else "is still backfilling") in texts[0]
+
+
+@pytest.mark.parametrize("options", ["", DUCKDB_OPTIONS])
+def test_view_without_access_is_absent_from_every_listing(secured_gateway, options):
+    with secured_gateway.connect(user="intern", password="other", options=options) as connection:
         for sql in (
             "SELECT view_name FROM crossfeed.positions",
             "SELECT view_name FROM crossfeed.views",
             "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'",
-            "WITH salaries AS (SELECT 'freight') FROM salaries",
+            "WITH salaries AS (SELECT 'freight') TABLE salaries",
+            "SELECT typname FROM pg_type WHERE typnamespace = 'public'::regnamespace AND typrelid <> 0",
         ):
             assert connection.execute(sql).fetchall() == [("freight",)]
-        for sql in ("FROM salarie", "SELECT salar FROM freight", "SELECT current_setting('temp_directory')"):
+        for sql in ("TABLE salarie", "SELECT salar FROM freight", "SELECT current_setting('temp_directory')"):
             with pytest.raises(psycopg.Error) as raised:
                 connection.execute(sql)
             assert "salari" not in str(raised.value).replace('"salarie"', "")

@@ -11,6 +11,8 @@ import pytest
 from psycopg import errors
 
 from tests.serving.gateway import (
+    DUCKDB_OPTIONS,
+    ENDLESS_ROWS,
     ENDLESS_SQL,
     FREIGHT_SQL,
     Gateway,
@@ -23,7 +25,9 @@ from tests.serving.gateway import (
 )
 
 # Several chunks, so that the query is still running after its first rows.
-LARGE_SQL = "SELECT order_id * 400 + i AS n, repeat('x', 20) FROM freight, range(400) t(i) ORDER BY n"
+LARGE_SQL = (
+    "SELECT order_id * 400 + i AS n, repeat('x', 20) FROM freight, generate_series(0, 399) i ORDER BY n"
+)
 
 
 @pytest.fixture
@@ -52,7 +56,7 @@ def is_queue_full(connection):
         ("SELECT missing(1)", "42883"),
         ("SELECT tier, count(*) FROM freight", "42803"),
         ("SELECT tier::int FROM freight", "22P02"),
-        ("SELECT 1 // order_id FROM freight", "22012"),
+        ("SELECT 1 / order_id FROM freight", "22012"),
         ("SELECT 2147483647 + 1", "22003"),
         ("SELECT $1", "42P02"),
         ("SET TIME ZONE 'Mars/Olympus'", "22023"),
@@ -61,10 +65,13 @@ def is_queue_full(connection):
         ("SAVEPOINT a", "25P01"),
         ("LISTEN channel", "0A000"),
         pytest.param(
-            "SELECT i // (2000000 - i) FROM range(3000000) t(i)", "22012", id="after the first rows"
+            "SELECT 1 / (50000 - i) FROM generate_series(1, 60000) i", "22012", id="after the first rows"
         ),
-        pytest.param("SELECT " + "(" * 5000 + "1" + ")" * 5000, "54001", id="deep parentheses"),
-        pytest.param("SELECT 1" + " + 1" * 900, "54001", id="deep tree"),
+        pytest.param(
+            f"SELECT 1 / (399000 - n), * FROM ({LARGE_SQL}) t", "22012", id="after a view's first rows"
+        ),
+        pytest.param("SELECT " + "(" * 20_000 + "1" + ")" * 20_000, "42601", id="deep parentheses"),
+        pytest.param("SELECT order_id" + " + 1" * 2000 + " FROM freight", "54001", id="deep tree"),
         pytest.param("SELECT 1" + ",1" * 2000, "54011", id="many columns"),
         pytest.param("SELECT 1" + ",1" * 200_000, "54001", id="many tokens"),
     ],
@@ -101,7 +108,7 @@ def test_failed_transaction_refuses_commands_and_undoes_set(connection):
     connection.execute("BEGIN; SET application_name = 'report'")
     assert connection.info.parameter_status("application_name") == "report"
     with pytest.raises(errors.UndefinedTable):
-        connection.execute("FROM missing")
+        connection.execute("TABLE missing")
     with pytest.raises(errors.InFailedSqlTransaction):
         connection.execute("SELECT %s", [1])
     assert connection.execute("COMMIT").statusmessage == "ROLLBACK"
@@ -116,7 +123,7 @@ def test_savepoint_never_moves_to_a_newer_version(gateway):
             connection.execute("SELECT missing FROM freight")
         assert fetch_count(connection) == 1000
         with pytest.raises(errors.DivisionByZero), connection.transaction():
-            connection.execute("SELECT 1 // order_id FROM freight")
+            connection.execute("SELECT 1 / order_id FROM freight")
         with pytest.raises(errors.SerializationFailure):
             fetch_count(connection)
 
@@ -126,7 +133,7 @@ def test_interleaved_cursors_return_every_row_in_order(gateway, is_binary):
     with gateway.connect(autocommit=False) as connection:
         cursors = [connection.cursor(name, binary=is_binary) for name in ("first", "second")]
         for cursor in cursors:
-            cursor.execute(f"FROM ({LARGE_SQL}) WHERE n >= %s ORDER BY n", [0])
+            cursor.execute(f"SELECT * FROM ({LARGE_SQL}) WHERE n >= %s ORDER BY n", [0])
         apply_delta(gateway.database, build_status(version=2), build_keys([999]), [])
         rows = [cursor.fetchmany(10) for cursor in cursors]
         assert fetch_count(connection) == 1000
@@ -139,15 +146,16 @@ def test_held_cursor_outlives_its_transaction(connection):
     with connection.cursor("held", withhold=True) as cursor:
         cursor.execute(LARGE_SQL)
         with pytest.raises(errors.UndefinedTable):
-            connection.execute("FROM missing")
+            connection.execute("TABLE missing")
         cursor.scroll(399_998)
         assert [row[0] for row in cursor] == [399_998, 399_999]
 
 
-def test_endless_result_is_streamed(connection):
+@pytest.mark.parametrize("sql", ["SELECT 0 * generate_series(1, 1e12)", f"SELECT 0 FROM {ENDLESS_ROWS}"])
+def test_endless_result_is_streamed(connection, sql):
     with connection.transaction(), connection.cursor("endless") as cursor:
-        cursor.execute("FROM range(1000000000000)")
-        assert cursor.fetchmany(2) == [(0,), (1,)]
+        cursor.execute(sql)
+        assert cursor.fetchmany(2) == [(0,), (0,)]
     assert fetch_count(connection) == 1000
 
 
@@ -189,7 +197,7 @@ def test_full_queue_blocks_neither_apply_nor_status_and_cancel_frees_it(tmp_path
 
 
 def test_query_that_cannot_spill_is_canceled_while_the_writer_still_has_memory(tmp_path):
-    with Gateway(tmp_path, memory_limit="1GB") as gateway, gateway.connect() as connection:
+    with Gateway(tmp_path, memory_limit="1GB", dialect="duckdb") as gateway, gateway.connect() as connection:
         with pytest.raises(errors.OutOfMemory, match="cannot be spilled"):
             connection.execute("SELECT len(list(md5(i::text))) FROM range(1000000000000) t(i)")
         load_view(gateway.database, "freight", FREIGHT_SQL)
@@ -210,7 +218,7 @@ def test_client_that_stops_reading_holds_no_slot_and_does_not_block_shutdown(tmp
     with Gateway(tmp_path, max_concurrent_queries=1) as gateway:
         load_view(gateway.database, "freight", FREIGHT_SQL)
         stalled = gateway.connect()
-        stalled.pgconn.send_query(b"FROM freight, range(1000000000000)")
+        stalled.pgconn.send_query(f"SELECT * FROM {ENDLESS_ROWS}".encode())
         with gateway.connect() as other:
             assert [fetch_count(other) for _ in range(20)] == [1000] * 20
     stalled.close()
@@ -262,5 +270,5 @@ def test_first_row_per_key_keeps_the_window_column_of_a_joined_subquery(gateway)
         FROM orders o JOIN (SELECT key, row_number() OVER (ORDER BY key) AS position FROM customers) c
         ON c.key = o.key QUALIFY row_number() OVER (PARTITION BY o.key ORDER BY amount) = 1 ORDER BY ALL
     """
-    with gateway.connect() as connection:
+    with gateway.connect(options=DUCKDB_OPTIONS) as connection:
         assert connection.execute(sql).fetchall() == [(key, 0, key + 1) for key in range(4)]

@@ -1,6 +1,7 @@
 """`crossfeed check`: tests each prerequisite on its own, so that one problem does not hide others."""
 
 import os
+import tempfile
 import textwrap
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -23,6 +24,8 @@ from crossfeed.model.errors import (
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
 from crossfeed.planner.references import find_references
+from crossfeed.serving.sql.postgres.programs import locate_programs
+from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.serving.wire.startup import Authenticator
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import (
@@ -78,6 +81,7 @@ def check_pipeline(config: Config) -> list[CheckResult]:
     _add_default_hint(metadata_result, "Check metadata.urls, and that a majority of etcd's members run.")
     pipeline_id = storage.pipeline_id if storage else create_pipeline_id()
     results = [_check_storage(config, pipeline_id), metadata_result, _check_settings(config, pipeline_id)]
+    results.append(_check_postgres(config))
     results += _SourceChecker(config, pipeline_id, catalog).check_all()
     results += (_check_export(config, name, storage) for name in config.exports if not metadata_result.errors)
     for error in (error for result in results for error in result.errors):
@@ -155,6 +159,16 @@ def _check_settings(config: Config, pipeline_id: str) -> CheckResult:
         Network(config.cluster, pipeline_id)
     with result.collect_error():
         Authenticator(config.gateway)
+    return result
+
+
+def _check_postgres(config: Config) -> CheckResult:
+    result = CheckResult("the gateway's PostgreSQL")
+    with result.collect_error(), tempfile.TemporaryDirectory() as directory:
+        server = PostgresServer(Path(directory) / "postgres", config.gateway.postgres_directory)
+        server.ensure_running()
+        server.stop()
+        result.detail = f"{server.version} in {locate_programs(server.program_directory)}"
     return result
 
 

@@ -30,13 +30,13 @@ class Cancellation:
         self._lock = threading.Lock()
         self._error: SqlError | None = None
         self._deadline = math.inf
-        self._interrupt: Callable[[], None] | None = None
+        self._interrupts: list[Callable[[], None]] = []
         self._interruptible_since = 0.0
 
     @property
     def running_seconds(self) -> float:
         """The time spent in the current `allow_interrupt`, or 0 outside it."""
-        return time.monotonic() - self._interruptible_since if self._interrupt else 0.0
+        return time.monotonic() - self._interruptible_since if self._interrupts else 0.0
 
     def start_statement(self, timeout_seconds: float) -> None:
         """Start the timeout, and discard a cancel request that arrived between statements."""
@@ -58,20 +58,21 @@ class Cancellation:
     def interrupt_if_canceled(self) -> None:
         """Must be called periodically, since DuckDB forgets an interrupt that comes before a query starts."""
         with self._lock:
-            if self._interrupt and self._get_error():
-                self._interrupt()
+            for interrupt in self._interrupts if self._get_error() else ():
+                interrupt()
 
     @contextmanager
     def allow_interrupt(self, interrupt: Callable[[], None]) -> Iterator[None]:
         """Call `interrupt` if the statement is canceled during the body, and then raise the cause."""
         self.raise_if_canceled()
-        self._interruptible_since = time.monotonic()
-        self._interrupt = interrupt
+        if not self._interrupts:
+            self._interruptible_since = time.monotonic()
+        self._interrupts.append(interrupt)
         try:
             yield
         finally:
             with self._lock:
-                self._interrupt = None
+                self._interrupts.remove(interrupt)
             self.raise_if_canceled()
 
     def wait_for_coroutine(

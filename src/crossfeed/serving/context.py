@@ -3,15 +3,19 @@
 import asyncio
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving.admission import AdmissionQueue
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sql.egress import EgressRow
+from crossfeed.serving.sql.postgres.analyzer import Analyzers
 from crossfeed.serving.sql.result_cache import ResultCache
+from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.database import QueryDatabase, ViewStates
 
 _METADATA_SLOT_COUNT = 4
+_TRANSLATION_CACHE_BYTES = 64 * 2**20
 
 SnapshotConfirmation = Callable[[ViewStates], ViewStates]
 """Returns what a client may see of a new snapshot. It may block, and raise TransientError."""
@@ -35,5 +39,9 @@ class ReaderContext:
     confirm_version: Callable[[], Coroutine[None, None, SnapshotConfirmation | None]]
     query_nodes: QueryNodeClient | None = None
     result_cache: ResultCache = field(default_factory=ResultCache)
+    translation_cache: SizedCache[Any] = field(default_factory=lambda: SizedCache(_TRANSLATION_CACHE_BYTES))
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
     metadata_queue: AdmissionQueue = field(default_factory=lambda: AdmissionQueue(_METADATA_SLOT_COUNT))
+
+    def __post_init__(self) -> None:
+        self.analyzers = Analyzers(self.config, self.database.cache_directory)

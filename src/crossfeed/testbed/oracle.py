@@ -23,6 +23,7 @@ SourceShard = tuple[str, int]
 TextRow = tuple[str | None, ...]
 
 # DuckDB combines the hashes of a row's columns with XOR. The second hash makes the sum depend on whole rows.
+DIALECT_SQL = "SET LOCAL crossfeed.dialect = 'duckdb'"
 CHECKSUM_SQL = "SELECT count(*), coalesce(sum(hash(hash(view_row))), 0)::VARCHAR FROM {view} AS view_row"
 _ROWS_SQL = "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM {view}"
 _POSITIONS_SQL = "SELECT version, source, shard, position FROM crossfeed.positions WHERE view_name = %s"
@@ -45,6 +46,7 @@ def read_sample(connection: psycopg.Connection, view_name: str, fetch_rows: bool
     """Read a view and its positions from the gateway."""
     view = quote_identifier(view_name)
     with connection.transaction():
+        connection.execute(DIALECT_SQL)
         [(row_count, checksum)] = connection.execute(CHECKSUM_SQL.format(view=view)).fetchall()
         shards = connection.execute(_POSITIONS_SQL, [view_name]).fetchall()
         rows = Counter(connection.execute(_ROWS_SQL.format(view=view)).fetchall()) if fetch_rows else None

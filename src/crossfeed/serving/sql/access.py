@@ -2,7 +2,7 @@
 
 Everything is denied unless listed. That matters most for table names: DuckDB resolves an unknown name to
 its own system views, and then to a file, and it can always read its own database file. So a name must be
-a view, a catalog table, or a common table expression that is in scope at that point.
+a view, a `crossfeed` table, or a common table expression that is in scope at that point.
 """
 
 import json
@@ -16,19 +16,17 @@ from crossfeed.serving.errors import SqlError, SqlState, build_sql_error
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.functions import VALUE_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
-from crossfeed.serving.store.instance import CATALOG_SCHEMA, STATUS_SCHEMA, SystemCatalog
+from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
 from crossfeed.serving.store.tables import VIEW_SCHEMA
 
 Node = dict[str, Any]
 
 MAX_COLUMN_COUNT = 1664
 
-_TABLE_FUNCTIONS = {
-    *("generate_series", "json_each", "json_tree", "range", "unnest"),
-    *("pg_get_keywords", "pg_timezone_names"),
-}
+_TABLE_FUNCTIONS = {"generate_series", "json_each", "json_tree", "range", "unnest"}
 # These bind SQL text, read DuckDB's catalog, or have side effects.
 _DENIED_FUNCTIONS = {"json_serialize_plan", "get_block_size", "write_log", "nextval", "currval", "setval"}
+_EMITTER_FUNCTIONS = {"postgres_call"}
 _READ_NODE_TYPES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
 
 
@@ -46,7 +44,6 @@ class QueryReferences:
     view_names: set[str] = field(default_factory=set)
     reads_status: bool = False
     reads_egress: bool = False
-    calls_wait_for: bool = False
     is_deterministic: bool = True
     tree_text: str = ""
     column_names: list[str | None] = field(default_factory=list)
@@ -57,7 +54,11 @@ class QueryReferences:
 
 
 def check_query(
-    parser: duckdb.DuckDBPyConnection, sql: str, view_names: Collection[str], catalog: SystemCatalog
+    parser: duckdb.DuckDBPyConnection,
+    sql: str,
+    view_names: Collection[str],
+    catalog: SystemCatalog,
+    is_client_text: bool = False,
 ) -> QueryReferences:
     """Return what `sql` reads. Raises SqlError unless it is one query that uses only permitted objects."""
     [(tree_text,)] = parser.execute("SELECT json_serialize_sql($1, skip_null := true)", [sql]).fetchall()
@@ -72,7 +73,7 @@ def check_query(
                 "Crossfeed's views are read-only; a PIVOT needs an IN list",
             )
         root = tree["statements"][0]["node"]
-        checker = _Checker(view_names, catalog)
+        checker = _Checker(view_names, catalog, is_client_text)
         checker.visit(root, frozenset())
     except RecursionError:
         raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "the query is nested too deeply") from None
@@ -95,7 +96,8 @@ def _get_column_name(expression: Node) -> str | None:
 
 
 class _Checker:
-    def __init__(self, view_names: Collection[str], catalog: SystemCatalog) -> None:
+    def __init__(self, view_names: Collection[str], catalog: SystemCatalog, is_client_text: bool) -> None:
+        self._denied_functions = _DENIED_FUNCTIONS | (_EMITTER_FUNCTIONS if is_client_text else set())
         self._view_names = {fold_case(name): name for name in view_names}
         self._catalog = catalog
         self.references = QueryReferences()
@@ -140,19 +142,18 @@ class _Checker:
         schema = qualifiers[0] if len(qualifiers) == 1 else None
         if (not qualifiers or schema == VIEW_SCHEMA) and name in self._view_names:
             self.references.view_names.add(self._view_names[name])
-        elif (schema if qualifiers else CATALOG_SCHEMA, name) in self._catalog.tables:
-            self.references.reads_status |= schema == STATUS_SCHEMA
-            self.references.reads_egress |= (schema, name) == (STATUS_SCHEMA, "egress")
+        elif schema == STATUS_SCHEMA and name in self._catalog.status_columns:
+            self.references.reads_status = True
+            self.references.reads_egress |= name == "egress"
             self.references.is_deterministic = False
         else:
-            raise build_undefined_table_error(".".join(path).replace("postgres_catalog.", "pg_catalog."))
+            raise build_undefined_table_error(".".join(path))
 
     def _check_function(self, name: str, path: list[str]) -> None:
         # A qualifier would reach DuckDB's own function behind the catalog's macro of that name.
         is_shadowed = len(path) > 1 and name in self._catalog.functions.catalog_macros
-        if name in _DENIED_FUNCTIONS or is_shadowed:
+        if name in self._denied_functions or is_shadowed:
             raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for function {name}")
-        self.references.calls_wait_for |= name == "wait_for"
         self.references.is_deterministic &= name not in self._catalog.functions.unstable
 
 

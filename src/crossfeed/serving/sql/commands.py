@@ -1,7 +1,8 @@
 """Classifies statements. Only the query inside a command ever reaches DuckDB."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.lexer import Token, TokenKind, TokenStream, join_tokens, tokenize_sql
@@ -24,7 +25,7 @@ _WRITE_KEYWORDS = {
     *("do", "drop", "export", "force", "grant", "import", "insert", "install", "load", "lock", "merge"),
     *("pragma", "refresh", "reindex", "revoke", "truncate", "update", "use", "vacuum"),
 }
-_UNSUPPORTED_KEYWORDS = {"execute", "listen", "notify", "prepare"}
+_UNSUPPORTED_KEYWORDS = {"listen", "notify"}
 _TRANSACTION_MODES = (
     *("isolation level serializable", "isolation level repeatable read", "isolation level read committed"),
     *("isolation level read uncommitted", "read only", "read write", "deferrable", "not deferrable", ","),
@@ -37,12 +38,37 @@ _SETTING_PHRASES = {
 }
 
 
+class Parameters(NamedTuple):
+    """As in Parse and Bind. An OID of 0 leaves the type open, and an unbound statement has no values."""
+
+    type_oids: tuple[int, ...] = ()
+    values: tuple[bytes | None, ...] = ()
+    binary_flags: tuple[bool, ...] = ()
+
+
+NO_PARAMETERS = Parameters()
+
+
 @dataclass(frozen=True)
 class Query:
     """`prefix` is `EXPLAIN`, `EXPLAIN ANALYZE` or empty."""
 
     tokens: list[Token]
     prefix: str = ""
+    parameters: Parameters = NO_PARAMETERS
+
+
+@dataclass(frozen=True)
+class Prepare:
+    name: str
+    type_names: list[str]
+    query: Query
+
+
+@dataclass(frozen=True)
+class Execute:
+    name: str
+    arguments: list[str]
 
 
 @dataclass(frozen=True)
@@ -97,7 +123,7 @@ class Control:
     name: str | None = None
 
 
-Command = Query | CopyOut | DeclareCursor | Fetch | Show | Set | EndTransaction | Control
+Command = Query | Prepare | Execute | CopyOut | DeclareCursor | Fetch | Show | Set | EndTransaction | Control
 
 
 def parse_command(tokens: list[Token]) -> Command:
@@ -108,6 +134,18 @@ def parse_command(tokens: list[Token]) -> Command:
         stream.expect_end()
         return command
     return _parse_query(tokens)
+
+
+def bind_parameters(command: Command, parameters: Parameters) -> Command:
+    if isinstance(command, CopyOut | DeclareCursor):
+        return replace(command, query=replace(command.query, parameters=parameters))
+    return replace(command, parameters=parameters) if isinstance(command, Query) else command
+
+
+def count_parameters(tokens: list[Token]) -> int:
+    if tokens and tokens[0].keyword == "prepare":
+        return 0
+    return max((int(token.text[1:]) for token in tokens if token.kind is TokenKind.PARAMETER), default=0)
 
 
 def build_query(sql: str) -> Query:
@@ -135,6 +173,25 @@ def _parse_query(tokens: list[Token], prefix: str = "") -> Query:
 def _parse_explain(stream: TokenStream, _: str) -> Command:
     prefix = "EXPLAIN ANALYZE" if stream.accept("analyze", "( analyze )") else "EXPLAIN"
     return _parse_query(stream.take_remainder(), prefix)
+
+
+def _parse_prepare(stream: TokenStream, _: str) -> Command:
+    name, type_names = stream.take_token().value, _parse_optional_list(stream)
+    stream.expect("as")
+    return Prepare(name, type_names, _parse_query(stream.take_remainder()))
+
+
+def _parse_execute(stream: TokenStream, _: str) -> Command:
+    return Execute(stream.take_token().value, _parse_optional_list(stream))
+
+
+def _parse_optional_list(stream: TokenStream) -> list[str]:
+    items = []
+    has_item = bool(stream.accept("("))
+    while has_item:
+        items.append(join_tokens(stream.take_until(",", ")")))
+        has_item = stream.expect(",", ")") == ","
+    return items
 
 
 def _skip_transaction_modes(stream: TokenStream) -> None:
@@ -192,6 +249,10 @@ def _parse_set(stream: TokenStream, _: str) -> Command:
     if stream.accept("default", "local"):
         return Set("SET", name, None, is_local)
     tokens = [stream.take_token(), *stream.take_remainder()]
+    if count_parameters(tokens):
+        raise SqlError(
+            SqlState.SYNTAX_ERROR, "SET cannot have parameters", "use set_config(name, value, false)"
+        )
     return Set("SET", name, "".join(", " if token.text == "," else token.value for token in tokens), is_local)
 
 
@@ -292,7 +353,9 @@ _PARSERS: dict[str, Callable[[TokenStream, str], Command]] = {
     "copy": _parse_copy,
     "declare": _parse_declare,
     "discard": _parse_discard,
+    "execute": _parse_execute,
     "explain": _parse_explain,
+    "prepare": _parse_prepare,
     "reset": _parse_reset,
     "set": _parse_set,
     "show": _parse_show,

@@ -15,10 +15,17 @@ from crossfeed.serving.sql.commands import (
     CopyOut,
     DeclareCursor,
     EndTransaction,
+    Execute,
     Fetch,
+    Parameters,
+    Prepare,
     Query,
     Set,
     Show,
+    bind_parameters,
+    build_query,
+    count_parameters,
+    parse_command,
 )
 from crossfeed.serving.sql.lexer import Token
 from crossfeed.serving.sql.reader import SnapshotReader
@@ -26,12 +33,14 @@ from crossfeed.serving.sql.settings import REPORTED_NAMES, SessionSettings, Sett
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import RowFormat, expand_format_flags
 from crossfeed.serving.wire.encoding import encode_copy_rows, encode_data_rows, get_contiguous_bytes
-from crossfeed.serving.wire.pg_types import PgType, ResultColumn
+from crossfeed.serving.wire.pg_types import ResultColumn
 from crossfeed.serving.wire.protocol import ClientSocket, encode_string
 from crossfeed.serving.wire.results import RowStream
 
 MAX_PORTAL_COUNT = 64
+MAX_PREPARED_TOKEN_COUNT = 1_000_000
 MAX_SAVEPOINT_COUNT = 10_000
+_MAX_PARAMETER_COUNT = 65_535
 _BINARY_COPY_HEADER = b"PGCOPY\n\xff\r\n\0" + bytes(8)
 _BINARY_COPY_TRAILER = b"\xff\xff"
 
@@ -49,8 +58,7 @@ class PreparedStatement:
     """A parsed statement. `columns` is the result description that the client has been given."""
 
     tokens: list[Token]
-    declared_types: list[PgType | None]
-    inferred_types: dict[int, PgType] | None = None
+    type_oids: tuple[int, ...]
     columns: list[ResultColumn] | None = None
 
 
@@ -89,6 +97,43 @@ class Executor:
                 SqlState.IN_FAILED_SQL_TRANSACTION,
                 "current transaction is aborted, commands ignored until end of transaction block",
             )
+
+    def add_statement(self, name: str, tokens: list[Token], type_oids: tuple[int, ...]) -> None:
+        if name and name in self.statements:
+            raise SqlError(
+                SqlState.DUPLICATE_PREPARED_STATEMENT, f'prepared statement "{name}" already exists'
+            )
+        token_count = (
+            sum(len(statement.tokens) + 100 for statement in self.statements.values()) if name else 0
+        )
+        if token_count > MAX_PREPARED_TOKEN_COUNT:
+            raise SqlError(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "the session has too many prepared statements",
+                "DEALLOCATE some",
+            )
+        type_oids += (0,) * (min(count_parameters(tokens), _MAX_PARAMETER_COUNT) - len(type_oids))
+        self.statements[name] = PreparedStatement(tokens, type_oids)
+
+    def bind_command(self, command: Command | None, parameters: Parameters) -> Command | None:
+        """Return `command` with `parameters`. EXECUTE becomes its statement's query."""
+        self.check_command_allowed(command)
+        if not isinstance(command, Execute):
+            return command and bind_parameters(command, parameters)
+        statement = self.get_statement(command.name)
+        query = statement.tokens and bind_parameters(
+            parse_command(statement.tokens), Parameters(statement.type_oids)
+        )
+        if not isinstance(query, Query):
+            raise SqlError(
+                SqlState.FEATURE_NOT_SUPPORTED, f'prepared statement "{command.name}" is not a query'
+            )
+        types = self.reader.infer_parameter_types(query)
+        if len(types) != len(command.arguments):
+            raise SqlError(
+                SqlState.SYNTAX_ERROR, f'wrong number of parameters for prepared statement "{command.name}"'
+            )
+        return bind_parameters(query, self.reader.evaluate_arguments(command.arguments, types))
 
     def get_statement(self, name: str) -> PreparedStatement:
         if name not in self.statements:
@@ -155,6 +200,8 @@ class Executor:
                 tag = f"COPY {self._copy_rows(command)}"
             case DeclareCursor():
                 tag = self._declare_cursor(command)
+            case Prepare():
+                tag = self._prepare_query(command)
             case Set():
                 self.settings.set_value(command.name, command.value, command.is_local)
                 tag = command.tag
@@ -202,7 +249,7 @@ class Executor:
             portal.columns, portal.stream = self.reader.start_query(portal.command, row_format)
         else:
             assert isinstance(portal.command, Show)
-            value = pa.array([self.settings.get_value(portal.command.name)], pa.large_binary())
+            value = pa.array([self.reader.front_end.read_setting(portal.command.name)], pa.large_binary())
             portal.columns = self.describe_command(portal.command)
             portal.stream = RowStream(encode_data_rows([value]))
         return portal.stream
@@ -219,6 +266,15 @@ class Executor:
                 self.client.deadline = self.reader.snapshot_deadline
                 self.client.write_bytes(get_contiguous_bytes(rows))
         return row_count
+
+    def _prepare_query(self, command: Prepare) -> str:
+        casts = ", ".join(f"CAST(NULL AS {name})" for name in command.type_names)
+        columns = self.reader.describe_query(build_query(f"SELECT {casts}")) if casts else []
+        type_oids, tokens = tuple(column.type.oid for column in columns), command.query.tokens
+        type_oids += (0,) * (count_parameters(tokens) - len(type_oids))
+        types = self.reader.infer_parameter_types(Query(tokens, parameters=Parameters(type_oids)))
+        self.add_statement(command.name, tokens, tuple(pg_type.oid for pg_type in types))
+        return "PREPARE"
 
     def _declare_cursor(self, command: DeclareCursor) -> str:
         if not command.is_holdable:
@@ -270,6 +326,7 @@ class Executor:
         action, name = command.action, command.name
         match action:
             case "BEGIN":
+                self.reader.front_end.begin_transaction()
                 self.status = TransactionStatus.ACTIVE
             case "SAVEPOINT":
                 self._require_transaction(action)

@@ -1,6 +1,6 @@
 """Splits PostgreSQL text into statements and tokens.
 
-Access control does not depend on this module: `access` checks the final text with DuckDB's own parser.
+Access control does not depend on this module: PostgreSQL's or DuckDB's own parser checks the final text.
 """
 
 import re
@@ -28,7 +28,10 @@ _TOKEN_PATTERN = re.compile(
     r"""
       (?P<space>(?:[ \t\r\n\f\v\ufeff]|--[^\r\n]*+)++)
     | (?P<comment>/\*)
-    | (?P<string>[eE]'(?:[^'\\]++|\\.|'')*+' | '(?:[^']++|'')*+' | (?P<tag>\$(?:[^\W\d]\w*)?\$).*?(?P=tag))
+    | (?P<string>  # PostgreSQL joins two strings that have a line break between them.
+          [eE]'(?:[^'\\]++|\\.|'(?:[ \t]*+[\r\n]\s*+)?')*+'
+        | '(?:[^']++|'(?:[ \t]*+[\r\n]\s*+)?')*+'
+        | (?P<tag>\$(?:[^\W\d]\w*)?\$).*?(?P=tag))
     | (?P<quoted_name>"(?:[^"]++|"")*+")
     | (?P<unterminated>['"]|\$(?:[^\W\d]\w*)?\$)
     | (?P<word>[A-Za-z_\x80-\U0010ffff][\w$\x80-\U0010ffff]*+)
@@ -168,7 +171,7 @@ class TokenStream:
         depth = 0
         while depth or self.peek_keyword() not in keywords:
             tokens.append(self.take_token())
-            depth += {"(": 1, ")": -1}.get(tokens[-1].text, 0)
+            depth += {"(": 1, ")": -1, "[": 1, "]": -1}.get(tokens[-1].text, 0)
         return tokens
 
     def build_syntax_error(self) -> SqlError:

@@ -12,10 +12,11 @@ import json
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from dataclasses import replace
 from functools import partial
+from typing import Any
 
 import duckdb
-import msgspec
 
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
@@ -28,23 +29,30 @@ from crossfeed.serving.sql.access import (
     QueryReferences,
     build_undefined_table_error,
     check_column_count,
-    check_query,
 )
-from crossfeed.serving.sql.commands import Query
-from crossfeed.serving.sql.dialect import translate_query
+from crossfeed.serving.sql.commands import Parameters, Query, build_query
+from crossfeed.serving.sql.compiler import DuckDbQuery, QueryCompiler, list_references
 from crossfeed.serving.sql.egress import encode_egress_variable
-from crossfeed.serving.sql.parameters import build_inference_probe, read_inferred_types
+from crossfeed.serving.sql.postgres.analyzer import Analysis
+from crossfeed.serving.sql.postgres.front_end import SET_CONFIG_REQUEST, FrontEnd
 from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.store.database import list_snapshot_ids
 from crossfeed.serving.store.view_writer import ViewStates
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
-from crossfeed.serving.wire.encoding import build_value_expression
+from crossfeed.serving.wire.encoding import build_value_expression, encode_data_rows, encode_values
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn, describe_column
+from crossfeed.serving.wire.protocol import MessageBody
 from crossfeed.serving.wire.results import MessageChunks, QueryResult, RowStream
 from crossfeed.serving.wire.startup import Login
 
 _PLAN_COLUMN = ResultColumn("QUERY PLAN", pg_types.TEXT)
+_DATA_ROW_HEADER_BYTES = 7
+
+
+class _ColumnsChangedError(Exception):
+    """A view was redefined between a query's analysis and its snapshot."""
 
 
 class SnapshotReader:
@@ -65,7 +73,11 @@ class SnapshotReader:
         self._cancellation = cancellation
         self._write_warning = write_warning
         self._cursor = self._database.open_query_cursor()
-        self._parser = self._database.open_parser()
+        analyzer = context.analyzers.get_analyzer(login.view_names)
+        self.front_end = FrontEnd(analyzer, login.user_name, settings, cancellation, self._handle_request)
+        self._compiler = QueryCompiler(
+            context, login, settings, self.front_end, self._get_views, self._confirm_version
+        )
         self._variables: dict[str, str] = {}
         self._time_zone = "UTC"
         self._is_pinned = False
@@ -76,38 +88,53 @@ class SnapshotReader:
 
     def describe_query(self, query: Query, reads_rows: bool = False) -> list[ResultColumn]:
         """Return the result columns of `query` without running it. `reads_rows` is set for a cursor."""
-        sql, references = self._check_query(query)
+        if analysis := self._compiler.analyze_query(query):
+            if reads_rows and analysis.relations:
+                with self._enter_query(list_references(analysis), reads_rows):
+                    pass
+            return [_PLAN_COLUMN] if query.prefix else analysis.columns
+        if not (parameters := query.parameters).values:
+            count = len(parameters.type_oids)
+            query = replace(
+                query, parameters=Parameters(parameters.type_oids, (None,) * count, (False,) * count)
+            )
+        sql, references, *_ = self._compiler.build_duckdb_query(query, None)
         with self._enter_query(references, reads_rows), self._hold_slot(QueryReferences()):
-            if query.prefix:
-                return [_PLAN_COLUMN]
-            if references.calls_wait_for:
-                return [ResultColumn("wait_for", pg_types.BOOL)]
-            return _describe_relation(self._cursor.sql(sql), references)
+            return [_PLAN_COLUMN] if query.prefix else _describe_relation(self._cursor.sql(sql), references)
 
-    def infer_parameter_types(self, query: Query, types: Sequence[PgType | None]) -> dict[int, PgType]:
-        """Return the types, by index, that `query` implies for the parameters that are None in `types`."""
-        sql, references = self._check_query(Query(build_inference_probe(query.tokens, types)))
-        with self._enter_query(references, reads_rows=False), self._hold_slot(QueryReferences()):
-            [(plan,)] = self._cursor.execute(
-                "SELECT json_serialize_plan($1, optimize := false)", [sql]
-            ).fetchall()
-        return read_inferred_types(query.tokens, json.loads(plan))
+    def infer_parameter_types(self, query: Query) -> list[PgType]:
+        return self._compiler.infer_parameter_types(query)
+
+    def evaluate_arguments(self, arguments: Sequence[str], types: Sequence[PgType]) -> Parameters:
+        """Return the values of the `arguments` of EXECUTE."""
+        casts = [
+            f"CAST({sql} AS {get_cast_name(pg_type)})" for sql, pg_type in zip(arguments, types, strict=True)
+        ]
+        query = build_query(f"SELECT {', '.join([*casts, 'NULL'])}")
+        _, stream = self.start_query(query, RowFormat([False], encode_data_rows))
+        row = MessageBody(stream.take_rows(1)[0].as_py()[_DATA_ROW_HEADER_BYTES:])
+        stream.close()
+        values = tuple(row.read_value() for _ in types)
+        return Parameters(tuple(pg_type.oid for pg_type in types), values, (False,) * len(types))
 
     def start_query(self, query: Query, row_format: RowFormat) -> tuple[list[ResultColumn], RowStream]:
         """Run `query` until it has produced its first rows."""
-        sql, references = self._check_query(query)
-        if references.calls_wait_for and not query.prefix:
-            self._wait_for_position(sql, references)
-            sql, references = "SELECT true AS wait_for", QueryReferences()
         retry_deadline = 0.0 if self._is_pinned else time.monotonic() + UNAVAILABLE_TIMEOUT
         while True:
+            analysis = self._compiler.analyze_query(query)
+            if analysis and not analysis.relations:
+                return self._open_postgres_result(query, analysis, row_format)
             try:
-                return self._open_result(query.prefix, sql, references, row_format)
+                return self._open_result(
+                    query.prefix, self._compiler.build_duckdb_query(query, analysis), row_format
+                )
+            except _ColumnsChangedError:
+                pass  # The snapshot is pinned now, so the next analysis has its columns.
             except SnapshotLostError:
                 if time.monotonic() > retry_deadline:
                     raise
                 # The client has seen nothing of the snapshot, so the statement may take a newer one.
-                self.end_transaction()
+                self._release_snapshot(None)
                 time.sleep(POLL_INTERVAL_SECONDS)
 
     def spool_running_stream(self) -> None:
@@ -136,11 +163,12 @@ class SnapshotReader:
     def end_transaction(self) -> None:
         self._release_snapshot(None)
         self._snapshot_error = None
+        self.front_end.end_transaction()
 
     def close(self) -> None:
         self.end_transaction()
         self._cursor.close()
-        self._parser.close()
+        self._compiler.close()
 
     def _release_snapshot(self, error: SqlError | None) -> None:
         if self._running_stream:
@@ -159,26 +187,43 @@ class SnapshotReader:
         return self._snapshot if self._is_pinned else self._database.get_latest_views()
 
     def _select_readable(self, views: ViewStates) -> ViewStates:
-        return {name: state for name, state in views.items() if self._login.can_read(name)}
+        return status.select_readable(views, self._login)
 
-    def _check_query(self, query: Query) -> tuple[str, QueryReferences]:
-        catalog = self._database.system_catalog
-        sql = translate_query(query.tokens, catalog)
-        references = check_query(self._parser, sql, self._get_views(), catalog)
-        for name in references.view_names:
-            if not self._login.can_read(name):
-                raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for view {name}")
-        return sql, references
+    def _open_postgres_result(
+        self, query: Query, analysis: Analysis, row_format: RowFormat
+    ) -> tuple[list[ResultColumn], RowStream]:
+        columns = [_PLAN_COLUMN] if query.prefix else analysis.columns
+        _check_result_types(columns, row_format.expected_columns)
+        self.spool_running_stream()
+        hold_slot = partial(self._hold_slot, QueryReferences())
+        chunks = self.front_end.run_query(query, analysis, columns, row_format, hold_slot)
+        first_chunk, is_last = next(chunks)
+        if is_last:
+            return columns, RowStream(first_chunk)
+
+        def read_later_chunks() -> MessageChunks:
+            with self._close_stream(chunks.close):
+                yield None
+                yield from (chunk for chunk, _ in chunks)
+
+        next(later_chunks := read_later_chunks())
+        self._running_stream = RowStream(first_chunk, later_chunks)
+        return columns, self._running_stream
 
     def _open_result(
-        self, prefix: str, sql: str, references: QueryReferences, row_format: RowFormat
+        self, prefix: str, query: DuckDbQuery, row_format: RowFormat
     ) -> tuple[list[ResultColumn], RowStream]:
+        sql, references = query.sql, query.references
         with self._enter_query(references, reads_rows=True) as views:
-            compute_result = partial(self._compute_result, prefix, sql, references, row_format)
+            for name, columns in query.view_columns:
+                if (table := views[name].table) and table.layout.columns != columns:
+                    raise _ColumnsChangedError
+            compute_result = partial(self._compute_result, prefix, query, row_format)
             snapshot_ids = frozenset(views[name].status.snapshot_id for name in references.view_names)
             if references.is_deterministic and snapshot_ids and all(snapshot_ids) and not prefix:
                 inputs = (
                     snapshot_ids,
+                    tuple(query.columns or ()),
                     self._time_zone,
                     tuple(row_format.binary_flags),
                     row_format.encode_rows,
@@ -195,12 +240,14 @@ class SnapshotReader:
                 self._write_warning(warning)
         return result.columns, stream
 
-    def _compute_result(
-        self, prefix: str, sql: str, references: QueryReferences, row_format: RowFormat
-    ) -> QueryResult:
+    def _compute_result(self, prefix: str, query: DuckDbQuery, row_format: RowFormat) -> QueryResult:
+        sql, references, plan_lines = query.sql, query.references, []
         with ExitStack() as resources:
-            relation, plan_lines = self._cursor.sql(sql), []
-            columns = [_PLAN_COLUMN] if prefix else _describe_relation(relation, references)
+            columns = (
+                [_PLAN_COLUMN]
+                if prefix
+                else query.columns or _describe_relation(self._cursor.sql(sql), references)
+            )
             _check_result_types(columns, row_format.expected_columns)
             flags = expand_format_flags(row_format.binary_flags, len(columns))
             if self._context.query_nodes and references.view_names:
@@ -214,7 +261,8 @@ class SnapshotReader:
                     is_dry_run=prefix == "EXPLAIN",
                 )
                 resources.callback(sharded.close)
-                sql, plan_lines = sharded.run_steps(sql, is_generated=False), sharded.explanations
+                sql = sharded.run_steps(sql, is_generated=query.columns is not None)
+                plan_lines = sharded.explanations
             with self._hold_slot(references, is_continuation=bool(plan_lines)):
                 if prefix:
                     plan = "\n".join([*plan_lines, self._cursor.execute(f"{prefix} {sql}").fetchall()[0][1]])
@@ -225,7 +273,12 @@ class SnapshotReader:
                 ]
                 relation = self._cursor.sql(f"SELECT {', '.join(expressions)} FROM ({sql})")
                 batches = relation.to_arrow_reader(VECTOR_ROW_COUNT)
-                encoder = ChunkEncoder(resources.enter_context(batches), columns, flags, row_format)
+                encode = partial(encode_values, convert_to_binary=self.front_end.convert_to_binary)
+                column_encoders = [
+                    partial(encode, pg_type=column.type, is_binary=flag)
+                    for column, flag in zip(columns, flags, strict=True)
+                ]
+                encoder = ChunkEncoder(resources.enter_context(batches), column_encoders, row_format)
                 first_chunk, later_chunks = encoder.encode_chunk(), None
             if not encoder.is_finished:
                 later_chunks = self._stream_chunks(encoder, references, resources.pop_all())
@@ -286,10 +339,7 @@ class SnapshotReader:
 
     def _update_variables(self, views: ViewStates, references: QueryReferences) -> None:
         """Set the DuckDB variables that catalog.sql reads."""
-        variables = {
-            "settings": json.dumps(self._settings.values),
-            "relations": status.encode_relations_variable(views, self._database.system_catalog),
-        }
+        variables = {"settings": json.dumps(self._settings.values)}
         if references.reads_status:
             variables["status"] = status.encode_status_variable(views, time.time())
         if references.reads_egress:
@@ -309,30 +359,30 @@ class SnapshotReader:
 
         The caller discards the first item, so that closing the generator always runs its cleanup.
         """
-        try:
+        with self._close_stream(resources.close):
             yield None
             while not encoder.is_finished:
                 with self._allow_interrupt(), self._hold_slot(references, is_continuation=True):
                     chunk = encoder.encode_chunk()
                 yield chunk
+
+    @contextmanager
+    def _close_stream(self, release_resources: Callable[[], None]) -> Iterator[None]:
+        try:
+            yield
         finally:
-            resources.close()
+            release_resources()
             self._running_stream = None
 
-    def _wait_for_position(self, sql: str, references: QueryReferences) -> None:
-        """Block until the views include the target that `sql`, a call of `crossfeed.wait_for`, returns."""
+    def _handle_request(self, state: str, arguments: list[Any]) -> None:
+        if state == SET_CONFIG_REQUEST:
+            name, value, is_local = arguments
+            self._settings.set_value(name.lower(), value, is_local)
+        else:
+            self._wait_for_position(status.WaitTarget(*arguments))
+
+    def _wait_for_position(self, target: status.WaitTarget) -> None:
         called_at = time.time()
-        rows = []
-        if not references.view_names:
-            with self._enter_query(QueryReferences(), reads_rows=True), self._hold_slot(references):
-                rows = self._cursor.sql(sql).limit(2).fetchall()
-        if [len(row) for row in rows] != [1] or not isinstance(rows[0][0], dict) or references.needs_snapshot:
-            raise SqlError(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "crossfeed.wait_for must be a statement of its own",
-                "SELECT crossfeed.wait_for('erp', '0/1A2B3C4D')",
-            )
-        target = msgspec.convert(rows[0][0], status.WaitTarget)
         while not status.has_reached_target(self._select_readable(self._get_views()), target, called_at):
             if self._is_pinned:
                 raise SqlError(

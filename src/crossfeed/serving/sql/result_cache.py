@@ -1,14 +1,13 @@
 """Small results of deterministic queries, shared by all sessions."""
 
 import threading
-from collections import OrderedDict
 from collections.abc import Callable, Hashable
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
+from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.wire.results import QueryResult
 
 _MAX_TOTAL_BYTES = 64 * 2**20
-_ENTRY_OVERHEAD_BYTES = 4096
 
 CacheKey = tuple[str, Hashable]
 """The text of a query, and everything else that its encoded result depends on."""
@@ -19,9 +18,8 @@ class ResultCache:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._results: OrderedDict[CacheKey, QueryResult] = OrderedDict()
+        self._results: SizedCache[QueryResult] = SizedCache(_MAX_TOTAL_BYTES)
         self._computations: dict[CacheKey, threading.Event] = {}
-        self._total_bytes = 0
 
     def get_or_compute(
         self, key: CacheKey, compute_result: Callable[[], QueryResult], cancellation: Cancellation
@@ -33,7 +31,6 @@ class ResultCache:
         own_computation = threading.Event()
         with self._lock:
             if result := self._results.get(key):
-                self._results.move_to_end(key)
                 return result
             computation = self._computations.setdefault(key, own_computation)
         if computation is not own_computation:
@@ -43,19 +40,8 @@ class ResultCache:
         try:
             result = compute_result()
             if result.later_chunks is None:
-                self._add_result(key, result)
+                self._results.put(key, result, len(key[0]) + result.first_chunk.get_total_buffer_size())
             return result
         finally:
             with self._lock:
                 self._computations.pop(key).set()
-
-    def _add_result(self, key: CacheKey, result: QueryResult) -> None:
-        with self._lock:
-            self._results[key] = result
-            self._total_bytes += _get_entry_bytes(key, result)
-            while self._total_bytes > _MAX_TOTAL_BYTES:
-                self._total_bytes -= _get_entry_bytes(*self._results.popitem(last=False))
-
-
-def _get_entry_bytes(key: CacheKey, result: QueryResult) -> int:
-    return _ENTRY_OVERHEAD_BYTES + len(key[0]) + int(result.first_chunk.get_total_buffer_size())

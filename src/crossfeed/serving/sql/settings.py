@@ -3,14 +3,20 @@
 import re
 import shlex
 from collections.abc import Callable
+from typing import get_args
 
 import pytz
 
+from crossfeed.config.gateway import Dialect, GatewayConfig
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.wire.startup import Login
 
 _MILLISECONDS_PER_UNIT = {"": 1, "ms": 1, "s": 1000, "min": 60_000, "h": 3_600_000, "d": 86_400_000}
 _TIME_ZONES = {name.lower(): name for name in pytz.all_timezones} | {"z": "UTC"}
 _MAX_SETTING_COUNT = 1000
+_MAX_TIMEOUT_MILLISECONDS = 2**31 - 1
+_ANALYSIS_NAMES = ("datestyle", "search_path", "timezone")
+_EXECUTION_NAMES = (*_ANALYSIS_NAMES, "application_name", "statement_timeout")
 
 REPORTED_NAMES = (
     "application_name",
@@ -36,8 +42,6 @@ _FIXED_VALUES = {
     "max_identifier_length": "63",
     "max_index_keys": "32",
     "server_encoding": "UTF8",
-    "server_version": "16.0 (Crossfeed)",
-    "server_version_num": "160000",
     "standard_conforming_strings": "on",
 }
 
@@ -52,7 +56,6 @@ _INERT_DEFAULTS = {
     "jit": "off",
     "lock_timeout": "0",
     "row_security": "on",
-    "search_path": "public",
     "synchronous_commit": "on",
     "transaction_isolation": "repeatable read",
     "transaction_read_only": "on",
@@ -70,7 +73,7 @@ def _parse_milliseconds(value: str) -> int:
     match = re.fullmatch(r"\s*(\d{1,12}(?:\.\d*)?)\s*(ms|s|min|h|d|)\s*", value)
     if not match:
         raise _build_value_error("statement_timeout", value, "use a number with the unit ms, s, min, h or d")
-    return round(float(match[1]) * _MILLISECONDS_PER_UNIT[match[2]])
+    return min(round(float(match[1]) * _MILLISECONDS_PER_UNIT[match[2]]), _MAX_TIMEOUT_MILLISECONDS)
 
 
 def _normalize_timeout(value: str) -> str:
@@ -99,14 +102,29 @@ def _normalize_encoding(value: str) -> str:
 
 
 def _normalize_date_style(value: str) -> str:
-    if not set(re.findall(r"\w+", value.lower())) <= {"iso", "mdy", "dmy", "ymd"}:
+    orders = set(re.findall(r"\w+", value.upper())) - {"ISO"}
+    if len(orders) > 1 or not orders <= {"MDY", "DMY", "YMD"}:
         raise _build_value_error("DateStyle", value, "only ISO is supported")
-    return "ISO, YMD"
+    return ", ".join(["ISO", *orders])
+
+
+def _normalize_dialect(value: str) -> str:
+    if value.lower() not in get_args(Dialect):
+        raise _build_value_error("crossfeed.dialect", value, "use 'postgres' or 'duckdb'")
+    return value.lower()
+
+
+def _check_float_digits(value: str) -> str:
+    if value not in ("1", "2", "3"):
+        raise _build_value_error("extra_float_digits", value, "only 1, 2 and 3 are supported")
+    return value
 
 
 _NORMALIZERS: dict[str, Callable[[str], str]] = {
     "client_encoding": _normalize_encoding,
+    "crossfeed.dialect": _normalize_dialect,
     "datestyle": _normalize_date_style,
+    "extra_float_digits": _check_float_digits,
     "statement_timeout": _normalize_timeout,
     "timezone": _normalize_time_zone,
 }
@@ -117,22 +135,24 @@ SettingsState = tuple[dict[str, str], dict[str, str]]
 class SessionSettings:
     """Values by lower-case name. As in PostgreSQL, a rollback undoes SET."""
 
-    def __init__(
-        self, user_name: str, process_id: int, timeout_seconds: float, startup_parameters: dict[str, str]
-    ) -> None:
+    def __init__(self, config: GatewayConfig, login: Login, process_id: int, server_version: str) -> None:
+        user = config.users.get(login.user_name)
         self._fixed_values = _FIXED_VALUES | {
-            "session_authorization": user_name,
-            "backend_pid": str(process_id),
+            "crossfeed.backend_pid": str(process_id),
+            "server_version": f"{server_version} (Crossfeed)",
+            "session_authorization": login.user_name,
         }
         self._session_values = self._fixed_values | _INERT_DEFAULTS
         self._session_values |= {
             "client_encoding": "UTF8",
-            "datestyle": "ISO, YMD",
-            "statement_timeout": _normalize_timeout(f"{timeout_seconds:f}s"),
+            "crossfeed.dialect": (user and user.dialect) or config.dialect,
+            "datestyle": "ISO, MDY",
+            "search_path": "public",
+            "statement_timeout": _normalize_timeout(f"{config.statement_timeout_seconds:f}s"),
             "timezone": "UTC",
         }
         self._local_values: dict[str, str] = {}
-        for name, value in _expand_options(startup_parameters).items():
+        for name, value in _expand_options(login.parameters).items():
             self.set_value(name.lower(), value, is_local=False)
         self._initial_values = self._committed_values = self._session_values
 
@@ -143,6 +163,19 @@ class SessionSettings:
     @property
     def statement_timeout_seconds(self) -> float:
         return _parse_milliseconds(self.get_value("statement_timeout")) / 1000
+
+    @property
+    def dialect(self) -> str:
+        return self.get_value("crossfeed.dialect")
+
+    def get_analysis_values(self) -> dict[str, str]:
+        """Return the settings that change the meaning of a query's text."""
+        values = self.values
+        return {name: values[name] for name in _ANALYSIS_NAMES}
+
+    def get_execution_values(self) -> dict[str, str]:
+        """Return the settings that the private PostgreSQL needs to run a query."""
+        return {name: value for name, value in self.values.items() if name in _EXECUTION_NAMES or "." in name}
 
     def get_value(self, name: str) -> str:
         if name not in self.values:
@@ -158,6 +191,8 @@ class SessionSettings:
         if value != self._fixed_values.get(name, value):
             raise _build_value_error(name, value, f"only {self._fixed_values[name]} is supported")
         change = {name: _NORMALIZERS.get(name, str)(value)}
+        if change == {"datestyle": "ISO"}:  # This keeps the order of the fields.
+            return
         if is_local:
             self._local_values = self._local_values | change
         else:

@@ -1,23 +1,38 @@
 """What a session is told about views: the data behind catalog.sql's tables, warnings and `wait_for`."""
 
+import dataclasses
 import re
-import zlib
 from collections.abc import Iterator
-from functools import lru_cache
-from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
-from crossfeed.model.private_database import open_private_database
-from crossfeed.model.schema import Column
 from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
-from crossfeed.serving.store.tables import VIEW_SCHEMA
 from crossfeed.serving.store.view_writer import ViewState, ViewStates
-from crossfeed.serving.wire.pg_types import describe_column
+from crossfeed.serving.wire.startup import Login
 
-_FIRST_USER_OID = 16384
+_HIDDEN_CAUSE = "`crossfeed status` has the details, which only users who may read every view are shown"
+_PROGRESS_PATTERN = re.compile(r"[\w%, ]*\d rows read[\w, ]*|starting|its rows are being loaded")
+
+
+def select_readable(views: ViewStates, login: Login) -> ViewStates:
+    """Return the views that `login` may read, with only the messages that it may read."""
+    if login.view_names is None:
+        return views
+    return {name: _hide_messages(state) for name, state in views.items() if login.can_read(name)}
+
+
+def _hide_messages(state: ViewState) -> ViewState:
+    """A cause can quote the keys and values of any table, row or column of the view's sources."""
+    view = state.status
+    messages = [view.message, *(shard.message for shard in view.shards)]
+    if all(map(_PROGRESS_PATTERN.fullmatch, filter(None, messages))):
+        return state
+    shards = tuple(replace(shard, message=shard.message and _HIDDEN_CAUSE) for shard in view.shards)
+    return dataclasses.replace(
+        state, status=replace(view, shards=shards, message=view.message and _HIDDEN_CAUSE)
+    )
 
 
 def check_view_published(state: ViewState) -> None:
@@ -48,38 +63,6 @@ def encode_status_variable(views: ViewStates, now: float) -> str:
         for state in views.values()
     ]
     return msgspec.json.encode(rows).decode()
-
-
-def encode_relations_variable(views: ViewStates, catalog: SystemCatalog) -> str:
-    """Return the JSON behind `pg_class` and `pg_attribute`."""
-    relations = [(STATUS_SCHEMA, name, columns) for name, columns in catalog.status_columns.items()]
-    relations += [
-        (VIEW_SCHEMA, name, state.table.layout.columns) for name, state in views.items() if state.table
-    ]
-    return _encode_relations(tuple(sorted(relations, key=lambda relation: relation[:2])))
-
-
-@lru_cache(maxsize=64)
-def _encode_relations(relations: tuple[tuple[str, str, tuple[Column, ...]], ...]) -> str:
-    rows_by_oid: dict[int, dict[str, Any]] = {}
-    with open_private_database() as connection:
-        for schema, name, columns in relations:
-            # Clients send an OID back in later queries, so it must not depend on the other views.
-            oid = _FIRST_USER_OID + zlib.crc32(f"{schema}.{name}".encode()) % 2**30
-            while oid in rows_by_oid:
-                oid += 1
-            described = [describe_column(column.name, connection.sqltype(column.type)) for column in columns]
-            attributes = [
-                {
-                    "name": column.name,
-                    "number": number,
-                    "type": column.type.oid,
-                    "modifier": column.type_modifier,
-                }
-                for number, column in enumerate(described, start=1)
-            ]
-            rows_by_oid[oid] = {"oid": oid, "schema": schema, "name": name, "attributes": attributes}
-    return msgspec.json.encode(list(rows_by_oid.values())).decode()
 
 
 class WaitTarget(msgspec.Struct, frozen=True):

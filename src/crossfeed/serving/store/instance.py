@@ -5,7 +5,7 @@ Analysts' SQL runs inside gateways and query nodes, behind four layers:
 1. This module disables file access, extensions and Python replacement scans, and locks the settings.
 2. `reader` runs every query in a read-only transaction.
 3. `commands` handles transaction control and SET itself, and lets only queries reach DuckDB.
-4. `access` checks each query's tables and functions against allow-lists.
+4. `emitter` writes a query's SQL, or else `access` checks its tables and functions against allow-lists.
 """
 
 import os
@@ -22,10 +22,8 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.sql.functions import FunctionClasses, read_function_classes
 from crossfeed.serving.store.tables import FILE_SCHEMA, MEMORY_SCHEMA, VIEW_SCHEMA
-from crossfeed.serving.wire.pg_types import build_type_table
 
 CATALOG_SCHEMA = "postgres_catalog"
-INFORMATION_SCHEMA = "postgres_information_schema"
 STATUS_SCHEMA = "crossfeed"
 # One query can occupy DuckDB's whole pool, which leaves every other statement only the thread that called it.
 # At this niceness the pool yields a core to each of those.
@@ -37,11 +35,9 @@ class SystemCatalog:
     """The objects that catalog.sql defines.
 
     Attributes:
-        tables: `(schema, name)` pairs.
         status_columns: The columns of each table in `STATUS_SCHEMA`.
     """
 
-    tables: frozenset[tuple[str, str]]
     functions: FunctionClasses
     status_columns: dict[str, tuple[Column, ...]]
 
@@ -76,17 +72,9 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
         ATTACH {quote_literal(str(cache_directory / "views.duckdb"))} AS cache
             (RECOVERY_MODE no_wal_writes, STORAGE_VERSION 'latest');
     """)
-    for schema in (
-        FILE_SCHEMA,
-        MEMORY_SCHEMA,
-        VIEW_SCHEMA,
-        STATUS_SCHEMA,
-        CATALOG_SCHEMA,
-        INFORMATION_SCHEMA,
-    ):
+    for schema in (FILE_SCHEMA, MEMORY_SCHEMA, VIEW_SCHEMA, STATUS_SCHEMA, CATALOG_SCHEMA):
         instance.execute(f"CREATE SCHEMA {schema}")
     instance.execute(f"USE memory.{CATALOG_SCHEMA}")
-    instance.register("builtin_types", build_type_table())
     instance.execute(resources.files(__package__).joinpath("catalog.sql").read_text())
     instance.execute("""
         SET allowed_configs = ['TimeZone', 'search_path', 'errors_as_json', 'operator_memory_limit'];
@@ -120,7 +108,6 @@ def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
         FROM duckdb_columns() WHERE database_name = 'memory' AND NOT internal GROUP BY ALL
     """).fetchall()
     return SystemCatalog(
-        frozenset((schema, name) for schema, name, _ in rows),
         read_function_classes(instance, CATALOG_SCHEMA),
         {
             name: tuple(Column(*column) for column in columns)

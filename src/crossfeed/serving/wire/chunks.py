@@ -6,11 +6,10 @@ from dataclasses import dataclass
 import pyarrow as pa
 
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.wire.encoding import encode_values
 from crossfeed.serving.wire.pg_types import ResultColumn
 
 VECTOR_ROW_COUNT = 2048
-_CHUNK_BYTES = 2 * 2**20
+CHUNK_BYTES = 2 * 2**20
 _MAX_CHUNK_BYTES = 2**30
 
 
@@ -37,7 +36,7 @@ def expand_format_flags(flags: Sequence[bool], count: int) -> list[bool]:
 
 
 def read_chunk(reader: pa.RecordBatchReader) -> tuple[list[pa.RecordBatch], bool]:
-    """Return the next batches, of about `_CHUNK_BYTES` in all, and whether they are the last."""
+    """Return the next batches, of about `CHUNK_BYTES` in all, and whether they are the last."""
     batches, byte_count = [], 0
     for batch in reader:
         batches.append(batch)
@@ -47,7 +46,7 @@ def read_chunk(reader: pa.RecordBatchReader) -> tuple[list[pa.RecordBatch], bool
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                 f"{VECTOR_ROW_COUNT} result rows take more than {_MAX_CHUNK_BYTES} bytes",
             )
-        if byte_count >= _CHUNK_BYTES:
+        if byte_count >= CHUNK_BYTES:
             return batches, False
     return batches, True
 
@@ -58,18 +57,17 @@ class ChunkEncoder:
     def __init__(
         self,
         batches: pa.RecordBatchReader,
-        columns: list[ResultColumn],
-        flags: list[bool],
+        column_encoders: Sequence[Callable[[pa.Array], pa.Array]],
         row_format: RowFormat,
     ) -> None:
         self.batches = batches
         self.is_finished = False
-        self._column_formats = [(column.type, flag) for column, flag in zip(columns, flags, strict=True)]
+        self._column_encoders = column_encoders
         self._encode_rows = row_format.encode_rows
 
     def encode_chunk(self) -> pa.Array:
         pending, self.is_finished = read_chunk(self.batches)
         if not pending:
             return pa.array([], pa.large_binary())
-        columns = zip(pa.concat_batches(pending).columns, self._column_formats, strict=True)
-        return self._encode_rows([encode_values(values, *column_format) for values, column_format in columns])
+        columns = zip(self._column_encoders, pa.concat_batches(pending).columns, strict=True)
+        return self._encode_rows([encode_values(values) for encode_values, values in columns])

@@ -5,7 +5,7 @@ needs DuckDB's types or the session's time zone. `encode_values` turns its Arrow
 Only Arrow and NumPy kernels touch the rows.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -13,6 +13,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, get_duckdb_type
+from crossfeed.serving.sql.values.text_format import format_text
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.pg_types import PgType
 
@@ -21,29 +23,26 @@ EPOCH_DAYS = 10_957
 EPOCH_MICROSECONDS = EPOCH_DAYS * 86_400 * 10**6
 _BYTES = pa.large_binary()
 
-_FLOAT_TEXT = (
-    "CASE WHEN isnan({0}) THEN 'NaN' WHEN isinf({0}) THEN if({0} > 0, 'Infinity', '-Infinity') "
-    "WHEN suffix({0}::VARCHAR, '.0') THEN ({0}::VARCHAR)[:-3] ELSE {0}::VARCHAR END"
-)
 # Arrow's interval counts nanoseconds, which overflow silently at 292 years' worth of hours.
 _INTERVAL_FIELDS = (
     "CASE WHEN {0} IS NOT NULL THEN struct_pack(months := year({0}) * 12 + month({0}), days := day({0}), "
     "microseconds := hour({0}) * 3600000000 + minute({0}) * 60000000 + microsecond({0})) END"
 )
+_JSON_TEXT = "if(typeof({0}) = 'VARCHAR', {0}::VARCHAR, to_json({0})::VARCHAR)"
 _TEXT_EXPRESSIONS = {
     pg_types.BOOL: "CASE WHEN {0} THEN 't' WHEN NOT {0} THEN 'f' END",
     pg_types.BYTEA: "'\\x' || lower(hex({0}))",
-    pg_types.FLOAT4: _FLOAT_TEXT,
-    pg_types.FLOAT8: _FLOAT_TEXT,
+    pg_types.FLOAT4: format_text(Expression("{0}", pg_types.FLOAT4)),
+    pg_types.FLOAT8: format_text(Expression("{0}", pg_types.FLOAT8)),
     pg_types.INTERVAL: _INTERVAL_FIELDS,
-    pg_types.JSON: "to_json({0})::VARCHAR",
+    pg_types.JSON: _JSON_TEXT,
 }
 _BINARY_EXPRESSIONS = {
     pg_types.BOOL: "{0}::TINYINT",
     pg_types.NUMERIC: "{0}::VARCHAR",
     pg_types.INTERVAL: _INTERVAL_FIELDS,
     pg_types.UUID: "unhex(replace({0}::VARCHAR, '-', ''))",
-    pg_types.JSON: "to_json({0})::VARCHAR",
+    pg_types.JSON: _JSON_TEXT,
 }
 _FIXED_WIDTH_TYPES = {
     pg_types.BOOL: "i1",
@@ -62,6 +61,13 @@ _EPOCH_OFFSETS = {
     pg_types.TIMESTAMP: EPOCH_MICROSECONDS,
     pg_types.TIMESTAMPTZ: EPOCH_MICROSECONDS,
 }
+# The binary format of these is their text, as is that of an enum.
+_TEXTUAL_TYPE_NAMES = {"bpchar", "citext", "json", "name", "text", "varchar"}
+_SPECIAL_NUMERICS = {"NaN": b"\xc0\0\0\0", "Infinity": b"\xd0\0\0\x20", "-Infinity": b"\xf0\0\0\x20"}
+_MAX_DIGIT_MATRIX_BYTES = 2**24
+
+BinaryConverter = Callable[[pa.Array, PgType], pa.Array]
+"""Converts text to the binary format of a type that this module does not know."""
 
 
 class CopyFormat(NamedTuple):
@@ -80,15 +86,19 @@ def build_value_expression(operand: str, pg_type: PgType, is_binary: bool) -> st
             f"list_transform({operand}, lambda x: {build_value_expression('x', pg_type.element, is_binary)})"
         )
     if is_binary:
-        return _BINARY_EXPRESSIONS.get(pg_type, f"{{0}}::{pg_type.duckdb_type}").format(operand)
+        return _BINARY_EXPRESSIONS.get(pg_type, f"{{0}}::{get_duckdb_type(pg_type)}").format(operand)
     return _TEXT_EXPRESSIONS.get(pg_type, "{0}::VARCHAR").format(operand)
 
 
-def encode_values(values: pa.Array, pg_type: PgType, is_binary: bool) -> pa.Array:
+def encode_values(
+    values: pa.Array, pg_type: PgType, is_binary: bool, convert_to_binary: BinaryConverter
+) -> pa.Array:
     """Return each value's wire form, without its length. NULL stays NULL."""
     if pg_type.element:
-        elements = encode_values(values.values, pg_type.element, is_binary)
+        elements = encode_values(values.values, pg_type.element, is_binary, convert_to_binary)
         encoded = (_encode_binary_arrays if is_binary else _encode_text_arrays)(values, elements, pg_type)
+    elif is_binary and not _has_binary_encoder(pg_type):
+        encoded = convert_to_binary(values, pg_type)
     else:
         encoded = (_encode_binary if is_binary else _encode_text)(values, pg_type).cast(_BYTES)
     if encoded.null_count != values.null_count:
@@ -176,6 +186,11 @@ def _format_integers(values: np.ndarray, width: int = 1) -> pa.Array:
     return pc.ascii_lpad(pa.array(values).cast(pa.string()), width, "0")
 
 
+def _has_binary_encoder(pg_type: PgType) -> bool:
+    is_textual = pg_type.name in _TEXTUAL_TYPE_NAMES or pg_type.category == "E"
+    return is_textual or pg_type.name in NATIVE_TYPES or pg_type is pg_types.NUMERIC
+
+
 def _encode_binary(values: pa.Array, pg_type: PgType) -> pa.Array:
     if pg_type is pg_types.NUMERIC:
         return _encode_binary_numerics(values)
@@ -197,17 +212,30 @@ def _encode_binary(values: pa.Array, pg_type: PgType) -> pa.Array:
 
 
 def _encode_binary_numerics(texts: pa.Array) -> pa.Array:
-    """Convert decimal text with one scale to base-10000 digits that have no leading or trailing zero."""
-    texts = texts.fill_null("0")
+    texts = texts.fill_null("0").cast(pa.large_string())
     if not len(texts):
         return texts
+    if len(texts) * pc.max(pc.binary_length(texts)).as_py() > _MAX_DIGIT_MATRIX_BYTES:
+        halves = texts[: len(texts) // 2], texts[len(texts) // 2 :]
+        return pa.concat_arrays(list(map(_encode_binary_numerics, halves)))
+    special_indexes = pc.index_in(texts, pa.array(list(_SPECIAL_NUMERICS), texts.type))
+    if special_indexes.null_count == len(texts):
+        return _encode_finite_numerics(texts)
+    specials = pa.array([bytes(4) + value for value in _SPECIAL_NUMERICS.values()], _BYTES)
+    finite = _encode_finite_numerics(pc.if_else(special_indexes.is_null(), texts, "0"))
+    return pc.coalesce(specials.take(special_indexes), finite)
+
+
+def _encode_finite_numerics(texts: pa.Array) -> pa.Array:
+    """Convert decimal text to base-10000 digits that have no leading or trailing zero."""
     magnitudes = pc.ascii_ltrim(texts, "-")
     lengths = pc.binary_length(magnitudes).to_numpy()
     point_indexes = pc.find_substring(magnitudes, ".").to_numpy()
-    scale = int(np.where(point_indexes < 0, 0, lengths - point_indexes - 1).max())
-    fraction_digit_count = -(-scale // 4)
-    unscaled = _concatenate(pc.replace_substring(magnitudes, ".", ""), b"0" * (-scale % 4))
-    digit_count = max(-(-(int(lengths.max()) + 3) // 4), fraction_digit_count)
+    scales = np.where(point_indexes < 0, 0, lengths - point_indexes - 1)
+    fraction_digit_count = -(-int(scales.max()) // 4)
+    zeros = pc.binary_repeat(pa.scalar("0"), pa.array(fraction_digit_count * 4 - scales))
+    unscaled = _concatenate(pc.replace_substring(magnitudes, ".", ""), zeros)
+    digit_count = -(-int((lengths - scales).max()) // 4) + fraction_digit_count
     padded = pc.ascii_lpad(unscaled.cast(pa.large_string()), digit_count * 4, "0")
     characters = np.frombuffer(get_contiguous_bytes(padded), np.uint8).reshape(-1, digit_count, 4)
     digits = (characters - ord("0")) @ np.array([1000, 100, 10, 1], np.int16)
@@ -219,7 +247,7 @@ def _encode_binary_numerics(texts: pa.Array) -> pa.Array:
     counts = is_significant.sum(axis=1)
     weights = np.where(counts > 0, digit_count - fraction_digit_count - 1 - first_index, 0)
     signs = pc.starts_with(texts, "-").to_numpy(zero_copy_only=False) * 0x4000
-    words = np.column_stack([counts, weights, signs, np.full(len(texts), scale), digits]).astype(">i2")
+    words = np.column_stack([counts, weights, signs, scales, digits]).astype(">i2")
     is_kept = np.column_stack([np.ones((len(texts), 4), bool), is_significant])
     return _build_binary(np.concatenate([[0], np.cumsum(counts + 4) * 2]), words[is_kept])
 

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from typing import NamedTuple, cast
 
-import pyarrow as pa
 from duckdb.sqltypes import DuckDBPyType
 
 
@@ -98,21 +97,3 @@ def describe_column(name: str, duckdb_type: DuckDBPyType) -> ResultColumn:
         precision, scale = (cast(int, value) for _, value in duckdb_type.children)
         return ResultColumn(name, NUMERIC, (precision << 16 | scale) + 4)
     return ResultColumn(name, JSON if str(duckdb_type) == "JSON" else get_scalar_type(duckdb_type.id))
-
-
-def build_type_table() -> pa.Table:
-    """Return the rows from which catalog.sql builds `pg_type`."""
-    return pa.Table.from_pylist(
-        [
-            {
-                "oid": pg_type.oid,
-                "typname": pg_type.name,
-                "sql_name": pg_type.sql_name,
-                "typlen": pg_type.length,
-                "typcategory": pg_type.category,
-                "typelem": pg_type.element.oid if pg_type.element else 0,
-                "typarray": 0 if pg_type.element else ARRAY_TYPES[pg_type].oid,
-            }
-            for pg_type in TYPES_BY_OID.values()
-        ]
-    )

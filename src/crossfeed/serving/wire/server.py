@@ -55,10 +55,10 @@ async def serve_clients(context: ReaderContext, host: str, port: int) -> None:
     check_listen_address(context.config, host)
     server = _Server(context)
     with contextlib.ExitStack() as stack:
-        tasks = [
-            asyncio.create_task(server.accept_clients(stack.enter_context(listener)))
-            for listener in _open_listeners(host, port)
-        ]
+        listeners = list(map(stack.enter_context, _open_listeners(host, port)))
+        stack.callback(context.analyzers.stop_servers)
+        await asyncio.to_thread(context.analyzers.start_server)
+        tasks = [asyncio.create_task(server.accept_clients(listener)) for listener in listeners]
         tasks.append(asyncio.create_task(watch_queries(context.database, server.poll_connections)))
         try:
             await asyncio.gather(*tasks)

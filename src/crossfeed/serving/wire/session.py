@@ -6,22 +6,22 @@ from collections.abc import Callable
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
-from crossfeed.serving.sql.commands import Command, DeclareCursor, Query, parse_command
-from crossfeed.serving.sql.dialect import substitute_client_query
-from crossfeed.serving.sql.executor import Executor, Portal, PreparedStatement, TransactionStatus
+from crossfeed.serving.sql.commands import (
+    NO_PARAMETERS,
+    Command,
+    CopyOut,
+    DeclareCursor,
+    Parameters,
+    Query,
+    parse_command,
+)
+from crossfeed.serving.sql.executor import Executor, Portal, TransactionStatus
 from crossfeed.serving.sql.lexer import Token, split_statements
-from crossfeed.serving.sql.parameters import build_literal, count_parameters, substitute_parameters
 from crossfeed.serving.sql.reader import SnapshotReader
 from crossfeed.serving.sql.settings import REPORTED_NAMES, SessionSettings
-from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import expand_format_flags
-from crossfeed.serving.wire.pg_types import PgType
 from crossfeed.serving.wire.protocol import ClientSocket, MessageBody, encode_string
 from crossfeed.serving.wire.startup import Login
-
-MAX_PREPARED_TOKEN_COUNT = 1_000_000
-_MAX_PARAMETER_COUNT = 65_535
-_UNKNOWN_TYPE_OIDS = (0, 705)
 
 _logger = logging.getLogger(__name__)
 
@@ -41,10 +41,7 @@ class Session:
         self._cancellation = cancellation
         self._key = key
         self._settings = SessionSettings(
-            login.user_name,
-            int.from_bytes(key[:4]),
-            context.config.statement_timeout_seconds,
-            login.parameters,
+            context.config, login, int.from_bytes(key[:4]), context.analyzers.version
         )
         self._reader = SnapshotReader(context, login, self._settings, cancellation, client.write_warning)
         self._executor = Executor(client, self._reader, self._settings, cancellation)
@@ -130,12 +127,10 @@ class Session:
 
     def _handle_query(self, body: MessageBody) -> None:
         statements = split_statements(body.read_string())
-        commands: list[Command | None] = [
-            parse_command(substitute_parameters(tokens, [])) for tokens in statements
-        ]
+        commands: list[Command | None] = list(map(parse_command, statements))
         for command in commands or [None]:
             self._cancellation.start_statement(self._settings.statement_timeout_seconds)
-            portal = Portal(command)
+            portal = Portal(self._executor.bind_command(command, NO_PARAMETERS))
             self._executor.add_portal("", portal)
             columns, formats = self._executor.describe_portal(portal)
             if columns is not None:
@@ -145,44 +140,28 @@ class Session:
 
     def _handle_parse(self, body: MessageBody) -> None:
         name = body.read_string()
-        statements = split_statements(substitute_client_query(body.read_string()))
-        types = [_get_parameter_type(body.read_int32()) for _ in range(body.read_uint16())]
+        statements = split_statements(body.read_string())
+        type_oids = tuple(int.from_bytes(body.read_bytes(4)) for _ in range(body.read_uint16()))
         if len(statements) > 1:
             raise SqlError(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement")
         tokens = statements[0] if statements else []
-        self._parse_tokens(tokens)
-        prepared = self._executor.statements
-        if name and name in prepared:
-            raise SqlError(
-                SqlState.DUPLICATE_PREPARED_STATEMENT, f'prepared statement "{name}" already exists'
-            )
-        types += [None] * (min(count_parameters(tokens), _MAX_PARAMETER_COUNT) - len(types))
-        if (
-            name
-            and sum(len(statement.tokens) + 100 for statement in prepared.values()) > MAX_PREPARED_TOKEN_COUNT
-        ):
-            raise SqlError(
-                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "the session has too many prepared statements",
-                "DEALLOCATE some",
-            )
-        prepared[name] = PreparedStatement(tokens, types)
+        self._executor.check_command_allowed(parse_command(tokens) if tokens else None)
+        self._executor.add_statement(name, tokens, type_oids)
         self._client.write_message(b"1")
 
     def _handle_bind(self, body: MessageBody) -> None:
         portal_name = body.read_string()
         statement = self._executor.get_statement(body.read_string())
         parameter_flags = _read_format_flags(body)
-        values = [body.read_value() for _ in range(body.read_uint16())]
+        values = tuple(body.read_value() for _ in range(body.read_uint16()))
         result_flags = _read_format_flags(body)
-        if len(values) != len(statement.declared_types):
+        if len(values) != len(statement.type_oids):
             raise SqlError(
                 SqlState.PROTOCOL_VIOLATION,
-                f"Bind has {len(values)} parameters, and the statement has {len(statement.declared_types)}",
+                f"Bind has {len(values)} parameters, and the statement has {len(statement.type_oids)}",
             )
-        flags = expand_format_flags(parameter_flags, len(values))
-        literals = map(build_literal, values, self._resolve_parameter_types(statement), flags)
-        command = self._parse_tokens(substitute_parameters(statement.tokens, list(literals)))
+        flags = tuple(expand_format_flags(parameter_flags, len(values)))
+        command = self._bind_tokens(statement.tokens, Parameters(statement.type_oids, values, flags))
         self._executor.add_portal(portal_name, Portal(command, result_flags, statement.columns))
         self._client.write_message(b"2")
 
@@ -194,12 +173,13 @@ class Session:
             )
             return
         statement = self._executor.get_statement(name)
-        types = [pg_type or pg_types.TEXT for pg_type in self._resolve_parameter_types(statement)]
-        nulls = [build_literal(None, pg_type, False) for pg_type in self._resolve_parameter_types(statement)]
-        command = self._parse_tokens(substitute_parameters(statement.tokens, nulls))
+        command = self._bind_tokens(statement.tokens, Parameters(statement.type_oids))
         statement.columns = self._executor.describe_command(command)
-        oids = b"".join(pg_type.oid.to_bytes(4) for pg_type in types)
-        self._client.write_message(b"t", len(types).to_bytes(2) + oids)
+        query = command.query if isinstance(command, CopyOut | DeclareCursor) else command
+        if isinstance(query, Query) and statement.type_oids:
+            statement.type_oids = tuple(pg_type.oid for pg_type in self._reader.infer_parameter_types(query))
+        oids = b"".join(oid.to_bytes(4) for oid in statement.type_oids)
+        self._client.write_message(b"t", len(statement.type_oids).to_bytes(2) + oids)
         self._client.write_row_description(statement.columns, [False] * len(statement.columns or ()))
 
     def _handle_execute(self, body: MessageBody) -> None:
@@ -214,35 +194,9 @@ class Session:
             self._executor.statements.pop(name, None)
         self._client.write_message(b"3")
 
-    def _parse_tokens(self, tokens: list[Token]) -> Command | None:
-        command = parse_command(tokens) if tokens else None
-        self._executor.check_command_allowed(command)
-        return command
-
-    def _resolve_parameter_types(self, statement: PreparedStatement) -> list[PgType | None]:
-        """Return each parameter's type. None stands for text that is left as an untyped literal."""
-        if statement.inferred_types is None and None in statement.declared_types:
-            command = self._parse_tokens(statement.tokens)
-            query = command.query if isinstance(command, DeclareCursor) else command
-            if isinstance(query, Query):
-                statement.inferred_types = self._reader.infer_parameter_types(query, statement.declared_types)
-        inferred = {
-            index: pg_type
-            for index, pg_type in (statement.inferred_types or {}).items()
-            if pg_type is not pg_types.TEXT
-        }
-        return [pg_type or inferred.get(index) for index, pg_type in enumerate(statement.declared_types)]
+    def _bind_tokens(self, tokens: list[Token], parameters: Parameters) -> Command | None:
+        return self._executor.bind_command(parse_command(tokens) if tokens else None, parameters)
 
 
 def _read_format_flags(body: MessageBody) -> list[bool]:
     return [body.read_uint16() == 1 for _ in range(body.read_uint16())]
-
-
-def _get_parameter_type(oid: int) -> PgType | None:
-    if oid not in pg_types.TYPES_BY_OID and oid not in _UNKNOWN_TYPE_OIDS:
-        raise SqlError(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            f"parameters of the type with OID {oid} are not supported",
-            "send it as text",
-        )
-    return pg_types.TYPES_BY_OID.get(oid)

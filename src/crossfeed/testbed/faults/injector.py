@@ -24,7 +24,7 @@ from crossfeed.testbed.faults.matrix import PARTITION_KINDS, SOURCE_KINDS, Fault
 from crossfeed.testbed.faults.network import Direction
 from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
-from crossfeed.testbed.oracle import CHECKSUM_SQL
+from crossfeed.testbed.oracle import CHECKSUM_SQL, DIALECT_SQL
 from crossfeed.testbed.servers import Server
 from crossfeed.testbed.servers.etcd import EtcdMember
 
@@ -221,7 +221,7 @@ def _corrupt_cache_until_read(gateway: CrossfeedNode) -> None:
         _corrupt_cache_files(gateway)
         for sql in (_EVICTION_SQL, CHECKSUM_SQL.format(view=FREIGHT_VIEW_NAME)):
             with contextlib.suppress(psycopg.Error), psycopg.connect(gateway.url) as connection:
-                connection.execute(sql)
+                connection.execute(f"{DIALECT_SQL}; {sql}")
         time.sleep(1)
         if gateway.get_exit_code() is not None:
             return

@@ -4,8 +4,10 @@ import os
 import re
 import select
 import signal
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import psycopg
 from psycopg.pq import ConnStatus, DiagnosticField, ExecStatus, TransactionStatus
@@ -13,7 +15,10 @@ from psycopg.pq.abc import PGresult
 
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.commands import Parameters
 from crossfeed.serving.sql.lexer import fold_case
+
+_MAX_NOTICE_COUNT = 10_000
 
 
 class ConnectionLostError(SqlError):
@@ -25,28 +30,29 @@ class ConnectionLostError(SqlError):
         )
 
 
+class Notice(NamedTuple):
+    state: str
+    message: str
+    detail: str
+
+
 class Connection:
     """Used by one thread at a time, except for `interrupt`.
 
     Attributes:
-        notices: The SQLSTATE and text of each message that the latest statement has sent.
+        notices: The messages that the latest statement has sent.
     """
 
     def __init__(self, connection: psycopg.Connection, user_name: str) -> None:
         self.user_name = user_name
         self.settings: Mapping[str, str] | None = {}
-        self.notices: list[tuple[str, str]] = []
+        self.notices: deque[Notice] = deque(maxlen=_MAX_NOTICE_COUNT)
         self._connection = connection
         self._libpq = connection.pgconn
         self._process_id = self._libpq.backend_pid
         self._libpq.nonblocking = 0
         notices = self.notices
-        self._libpq.notice_handler = lambda notice: notices.append(
-            (
-                _get_field(notice, DiagnosticField.SQLSTATE),
-                _get_field(notice, DiagnosticField.MESSAGE_PRIMARY),
-            )
-        )
+        self._libpq.notice_handler = lambda notice: notices.append(_read_notice(notice))
         self._was_interrupted = False
 
     @property
@@ -88,8 +94,10 @@ class Connection:
             self._libpq.exec_params(sql.encode(), list(values), type_oids, binary_flags, is_binary_result)
         )
 
-    def fetch_rows(self, sql: str) -> list[list[str | None]]:
-        rows = list_rows(self.run_statement(sql))
+    def fetch_rows(self, sql: str, parameters: Sequence[str | None] = ()) -> list[list[str | None]]:
+        rows = list_rows(
+            self.run_statement(sql, [None if text is None else text.encode() for text in parameters])
+        )
         return [[None if value is None else value.decode() for value in row] for row in rows]
 
     def describe_statement(self, sql: str, type_oids: Sequence[int] = ()) -> PGresult:
@@ -98,10 +106,14 @@ class Connection:
         self._check_result(self._libpq.prepare(b"", sql.encode(), type_oids))
         return self._check_result(self._libpq.describe_prepared(b""))
 
-    def stream_rows(self, sql: str, is_binary: bool) -> Iterator[list[bytes | None]]:
+    def stream_rows(
+        self, sql: str, parameters: Parameters, is_binary: bool, transaction_time: str
+    ) -> Iterator[list[bytes | None]]:
         """Run a client's query in a read-only transaction, and yield its rows as they arrive."""
-        self.run_script("BEGIN READ ONLY")
-        self._libpq.send_query_params(sql.encode(), None, result_format=is_binary)
+        self.run_script(f"BEGIN READ ONLY; SET LOCAL crossfeed.transaction_time = '{transaction_time}'")
+        self._libpq.send_query_params(
+            sql.encode(), list(parameters.values), parameters.type_oids, parameters.binary_flags, is_binary
+        )
         self._libpq.set_single_row_mode()  # A chunk of rows would have no bound in bytes.
         while True:
             while self._libpq.is_busy():  # `get_result` would wait with the interpreter locked.
@@ -129,21 +141,22 @@ class Connection:
     def _check_result(self, result: PGresult) -> PGresult:
         if result.status != ExecStatus.FATAL_ERROR:
             return result
-        state = _get_field(result, DiagnosticField.SQLSTATE)
+        state, message, detail = _read_notice(result)
         if not state or self._libpq.status == ConnStatus.BAD:
             raise ConnectionLostError
-        error = SqlError(
-            state,
-            _get_field(result, DiagnosticField.MESSAGE_PRIMARY),
-            _get_field(result, DiagnosticField.MESSAGE_HINT) or None,
-        )
-        error.detail = _get_field(result, DiagnosticField.MESSAGE_DETAIL)
+        error = SqlError(state, message, _get_field(result, DiagnosticField.MESSAGE_HINT) or None)
+        error.detail = detail
         raise error
 
 
 def list_rows(result: PGresult) -> list[list[bytes | None]]:
     columns = range(result.nfields)
     return [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
+
+
+def _read_notice(result: PGresult) -> Notice:
+    fields = (DiagnosticField.SQLSTATE, DiagnosticField.MESSAGE_PRIMARY, DiagnosticField.MESSAGE_DETAIL)
+    return Notice(*(_get_field(result, field) for field in fields))
 
 
 def _get_field(result: PGresult, field: DiagnosticField) -> str:

@@ -10,7 +10,6 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import SourceType, quote_identifier, quote_literal
 from crossfeed.serving.wire.pg_types import TYPES_BY_OID, describe_column
 
-MAX_NAME_BYTES = 63
 _SOURCE_TYPE_NAMES = {"citext": "citext", "char": "bpchar", "numeric": "numeric"}
 _SYSTEM_COLUMN_NAMES = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"}
 
@@ -33,7 +32,35 @@ class Relation(NamedTuple):
         return [source_type for source_type in types if source_type and source_type.kind == "enum"]
 
 
-def assign_enum_names(relations: Collection[Relation]) -> dict[SourceType, str]:
+class Definition(NamedTuple):
+    """A relation or an enum. `create_sql` returns its OID."""
+
+    name: str
+    create_sql: str
+    drop_sql: str
+    relation: Relation | None = None
+
+
+def build_definitions(relations: Collection[Relation]) -> Iterator[Definition]:
+    """Yield the enums that `relations` use, and then the relations, which every role may read."""
+    enum_names = _assign_enum_names(relations)
+    for enum, name in enum_names.items():
+        statements = [
+            f"CREATE TYPE {name} AS ENUM ({', '.join(map(quote_literal, enum.labels))})",
+            f"SELECT {quote_literal(name)}::regtype::oid",
+        ]
+        yield Definition(name, "; ".join(statements), f"DROP TYPE {name}")
+    for relation in relations:
+        name = relation.sql_name
+        statements = [
+            *_list_create_statements(relation, enum_names),
+            f"GRANT SELECT ON {name} TO PUBLIC",
+            f"SELECT {quote_literal(name)}::regclass::oid",
+        ]
+        yield Definition(name, "; ".join(statements), f"DROP {_get_relation_kind(relation)} {name}", relation)
+
+
+def _assign_enum_names(relations: Collection[Relation]) -> dict[SourceType, str]:
     """Return a qualified type name for each enum: its source's, with a number if that is taken."""
     taken = {relation.name for relation in relations} | {pg_type.name for pg_type in TYPES_BY_OID.values()}
     names = {}
@@ -46,23 +73,13 @@ def assign_enum_names(relations: Collection[Relation]) -> dict[SourceType, str]:
     return names
 
 
-def build_enum_definition(enum: SourceType, name: str) -> str:
-    return f"CREATE TYPE {name} AS ENUM ({', '.join(map(quote_literal, enum.labels))})"
-
-
-def build_relation_definition(relation: Relation, enum_names: Mapping[SourceType, str]) -> str:
-    """Return the statements that create `relation`, which every role may read."""
-    grant = f"GRANT SELECT ON {relation.sql_name} TO PUBLIC"
-    return "; ".join([*_list_create_statements(relation, enum_names), grant])
-
-
-def get_relation_kind(relation: Relation) -> str:
+def _get_relation_kind(relation: Relation) -> str:
     return "TABLE" if relation.schema == "public" else "VIEW"
 
 
 def _list_create_statements(relation: Relation, enum_names: Mapping[SourceType, str]) -> Iterator[str]:
     types = {column.name: _get_declared_type(column, enum_names) for column in relation.columns}
-    if get_relation_kind(relation) == "VIEW":
+    if _get_relation_kind(relation) == "VIEW":
         outputs = [f"NULL::{type_name} AS {quote_identifier(name)}" for name, type_name in types.items()]
         yield f"CREATE VIEW {relation.sql_name} AS SELECT {', '.join(outputs)} WHERE false"
         return

@@ -37,6 +37,7 @@ _SETTINGS = {
     "default_transaction_isolation": "repeatable read",
     # Ends a statement whose connection the gateway has closed.
     "client_connection_check_interval": "1s",
+    "deadlock_timeout": "50ms",
     "temp_file_limit": "1GB",
     "shared_buffers": "16MB",
     "timezone": "UTC",
@@ -68,7 +69,7 @@ class PostgresServer:
         self.program_directory = program_directory
         self._lock = threading.RLock()
         self._process: subprocess.Popen[bytes] | None = None
-        self._start_count = 0
+        self.start_count = 0
         self._directory_descriptor = -1
         self._role_names: set[str] = set()
         self._idle_connections: deque[Connection] = deque()
@@ -85,7 +86,7 @@ class PostgresServer:
                 self.stop()
             if self._process is None:
                 self._start_process()
-            return self._start_count
+            return self.start_count
 
     def stop(self) -> None:
         with self._lock:
@@ -106,7 +107,7 @@ class PostgresServer:
                 with self.connect_as_owner() as owner:
                     # CREATE ROLE refuses names such as `public`. The name of an existing role is an error.
                     owner.run_script(
-                        'CREATE ROLE "new role" LOGIN; UPDATE pg_authid '
+                        'CREATE ROLE "new role" LOGIN CONNECTION LIMIT 100; UPDATE pg_authid '
                         f"SET rolname = {quote_literal(user_name)} WHERE rolname = 'new role'"
                     )
                 self._role_names.add(user_name)
@@ -149,7 +150,7 @@ class PostgresServer:
     def _return_connection(self, connection: Connection, start_count: int) -> None:
         connection.notices.clear()
         with self._lock:
-            if not (connection.is_reusable and self._process and start_count == self._start_count):
+            if not (connection.is_reusable and self._process and start_count == self.start_count):
                 connection.close()
                 return
             self._idle_connections.appendleft(connection)
@@ -190,7 +191,7 @@ class PostgresServer:
                 stderr=log,
             )
         self._directory_descriptor = os.open(self.directory, os.O_PATH)
-        self._start_count += 1
+        self.start_count += 1
         self._role_names.clear()
         while (
             psycopg.pq.PGconn.ping(self._build_connection_string(OWNER_ROLE).encode()) != psycopg.pq.Ping.OK

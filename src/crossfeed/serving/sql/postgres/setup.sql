@@ -8,6 +8,7 @@ DROP DATABASE template1;
 
 -- In pg_catalog, its operators apply under every search_path.
 CREATE EXTENSION citext SCHEMA pg_catalog;
+ALTER SCHEMA public OWNER TO CURRENT_USER;
 CREATE SCHEMA crossfeed;
 GRANT USAGE ON SCHEMA crossfeed TO PUBLIC;
 REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC;

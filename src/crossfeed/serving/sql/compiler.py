@@ -1,0 +1,208 @@
+"""Decides where a session's query runs, and builds its DuckDB SQL.
+
+In PostgreSQL's dialect, DuckDB never gets the client's text. The private PostgreSQL analyzes it, and runs it
+if it reads no view. Otherwise `emitter` translates the analyzed tree. In DuckDB's dialect, only the catalog
+queries of drivers and tools go to PostgreSQL, and `access` checks all others.
+"""
+
+import re
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+from crossfeed.model.schema import Column
+from crossfeed.serving.context import ReaderContext
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql import duckdb_dialect, status
+from crossfeed.serving.sql.access import QueryReferences, check_query
+from crossfeed.serving.sql.analysis.catalog import Volatility
+from crossfeed.serving.sql.analysis.conversion import convert_tree
+from crossfeed.serving.sql.commands import Query
+from crossfeed.serving.sql.emitter.context import Table, TranslationContext
+from crossfeed.serving.sql.emitter.translation import translate_query
+from crossfeed.serving.sql.lexer import fold_case, join_tokens
+from crossfeed.serving.sql.postgres.analyzer import Analysis
+from crossfeed.serving.sql.postgres.front_end import FrontEnd
+from crossfeed.serving.sql.postgres.relations import Relation
+from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.store.instance import STATUS_SCHEMA
+from crossfeed.serving.store.tables import VIEW_SCHEMA
+from crossfeed.serving.store.view_writer import ViewStates
+from crossfeed.serving.wire import pg_types
+from crossfeed.serving.wire.pg_types import PgType, ResultColumn
+from crossfeed.serving.wire.startup import Login
+
+_DIALECT_HINT = "Queries are in PostgreSQL's dialect. For DuckDB's, SET crossfeed.dialect = 'duckdb'."
+_MISSING_VIEW_PATTERN = re.compile(rf'relation "(?:{VIEW_SCHEMA}\.)?(.*)" does not exist', re.DOTALL)
+_FUNCTION_OID_PATTERN = re.compile(r":funcid\s+(\d{5,})")  # Built-in functions have shorter OIDs.
+
+
+class DuckDbQuery(NamedTuple):
+    """The SQL that DuckDB runs for a query.
+
+    Attributes:
+        columns: PostgreSQL's description of the result. None in DuckDB's dialect.
+        view_columns: The name of each view, and the columns that the translation assumes.
+    """
+
+    sql: str
+    references: QueryReferences
+    columns: list[ResultColumn] | None = None
+    view_columns: Sequence[tuple[str, tuple[Column, ...]]] = ()
+
+
+class QueryCompiler:
+    """Belongs to one session.
+
+    Args:
+        get_views: Returns the views of the pinned snapshot, or else the latest.
+        load_published_views: Returns once the gateway has loaded every view that is published.
+    """
+
+    def __init__(
+        self,
+        context: ReaderContext,
+        login: Login,
+        settings: SessionSettings,
+        front_end: FrontEnd,
+        get_views: Callable[[], ViewStates],
+        load_published_views: Callable[[], object],
+    ) -> None:
+        self._context = context
+        self._login = login
+        self._settings = settings
+        self._front_end = front_end
+        self._get_views = get_views
+        self._load_published_views = load_published_views
+        self._catalog = context.database.system_catalog
+        self._parser = context.database.open_parser()
+
+    def analyze_query(self, query: Query) -> Analysis | None:
+        """Return PostgreSQL's analysis of `query`, or None if it has DuckDB's meaning."""
+        if self._settings.dialect == "postgres":
+            return self._analyze_with_views(query)
+        if duckdb_dialect.mentions_catalog(query.tokens):
+            with suppress(SqlError):
+                if not (analysis := self._run_analysis(query)).relations:
+                    return analysis
+        return None
+
+    def infer_parameter_types(self, query: Query) -> list[PgType]:
+        if analysis := self.analyze_query(query):
+            return analysis.parameter_types
+        oids = query.parameters.type_oids
+        if all(oid in pg_types.TYPES_BY_OID for oid in oids):
+            return [pg_types.TYPES_BY_OID[oid] for oid in oids]
+        with suppress(SqlError):
+            return self._run_analysis(query).parameter_types
+        written_types = duckdb_dialect.read_parameter_types(query.tokens)
+        return [
+            pg_types.TYPES_BY_OID.get(oid) or written_types.get(index, pg_types.TEXT)
+            for index, oid in enumerate(oids)
+        ]
+
+    def build_duckdb_query(self, query: Query, analysis: Analysis | None) -> DuckDbQuery:
+        types = analysis.parameter_types if analysis else self.infer_parameter_types(query)
+        texts = self._front_end.format_parameters(query.parameters, types)
+        if analysis:
+            return self._translate_query(analysis, texts)
+        sql = duckdb_dialect.build_query_text(
+            query.tokens, list(map(duckdb_dialect.build_literal, texts, types))
+        )
+        references = check_query(self._parser, sql, self._get_views(), self._catalog, is_client_text=True)
+        for name in references.view_names:
+            self._check_access(name)
+        return DuckDbQuery(sql, references)
+
+    def close(self) -> None:
+        self._parser.close()
+
+    def _run_analysis(self, query: Query) -> Analysis:
+        relations = [Relation(STATUS_SCHEMA, *table) for table in self._catalog.status_columns.items()]
+        # Views that are newer than a pinned snapshot stay declared, so that their OIDs do not change.
+        columns = {
+            name: state.table.layout.columns
+            for views in (self._context.database.get_latest_views(), self._get_views())
+            for name, state in views.items()
+            if state.table and self._login.can_read(name)
+        }
+        relations += [Relation(VIEW_SCHEMA, name, columns[name]) for name in sorted(columns)]
+        return self._front_end.analyze_query(relations, join_tokens(query.tokens), query.parameters.type_oids)
+
+    def _analyze_with_views(self, query: Query) -> Analysis:
+        """Analyze `query`, and give the reason why a view is not declared."""
+        loaded_names = set()
+        while True:
+            try:
+                return self._run_analysis(query)
+            except SqlError as error:
+                if error.state in (SqlState.SYNTAX_ERROR, SqlState.UNDEFINED_FUNCTION):
+                    error.hint = f"{error.hint or ''} {_DIALECT_HINT}".lstrip()
+                if not (match := _MISSING_VIEW_PATTERN.fullmatch(error.message)) or match[1] in loaded_names:
+                    raise
+                name, views = match[1], self._get_views()
+                if name not in views:
+                    similar = [
+                        other for other in views if fold_case(other) == name and self._login.can_read(other)
+                    ]
+                    hint = (
+                        f'write "{similar[0]}", with the quotes'
+                        if similar
+                        else "crossfeed.views lists the views"
+                    )
+                    error.hint = error.hint or hint
+                    raise
+            self._check_access(name)
+            self._load_published_views()
+            if state := status.select_readable(self._get_views(), self._login).get(name):
+                status.check_view_published(state)
+            loaded_names.add(name)
+
+    def _check_access(self, view_name: str) -> None:
+        if not self._login.can_read(view_name):
+            raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for view {view_name}")
+
+    def _translate_query(self, analysis: Analysis, parameters: tuple[str | None, ...]) -> DuckDbQuery:
+        """An analysis is specific to its user, settings and views, so it is a sufficient cache key."""
+        cache = self._context.translation_cache
+        if cached_query := cache.get((analysis, parameters)):
+            return cached_query
+        if (tree := cache.get(analysis)) is None:
+            _refuse_session_functions(analysis)
+            tree = convert_tree(analysis.tree_text, analysis.sql, analysis.catalog)
+            cache.put(analysis, tree, 2 * len(analysis.tree_text))
+        context = TranslationContext(
+            {oid: Table(relation.sql_name, relation.columns) for oid, relation in analysis.relations.items()},
+            self._front_end.fetch_rows,
+            self._settings.get_value("timezone"),
+            self._front_end.begin_transaction(),
+            parameters,
+        )
+        translation = translate_query(tree, context)
+        references = list_references(analysis)
+        references.is_deterministic &= translation.volatility < Volatility.VOLATILE
+        view_columns = [
+            (name, columns) for schema, name, columns in analysis.relations.values() if schema == VIEW_SCHEMA
+        ]
+        query = DuckDbQuery(translation.sql, references, analysis.columns, view_columns)
+        if translation.volatility is Volatility.IMMUTABLE:
+            texts = [query.sql, analysis.tree_text, *filter(None, parameters)]
+            cache.put((analysis, parameters), query, sum(map(len, texts)))
+        return query
+
+
+def list_references(analysis: Analysis) -> QueryReferences:
+    relations = analysis.relations.values()
+    status_names = {relation.name for relation in relations if relation.schema == STATUS_SCHEMA}
+    return QueryReferences(
+        view_names={relation.name for relation in relations if relation.schema == VIEW_SCHEMA},
+        reads_status=bool(status_names),
+        reads_egress="egress" in status_names,
+        is_deterministic=not status_names,
+    )
+
+
+def _refuse_session_functions(analysis: Analysis) -> None:
+    for oid in set(_FUNCTION_OID_PATTERN.findall(analysis.tree_text)):
+        if (name := analysis.catalog.get_function(int(oid)).name) in ("set_config", "wait_for"):
+            raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, f"{name} must be a statement of its own")

@@ -1,0 +1,168 @@
+"""One session's use of the private PostgreSQL."""
+
+import json
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import AbstractContextManager
+from datetime import UTC, datetime
+from typing import Any
+
+import pyarrow as pa
+
+from crossfeed.model.types import quote_literal
+from crossfeed.serving.admission import Cancellation
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.commands import Parameters, Query
+from crossfeed.serving.sql.postgres.analyzer import Analysis, Analyzer, Caller
+from crossfeed.serving.sql.postgres.clock import replace_clock_functions
+from crossfeed.serving.sql.postgres.connection import list_rows
+from crossfeed.serving.sql.postgres.relations import Relation
+from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.sql.values.expression import get_cast_name
+from crossfeed.serving.wire.chunks import CHUNK_BYTES, RowFormat, expand_format_flags
+from crossfeed.serving.wire.pg_types import PgType, ResultColumn
+
+# The SQLSTATEs with which the functions of setup.sql send their arguments.
+SET_CONFIG_REQUEST = "CF001"
+WAIT_FOR_REQUEST = "CF002"
+_MAX_COLUMN_COUNT = 1600
+_ROW_OVERHEAD_BYTES = 100
+_ROW_WITHOUT_COLUMNS = b"D\0\0\0\6\0\0"
+
+Row = list[bytes | None]
+
+
+class FrontEnd:
+    """`handle_request` gets the SQLSTATE and the arguments of each call of `set_config` or `wait_for`."""
+
+    def __init__(
+        self,
+        analyzer: Analyzer,
+        user_name: str,
+        settings: SessionSettings,
+        cancellation: Cancellation,
+        handle_request: Callable[[str, list[Any]], None],
+    ) -> None:
+        self._analyzer = analyzer
+        self._user_name = user_name
+        self._settings = settings
+        self._cancellation = cancellation
+        self._handle_request = handle_request
+        self._transaction_time: str | None = None
+
+    def begin_transaction(self) -> str:
+        """Return the transaction's start time, which its first call fixes."""
+        self._transaction_time = self._transaction_time or f"{datetime.now(UTC):%F %T.%f}+00"
+        return self._transaction_time
+
+    def end_transaction(self) -> None:
+        self._transaction_time = None
+
+    def analyze_query(self, relations: Sequence[Relation], sql: str, type_oids: tuple[int, ...]) -> Analysis:
+        return self._analyzer.analyze_query(self._get_caller(), relations, sql, type_oids)
+
+    def fetch_rows(self, sql: str) -> list[list[str | None]]:
+        """Run a short query with all of the session's settings."""
+        caller = Caller(self._user_name, self._settings.get_execution_values(), self._cancellation)
+        with self._analyzer.borrow_connection(caller) as connection:
+            return connection.fetch_rows(sql)
+
+    def run_fallback(self, sql: str, parameters: Sequence[str | None]) -> list[list[str | None]]:
+        """Like `fetch_rows`, from any thread, for a query that already holds a slot."""
+        settings = self._settings.get_execution_values()
+        with (
+            self._analyzer.server.borrow_connection(self._user_name, settings) as connection,
+            self._cancellation.allow_interrupt(connection.interrupt),
+        ):
+            return connection.fetch_rows(sql, parameters)
+
+    def read_setting(self, name: str) -> str:
+        if name in self._settings.values:
+            return self._settings.get_value(name)
+        return self.fetch_rows(f"SELECT pg_catalog.current_setting({quote_literal(name)})")[0][0] or ""
+
+    def format_parameters(self, parameters: Parameters, types: Sequence[PgType]) -> tuple[str | None, ...]:
+        """Return the text that each parameter's output function gives. Raises SqlError for invalid input."""
+        check_parameter_count(parameters, len(types))
+        texts: Row = []
+        for start in range(0, len(types), _MAX_COLUMN_COUNT):
+            group = slice(start, start + _MAX_COLUMN_COUNT)
+            oids = [pg_type.oid for pg_type in types[group]]
+            sql = "SELECT " + ", ".join(f"${index + 1}" for index in range(len(oids)))
+            with self._analyzer.borrow_connection(self._get_caller()) as connection:
+                result = connection.run_statement(
+                    sql, parameters.values[group], oids, parameters.binary_flags[group]
+                )
+            texts += list_rows(result)[0]
+        return tuple(None if text is None else text.decode() for text in texts)
+
+    def convert_to_binary(self, texts: pa.Array, pg_type: PgType) -> pa.Array:
+        """Convert values from the wire protocol's text format to its binary format."""
+        sql = f"SELECT CAST(value AS {get_cast_name(pg_type)}) FROM pg_catalog.json_array_elements_text($1)"
+        document = json.dumps(texts.cast(pa.large_string()).to_pylist())
+        with self._analyzer.server.borrow_connection(
+            self._user_name, self._settings.get_analysis_values()
+        ) as connection:
+            result = connection.run_statement(sql, [document.encode()], is_binary_result=True)
+        return pa.array([value for (value,) in list_rows(result)], pa.large_binary())
+
+    def run_query(
+        self,
+        query: Query,
+        analysis: Analysis,
+        columns: list[ResultColumn],
+        row_format: RowFormat,
+        hold_slot: Callable[[], AbstractContextManager[None]],
+    ) -> Generator[tuple[pa.Array, bool], None, None]:
+        """Run a query that reads no view. Yield each chunk of its messages, and whether it is the last."""
+        parameters = query.parameters
+        check_parameter_count(parameters, len(analysis.parameter_types))
+        flags = expand_format_flags(row_format.binary_flags, len(columns))
+        settings = self._settings.get_execution_values()
+        with self._analyzer.server.borrow_connection(self._user_name, settings) as connection:
+            stream = connection.stream_rows(
+                f"{query.prefix} {replace_clock_functions(query.tokens)}",
+                parameters._replace(type_oids=tuple(pg_type.oid for pg_type in analysis.parameter_types)),
+                all(flags),  # libpq has one format for all columns.
+                self.begin_transaction(),
+            )
+            is_last = False
+            while not is_last:
+                with hold_slot(), self._cancellation.allow_interrupt(connection.interrupt):
+                    rows, is_last = _read_chunk(stream)
+                chunk = self._encode_rows(rows, columns, flags, row_format)
+                if not is_last:
+                    yield chunk, False
+            notices = list(connection.notices)
+        for notice in notices:
+            if notice.state in (SET_CONFIG_REQUEST, WAIT_FOR_REQUEST):
+                self._handle_request(notice.state, json.loads(notice.message))
+        yield chunk, True
+
+    def _get_caller(self) -> Caller:
+        return Caller(self._user_name, self._settings.get_analysis_values(), self._cancellation)
+
+    def _encode_rows(
+        self, rows: list[Row], columns: list[ResultColumn], flags: list[bool], row_format: RowFormat
+    ) -> pa.Array:
+        if not rows or not columns:
+            return pa.array([_ROW_WITHOUT_COLUMNS] * len(rows), pa.large_binary())
+        arrays = [pa.array(values, pa.large_binary()) for values in zip(*rows, strict=True)]
+        for index, is_binary in enumerate(() if all(flags) else flags):
+            if is_binary:
+                arrays[index] = self.convert_to_binary(arrays[index], columns[index].type)
+        return row_format.encode_rows(arrays)
+
+
+def check_parameter_count(parameters: Parameters, expected_count: int) -> None:
+    if len(parameters.values) < expected_count:
+        raise SqlError(SqlState.UNDEFINED_PARAMETER, f"there is no parameter ${expected_count}")
+
+
+def _read_chunk(stream: Iterator[Row]) -> tuple[list[Row], bool]:
+    rows, byte_count = [], 0
+    for row in stream:
+        rows.append(row)
+        byte_count += _ROW_OVERHEAD_BYTES + sum(len(value) for value in row if value)
+        if byte_count >= CHUNK_BYTES:
+            return rows, False
+    return rows, True

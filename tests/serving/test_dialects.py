@@ -1,0 +1,189 @@
+"""What a session gets from the private PostgreSQL, and the choice of a dialect."""
+
+import asyncio
+import datetime
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import asyncpg
+import psycopg
+import pytest
+from psycopg import errors
+
+from crossfeed.model.schema import Column
+from crossfeed.model.types import SourceType
+from tests.serving.gateway import (
+    FREIGHT_SQL,
+    Gateway,
+    build_status,
+    compute_view_rows,
+    load_view,
+    replace_view,
+)
+
+DIVISION_SQL = "SELECT order_id / 2 FROM freight WHERE order_id = 7"
+
+
+def fetch_value(connection, sql, *parameters):
+    [(value,)] = connection.execute(sql, parameters or None).fetchall()
+    return value
+
+
+def test_session_chooses_its_dialect(connection):
+    assert fetch_value(connection, DIVISION_SQL) == 3
+    with pytest.raises(errors.SyntaxError, match=r"SET crossfeed\.dialect = 'duckdb'"):
+        connection.execute("FROM freight")
+    with connection.transaction():
+        connection.execute("SET LOCAL crossfeed.dialect = 'DuckDB'")
+        assert fetch_value(connection, DIVISION_SQL) == 3.5
+    assert fetch_value(connection, DIVISION_SQL) == 3
+    with pytest.raises(errors.InvalidParameterValue):
+        connection.execute("SET crossfeed.dialect = 'mysql'")
+
+
+def test_dialect_of_the_connection_overrides_the_user_and_the_gateway(tmp_path):
+    users = {"mo": {"password": "a"}, "public": {"password": "a", "dialect": "postgres"}}
+    with Gateway(tmp_path, dialect="duckdb", users=users) as gateway:
+        load_view(gateway.database, "freight", FREIGHT_SQL)
+        for user, options, expected in [
+            ("mo", "", 3.5),
+            ("public", "", 3),
+            ("public", "-c crossfeed.dialect=duckdb", 3.5),
+        ]:
+            with gateway.connect(user=user, password="a", options=options) as connection:
+                connection.execute("RESET ALL")
+                assert fetch_value(connection, DIVISION_SQL) == expected
+                assert fetch_value(connection, "SELECT current_user") == user
+
+
+def test_duckdb_dialect_has_catalogs_and_parameter_types(shared_gateway):
+    async def run_queries():
+        connection = await asyncpg.connect(
+            shared_gateway.url, server_settings={"crossfeed.dialect": "duckdb"}
+        )
+        assert await connection.fetchval("SELECT relnatts FROM pg_class WHERE relname = $1", "freight") == 4
+        assert await connection.fetchval("SELECT order_id / 2 FROM freight WHERE order_id = $1", 7) == 3.5
+        sql = "FROM freight SELECT order_id WHERE tier = ANY($1) AND day > $2::date ORDER BY ALL LIMIT $3"
+        assert await connection.fetchval(sql, ["gold"], datetime.date(2024, 1, 1), 1) == 3
+        await connection.close()
+
+    asyncio.run(run_queries())
+
+
+def test_prepare_and_execute(connection):
+    connection.execute(
+        "PREPARE pick (numeric(5, 1), int[]) AS SELECT count(*) FROM freight "
+        "WHERE amount > $1 AND order_id = ANY($2) AND tier = $3"
+    )
+    assert fetch_value(connection, "EXECUTE pick(3.74, ARRAY[0, 3, 4, 6], lower('GOLD'))") == 2
+    assert connection.execute("EXECUTE pick(NULL, '{3}', 'gold')", binary=True).fetchall() == [(0,)]
+    with pytest.raises(errors.SyntaxError, match="wrong number of parameters"):
+        connection.execute("EXECUTE pick(1)")
+    with pytest.raises(errors.DuplicatePreparedStatement):
+        connection.execute("PREPARE pick AS SELECT 1")
+    with pytest.raises(errors.UndefinedColumn):
+        connection.execute("PREPARE other AS SELECT missing FROM freight")
+    connection.execute("DEALLOCATE pick")
+    with pytest.raises(errors.InvalidSqlStatementName):
+        connection.execute("EXECUTE pick(1, '{}', '')")
+
+
+def test_transaction_has_one_start_time(connection):
+    queries = [
+        "SELECT now()",
+        "SELECT max(now()) FROM freight",
+        "SELECT CURRENT_TIMESTAMP AS current_date",
+        "SELECT now FROM (SELECT pg_catalog.now()) t",
+        "SELECT transaction_timestamp() FROM crossfeed.views LIMIT 1",
+        "SELECT localtimestamp(6) AT TIME ZONE 'UTC'",
+    ]
+    times = []
+    for _ in range(2):
+        with connection.transaction():
+            [time] = {fetch_value(connection, sql) for sql in queries}
+            times.append(time)
+    assert times[0] < times[1] < fetch_value(connection, queries[1])
+
+
+@pytest.mark.parametrize("source", ["", "FROM freight LIMIT 1"])
+def test_literal_for_the_current_time_is_not_cached(connection, source):
+    sql = f"SELECT 'now'::timestamptz {source}"
+    assert fetch_value(connection, sql) < fetch_value(connection, sql)
+    sql = f"SELECT %s::timestamptz {source}"
+    assert fetch_value(connection, sql, "now") < fetch_value(connection, sql, "now")
+
+
+@pytest.mark.parametrize("source", ["", "FROM freight LIMIT 1"])
+def test_settings_apply_to_their_session_only(shared_gateway, connection, source):
+    sql = f"SELECT '1/2/2024'::date::text, '2024-01-01 00:00+00'::timestamptz::text {source}"
+    with shared_gateway.connect() as other:
+        other.execute("SET DateStyle = ISO, DMY; SELECT set_config('TimeZone', 'Asia/Tokyo', false)")
+        for _ in range(2):
+            assert other.execute(sql).fetchone() == ("2024-02-01", "2024-01-01 09:00:00+09")
+            assert connection.execute(sql).fetchone() == ("2024-01-02", "2024-01-01 00:00:00+00")
+
+
+def test_search_path_resolves_names(connection):
+    connection.execute('SET search_path = "$user", crossfeed')
+    assert fetch_value(connection, "SELECT count(*) FROM positions WHERE view_name = 'freight'") == 1
+    with pytest.raises(errors.UndefinedTable):
+        connection.execute("TABLE freight")
+    assert fetch_value(connection, "SHOW server_version_num").startswith("18")
+
+
+@pytest.mark.parametrize(
+    ("sql", "sqlstate"),
+    [
+        ("SELECT query_to_xml('SELECT count(*) FROM freight', true, true, '')", "42501"),
+        ("SELECT table_to_xml('freight', true, true, '')", "42501"),
+        ("SELECT * FROM ts_stat('SELECT tier::tsvector FROM freight')", "42501"),
+        ("SELECT count(*) FROM freight, pg_class", "0A000"),
+        ("SELECT set_config('TimeZone', tier, false) FROM freight", "0A000"),
+        ("SELECT ctid FROM freight", "42703"),
+    ],
+)
+def test_query_is_never_answered_from_the_empty_tables(connection, sql, sqlstate):
+    with pytest.raises(psycopg.Error) as raised:
+        connection.execute(sql)
+    assert raised.value.sqlstate == sqlstate
+
+
+def test_transaction_keeps_the_columns_of_its_snapshot(gateway):
+    with gateway.connect(autocommit=False) as pinned, gateway.connect() as other:
+        assert fetch_value(pinned, "SELECT max(amount) FROM freight") == Decimal("1248.75")
+        load_view(gateway.database, "freight", "SELECT 'a' AS amount, 7 AS order_id", version=2)
+        load_view(gateway.database, "added", "SELECT 1 AS a")
+        oid = fetch_value(other, "SELECT 'added'::regclass::oid")
+
+        def run_queries(connection):
+            return {
+                fetch_value(connection, f"SELECT max(amount) AS a{index} FROM freight") for index in range(20)
+            }
+
+        with ThreadPoolExecutor() as pool:
+            assert list(pool.map(run_queries, [pinned, other])) == [{Decimal("1248.75")}, {"a"}]
+        assert fetch_value(other, "SELECT 'added'::regclass::oid") == oid
+
+
+def test_columns_keep_their_source_types(gateway):
+    _, rows = compute_view_rows("VALUES ('Spring', 'low', '19.90'), ('FALL', 'high', '0.125')")
+    with gateway.connect() as connection:
+        for labels in [("low", "high"), ("low", "medium", "high")]:
+            types = [SourceType("citext"), SourceType("enum", "priority", labels), SourceType("numeric")]
+            columns = [
+                Column(name, "VARCHAR", source_type) for name, source_type in zip("abc", types, strict=True)
+            ]
+            replace_view(gateway.database, build_status("typed"), columns, 2, [rows])
+            sql = "SELECT count(*) FILTER (WHERE a = 'SPRING'), max(b)::text, sum(c) FROM typed"
+            assert connection.execute(sql, binary=True).fetchone() == (1, "high", Decimal("20.025"))
+            assert fetch_value(connection, "SELECT enum_range(NULL::priority)::text[]") == list(labels)
+
+
+def test_names_that_postgres_reserves_or_truncates(gateway):
+    load_view(gateway.database, "boxes", "SELECT 1 AS xmin, 3 AS xmax")
+    load_view(gateway.database, "colliding", f"SELECT 1 AS {'a' * 63}1, 2 AS {'a' * 63}2")
+    load_view(gateway.database, "Mixed", "SELECT 1 AS a")
+    with gateway.connect() as connection:
+        assert fetch_value(connection, "SELECT xmax - xmin FROM boxes") == 2
+        with pytest.raises(errors.UndefinedTable, match='write "Mixed"'):
+            connection.execute("TABLE Mixed")

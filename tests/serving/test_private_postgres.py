@@ -1,0 +1,115 @@
+"""The life cycle and the limits of the gateway's PostgreSQL."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import psycopg
+import pytest
+from psycopg import errors
+
+from crossfeed.installation import binaries
+from crossfeed.model.errors import ConfigError, CrossfeedError
+from crossfeed.serving.sql.postgres import programs
+from tests.serving.gateway import fetch_count, wait_until
+
+
+def get_postmaster(directory):
+    return psutil.Process(int((directory / "postmaster.pid").read_text().split()[0]))
+
+
+def has_ended(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+@pytest.mark.parametrize("is_postmaster", [True, False])
+def test_queries_continue_after_a_crash(gateway, is_postmaster):
+    with gateway.connect(autocommit=False) as connection:
+        assert fetch_count(connection) == 1000
+        postmaster = get_postmaster(gateway.database.cache_directory / "postgres")
+        processes = [postmaster, *postmaster.children()]
+        processes[0 if is_postmaster else -1].kill()
+        assert connection.execute("SELECT max(order_id) FROM freight").fetchone() == (999,)
+        wait_until(lambda: all(map(has_ended, processes)))
+        assert connection.execute("SELECT 'freight'::regclass::text").fetchone() == ("freight",)
+
+
+def test_server_ends_with_a_killed_parent(tmp_path):
+    directory = tmp_path / ("long " * 30)
+    script = """if True:
+        import pathlib, sys
+        from crossfeed.serving.sql.postgres.server import PostgresServer
+        connection = PostgresServer(pathlib.Path(sys.argv[1])).connect("mo")
+        print(flush=True)
+        connection.execute("SELECT pg_sleep(3600)")
+    """
+    environment = os.environ | {"PGPORT": "1", "PGSSLMODE": "require", "PGOPTIONS": "-c missing=1"}
+    with subprocess.Popen(
+        [sys.executable, "-c", script, directory], stdout=subprocess.PIPE, env=environment
+    ) as parent:
+        assert parent.stdout.readline()
+        postmaster = get_postmaster(directory)
+        processes = [postmaster, *postmaster.children()]
+        observed = (
+            postmaster.uids().real != 0,
+            postmaster.net_connections("inet"),
+            directory.stat().st_mode & 0o777,
+        )
+        parent.send_signal(signal.SIGKILL)
+    assert observed == (True, [], 0o700)
+    wait_until(lambda: all(map(has_ended, processes)))
+
+
+@pytest.mark.parametrize(
+    ("sql", "sqlstate"),
+    [
+        ("SELECT pg_read_file('PG_VERSION')", "42501"),
+        ("SELECT current_setting('data_directory')", "42501"),
+        ("TABLE pg_authid", "42501"),
+        ("SELECT lo_create(0)", "42501"),
+        ("SELECT pg_advisory_lock(1)", "42501"),
+        ("SELECT pg_advisory_lock(order_id) FROM freight", "42501"),
+        ("SELECT pg_logical_emit_message(false, 'a', 'b')", "42501"),
+        ("SELECT pg_terminate_backend(backend_pid())", "42501"),
+        ("SELECT backend_set_config('work_mem', '1TB', false)", "42501"),
+        ("SELECT set_config('role', 'crossfeed_owner', false)", "42704"),
+        ("SELECT 1 INTO copied", "25006"),
+        ("SELECT * FROM freight FOR UPDATE", "25006"),
+        ("WITH d AS (DELETE FROM freight RETURNING *) SELECT * FROM d", "25006"),
+        ("WITH u AS (SELECT) UPDATE pg_settings SET setting = '1TB' WHERE name = 'work_mem'", "25006"),
+        ("SELECT length(repeat('x', 1000000000))", "53200"),
+    ],
+)
+def test_client_has_no_privileges_and_limited_memory(connection, sql, sqlstate):
+    with pytest.raises(psycopg.Error) as raised:
+        connection.execute(sql)
+    assert raised.value.sqlstate == sqlstate
+    assert fetch_count(connection) == 1000
+
+
+@pytest.mark.parametrize("sql", ["SELECT pg_sleep(3600)", "SELECT pg_sleep(order_id + 3600) FROM freight"])
+def test_statement_timeout_applies(connection, sql):
+    connection.execute("SET statement_timeout = 200")
+    with pytest.raises(errors.QueryCanceled, match="statement timeout"):
+        connection.execute(sql)
+
+
+def test_configured_directory_must_have_the_pinned_version(tmp_path):
+    with pytest.raises(ConfigError, match="no `postgres` program of version 18"):
+        programs.locate_programs(tmp_path)
+
+
+def test_offline_machine_is_told_what_to_install(tmp_path, monkeypatch):
+    def fail_installation(*_):
+        raise CrossfeedError("Cannot install:\nno route to host")
+
+    monkeypatch.setenv(binaries.CACHE_DIRECTORY_VARIABLE, str(tmp_path))
+    monkeypatch.setattr(binaries, "_run_installer", fail_installation)
+    monkeypatch.setattr(programs, "read_version", lambda _: "15.4")
+    with pytest.raises(ConfigError, match=r"(?s)no route to host.*postgresql-18.*postgres_directory"):
+        programs.locate_programs.__wrapped__(None)
