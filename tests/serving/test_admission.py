@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from crossfeed.serving.admission import AdmissionQueue, Cancellation
+from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError
 from tests.serving.gateway import FREIGHT_SQL, fetch_count, wait_until
 from tests.serving.shards import ShardedGateway
@@ -18,7 +18,7 @@ USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": [
 @pytest.fixture(scope="module")
 def sharded(tmp_path_factory):
     """Its query nodes count how often a query is computed."""
-    with ShardedGateway(tmp_path_factory.mktemp("sharded"), 2, users=USERS) as gateway:
+    with ShardedGateway(tmp_path_factory.mktemp("sharded"), 2, users=USERS, dialect="duckdb") as gateway:
         yield gateway
 
 
@@ -32,14 +32,43 @@ def connect(sharded):
         )
 
 
-def test_long_queries_give_up_their_slots_until_they_hold_both_sets():
-    queue, waiter = AdmissionQueue(2), Cancellation()
+def is_admitted(queue, user_name):
+    cancellation = Cancellation(user_name)
+    cancellation.start_statement(0.01)
+    with contextlib.suppress(SqlError), queue.hold_slot(cancellation):
+        return True
+    return False
+
+
+def test_one_users_short_queries_leave_a_slot_for_another_user(monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", float("inf"))
+    queue = AdmissionQueue(2)
+    with queue.hold_slot(Cancellation("mo")), queue.hold_slot(Cancellation("mo")):
+        assert not is_admitted(queue, "mo")
+        with queue.hold_slot(Cancellation("intern")):
+            assert not is_admitted(queue, "third")
+
+
+def test_long_queries_are_limited_per_user_and_in_total(monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.admission.LONG_QUERY_SECONDS", 0)
+    queue = AdmissionQueue(2)
     with contextlib.ExitStack() as long_queries:
-        for _ in range(4):
-            long_queries.enter_context(queue.hold_slot(Cancellation()))
-        waiter.start_statement(1.5)
-        with pytest.raises(SqlError, match="timeout"), queue.hold_slot(waiter):
-            pass
+        for user_name in ("mo", "intern"):
+            for _ in range(MIN_USER_QUERY_COUNT):
+                assert is_admitted(queue, user_name)
+                long_queries.enter_context(queue.hold_slot(Cancellation(user_name)))
+            assert not is_admitted(queue, user_name)
+        assert not is_admitted(queue, "third")
+
+
+def test_eight_endless_queries_do_not_hold_up_others(gateway):
+    with contextlib.ExitStack() as stack, gateway.connect() as other:
+        for index in range(8):
+            busy = stack.enter_context(contextlib.closing(gateway.connect()))
+            busy.pgconn.send_query(f"SELECT pg_sleep(3600 + {index}) FROM freight".encode())
+        other.execute("SET statement_timeout = '60s'")
+        for _ in range(20):
+            assert other.execute("SELECT count(random()), pg_sleep(0.2) FROM freight").fetchone()[0] == 1000
 
 
 def test_repeated_query_is_computed_once_per_version(sharded, connect):

@@ -5,15 +5,17 @@ import concurrent.futures
 import math
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
 
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
+MIN_USER_QUERY_COUNT = 12
 _LOOKUP_SECONDS = 0.03
 
 ResultT = TypeVar("ResultT")
@@ -25,7 +27,8 @@ class Cancellation:
     `admitted_at` is when the statement got the slot that it holds, or infinity.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, user_name: str = "") -> None:
+        self.user_name = user_name
         self.admitted_at = math.inf
         self._lock = threading.Lock()
         self._error: SqlError | None = None
@@ -94,11 +97,19 @@ class Cancellation:
         return self._error
 
 
-class AdmissionQueue:
-    """A first-in, first-out semaphore with `slot_count` slots, whose waiters can be canceled.
+@dataclass(eq=False)
+class _Request:
+    user_name: str
+    granted: threading.Event = field(default_factory=threading.Event)
+    granted_at: float = 0.0
 
-    A query that has run for `LONG_QUERY_SECONDS` moves to one of `slot_count` further slots, if one is free.
-    So short queries wait behind long ones only when those have taken both sets.
+
+class AdmissionQueue:
+    """Limits how many queries run at once, so that no user's queries make another's wait for long.
+
+    `slot_count` short queries run at once, and one more of a user who has none. A query that has run for
+    `LONG_QUERY_SECONDS` frees its slot. All queries of one user have a limit, and those of all users twice
+    that. The user with the fewest running queries goes first, and otherwise the order is that of arrival.
 
     `scan_seconds` totals the time for which finished queries held slots, beyond what a lookup takes.
     """
@@ -106,37 +117,48 @@ class AdmissionQueue:
     def __init__(self, slot_count: int) -> None:
         self._lock = threading.Lock()
         self._slot_count = slot_count
+        self._max_user_query_count = max(2 * slot_count, MIN_USER_QUERY_COUNT)
         self.scan_seconds = 0.0
-        self._waiters: deque[threading.Event] = deque()
-        self._granted_at: dict[threading.Event, float] = {}
+        self._waiting: deque[_Request] = deque()
+        self._running: list[_Request] = []
 
     @contextmanager
     def hold_slot(self, cancellation: Cancellation, is_continuation: bool = False) -> Iterator[None]:
         """Wait for a slot. A query that has already returned rows (`is_continuation`) goes first."""
-        granted = threading.Event()
+        request = _Request(cancellation.user_name)
         with self._lock:
-            self._waiters.insert(0 if is_continuation else len(self._waiters), granted)
+            self._waiting.insert(0 if is_continuation else len(self._waiting), request)
         try:
             self._grant_slots()
-            while not granted.wait(4 * POLL_INTERVAL_SECONDS):
+            while not request.granted.wait(4 * POLL_INTERVAL_SECONDS):
                 cancellation.raise_if_canceled()
                 self._grant_slots()
-            cancellation.admitted_at = time.monotonic()
+            cancellation.admitted_at = request.granted_at
             yield
         finally:
             cancellation.admitted_at = math.inf
             with self._lock:
-                if granted_at := self._granted_at.pop(granted, None):
-                    self.scan_seconds += max(time.monotonic() - granted_at - _LOOKUP_SECONDS, 0)
+                if request.granted_at:
+                    self._running.remove(request)
+                    self.scan_seconds += max(time.monotonic() - request.granted_at - _LOOKUP_SECONDS, 0)
                 else:
-                    self._waiters.remove(granted)
+                    self._waiting.remove(request)
             self._grant_slots()
 
     def _grant_slots(self) -> None:
         with self._lock:
-            now = time.monotonic()
-            long_count = sum(now - start >= LONG_QUERY_SECONDS for start in self._granted_at.values())
-            capacity = self._slot_count + min(long_count, self._slot_count)
-            while self._waiters and len(self._granted_at) < capacity:
-                self._granted_at[self._waiters[0]] = now
-                self._waiters.popleft().set()
+            while self._waiting and (request := self._choose_request()):
+                self._waiting.remove(request)
+                self._running.append(request)
+                request.granted_at = time.monotonic()
+                request.granted.set()
+
+    def _choose_request(self) -> _Request | None:
+        long_before = time.monotonic() - LONG_QUERY_SECONDS
+        short_count = sum(request.granted_at > long_before for request in self._running)
+        if short_count > self._slot_count or len(self._running) >= 2 * self._max_user_query_count:
+            return None
+        counts = Counter(request.user_name for request in self._running)
+        request = min(self._waiting, key=lambda request: counts[request.user_name])
+        user_limit = self._max_user_query_count if short_count < self._slot_count else 1
+        return request if counts[request.user_name] < user_limit else None

@@ -167,6 +167,7 @@ class _Server:
                 f"the gateway already has {self._max_session_count} connections",
                 "close some, or raise gateway.max_connections",
             )
+        connection.cancellation.user_name = request.user_name
         try:
             Session(client, self._context, request, connection.cancellation, key).serve_messages()
         finally:
