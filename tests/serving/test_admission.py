@@ -9,7 +9,7 @@ import pytest
 
 from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError
-from tests.serving.gateway import FREIGHT_SQL, fetch_count, wait_until
+from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count, wait_until
 from tests.serving.shards import ShardedGateway
 
 USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": []}}
@@ -65,10 +65,11 @@ def test_eight_endless_queries_do_not_hold_up_others(gateway):
     with contextlib.ExitStack() as stack, gateway.connect() as other:
         for index in range(8):
             busy = stack.enter_context(contextlib.closing(gateway.connect()))
-            busy.pgconn.send_query(f"SELECT pg_sleep(3600 + {index}) FROM freight".encode())
+            busy.pgconn.send_query(f"{ENDLESS_SQL} WHERE a.order_id > {index}".encode())
         other.execute("SET statement_timeout = '60s'")
         for _ in range(20):
-            assert other.execute("SELECT count(random()), pg_sleep(0.2) FROM freight").fetchone()[0] == 1000
+            other.execute("SELECT pg_sleep(0.2)")
+            assert other.execute("SELECT count(random()) FROM freight").fetchone()[0] == 1000
 
 
 def test_repeated_query_is_computed_once_per_version(sharded, connect):

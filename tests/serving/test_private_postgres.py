@@ -73,7 +73,7 @@ def test_server_ends_with_a_killed_parent(tmp_path):
         ("TABLE pg_authid", "42501"),
         ("SELECT lo_create(0)", "42501"),
         ("SELECT pg_advisory_lock(1)", "42501"),
-        ("SELECT pg_advisory_lock(order_id) FROM freight", "42501"),
+        ("SELECT pg_advisory_lock(order_id) FROM freight", "0A000"),
         ("SELECT pg_logical_emit_message(false, 'a', 'b')", "42501"),
         ("SELECT pg_terminate_backend(backend_pid())", "42501"),
         ("SELECT backend_set_config('work_mem', '1TB', false)", "42501"),
@@ -92,7 +92,9 @@ def test_client_has_no_privileges_and_limited_memory(connection, sql, sqlstate):
     assert fetch_count(connection) == 1000
 
 
-@pytest.mark.parametrize("sql", ["SELECT pg_sleep(3600)", "SELECT pg_sleep(order_id + 3600) FROM freight"])
+@pytest.mark.parametrize(
+    "sql", ["SELECT pg_sleep(3600)", r"SELECT repeat('a', 999) ~ '^(.*)(.*)(.*)(.*)\1\2\3\4$' FROM freight"]
+)
 def test_statement_timeout_applies(connection, sql):
     connection.execute("SET statement_timeout = 200")
     with pytest.raises(errors.QueryCanceled, match="statement timeout"):

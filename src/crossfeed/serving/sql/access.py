@@ -16,6 +16,7 @@ from crossfeed.serving.errors import SqlError, SqlState, build_sql_error
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.functions import VALUE_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION
 from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
 from crossfeed.serving.store.tables import VIEW_SCHEMA
 
@@ -26,7 +27,7 @@ MAX_COLUMN_COUNT = 1664
 _TABLE_FUNCTIONS = {"generate_series", "json_each", "json_tree", "range", "unnest"}
 # These bind SQL text, read DuckDB's catalog, or have side effects.
 _DENIED_FUNCTIONS = {"json_serialize_plan", "get_block_size", "write_log", "nextval", "currval", "setval"}
-_EMITTER_FUNCTIONS = {"postgres_call"}
+_EMITTER_FUNCTIONS = {FALLBACK_FUNCTION}
 _READ_NODE_TYPES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
 
 

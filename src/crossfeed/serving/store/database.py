@@ -20,6 +20,8 @@ from crossfeed.model.status import SnapshotId, ViewStatus
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.admission import AdmissionQueue
 from crossfeed.serving.sql.lexer import fold_case
+from crossfeed.serving.sql.postgres.server import PostgresServer
+from crossfeed.serving.sql.templates.fallback_runner import register_fallback
 from crossfeed.serving.store.cache_errors import translate_write_errors
 from crossfeed.serving.store.instance import get_query_limits, open_cursor, open_instance, read_system_catalog
 from crossfeed.serving.store.maintenance import Maintenance
@@ -54,6 +56,8 @@ class QueryDatabase:
         self.cache_directory = cache_directory
         with translate_write_errors():
             self._instance = open_instance(config, cache_directory)
+        self._fallback_server = PostgresServer(cache_directory / "fallback", config.postgres_directory)
+        register_fallback(self._instance, self._fallback_server)
         self.system_catalog = read_system_catalog(self._instance)
         self.query_limits = get_query_limits(self._instance, config)
         self.query_queue = AdmissionQueue(self.query_limits.slot_count)
@@ -144,6 +148,7 @@ class QueryDatabase:
         """Release DuckDB. `serve_clients` must have returned."""
         self._maintenance.stop()
         self._instance.close()
+        self._fallback_server.stop()
 
     def open_cursor(self) -> duckdb.DuckDBPyConnection:
         """Return a new DuckDB connection. Thread-safe."""

@@ -94,10 +94,8 @@ class Connection:
             self._libpq.exec_params(sql.encode(), list(values), type_oids, binary_flags, is_binary_result)
         )
 
-    def fetch_rows(self, sql: str, parameters: Sequence[str | None] = ()) -> list[list[str | None]]:
-        rows = list_rows(
-            self.run_statement(sql, [None if text is None else text.encode() for text in parameters])
-        )
+    def fetch_rows(self, sql: str) -> list[list[str | None]]:
+        rows = list_rows(self.run_statement(sql))
         return [[None if value is None else value.decode() for value in row] for row in rows]
 
     def describe_statement(self, sql: str, type_oids: Sequence[int] = ()) -> PGresult:

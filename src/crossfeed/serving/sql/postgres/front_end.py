@@ -66,15 +66,6 @@ class FrontEnd:
         with self._analyzer.borrow_connection(caller) as connection:
             return connection.fetch_rows(sql)
 
-    def run_fallback(self, sql: str, parameters: Sequence[str | None]) -> list[list[str | None]]:
-        """Like `fetch_rows`, from any thread, for a query that already holds a slot."""
-        settings = self._settings.get_execution_values()
-        with (
-            self._analyzer.server.borrow_connection(self._user_name, settings) as connection,
-            self._cancellation.allow_interrupt(connection.interrupt),
-        ):
-            return connection.fetch_rows(sql, parameters)
-
     def read_setting(self, name: str) -> str:
         if name in self._settings.values:
             return self._settings.get_value(name)
