@@ -70,10 +70,11 @@ def wait_until(get_value):
 
 def fetch_view_rows(pipeline, view_name):
     """Wait until the view is served, and return its sorted rows."""
+    url = f"{pipeline.url}?options=--crossfeed.dialect%3Dduckdb"
 
     def try_query():
         pipeline.check_running()
         with suppress(psycopg.Error):
-            return [execute_sql(pipeline.url, f"SELECT * FROM {view_name} ORDER BY ALL")]
+            return [execute_sql(url, f"SELECT * FROM {view_name} ORDER BY ALL")]
 
     return wait_until(try_query)[0]

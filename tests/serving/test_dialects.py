@@ -148,11 +148,11 @@ def test_query_is_never_answered_from_the_empty_tables(connection, sql, sqlstate
     assert raised.value.sqlstate == sqlstate
 
 
-def test_transaction_keeps_the_columns_of_its_snapshot(gateway):
-    with gateway.connect(autocommit=False) as pinned, gateway.connect() as other:
+def test_transaction_keeps_the_columns_of_its_snapshot(postgres_gateway):
+    with postgres_gateway.connect(autocommit=False) as pinned, postgres_gateway.connect() as other:
         assert fetch_value(pinned, "SELECT max(amount) FROM freight") == Decimal("1248.75")
-        load_view(gateway.database, "freight", "SELECT 'a' AS amount, 7 AS order_id", version=2)
-        load_view(gateway.database, "added", "SELECT 1 AS a")
+        load_view(postgres_gateway.database, "freight", "SELECT 'a' AS amount, 7 AS order_id", version=2)
+        load_view(postgres_gateway.database, "added", "SELECT 1 AS a")
         oid = fetch_value(other, "SELECT 'added'::regclass::oid")
 
         def run_queries(connection):
@@ -165,25 +165,25 @@ def test_transaction_keeps_the_columns_of_its_snapshot(gateway):
         assert fetch_value(other, "SELECT 'added'::regclass::oid") == oid
 
 
-def test_columns_keep_their_source_types(gateway):
+def test_columns_keep_their_source_types(postgres_gateway):
     _, rows = compute_view_rows("VALUES ('Spring', 'low', '19.90'), ('FALL', 'high', '0.125')")
-    with gateway.connect() as connection:
+    with postgres_gateway.connect() as connection:
         for labels in [("low", "high"), ("low", "medium", "high")]:
             types = [SourceType("citext"), SourceType("enum", "priority", labels), SourceType("numeric")]
             columns = [
                 Column(name, "VARCHAR", source_type) for name, source_type in zip("abc", types, strict=True)
             ]
-            replace_view(gateway.database, build_status("typed"), columns, 2, [rows])
+            replace_view(postgres_gateway.database, build_status("typed"), columns, 2, [rows])
             sql = "SELECT count(*) FILTER (WHERE a = 'SPRING'), max(b)::text, sum(c) FROM typed"
             assert connection.execute(sql, binary=True).fetchone() == (1, "high", Decimal("20.025"))
             assert fetch_value(connection, "SELECT enum_range(NULL::priority)::text[]") == list(labels)
 
 
-def test_names_that_postgres_reserves_or_truncates(gateway):
-    load_view(gateway.database, "boxes", "SELECT 1 AS xmin, 3 AS xmax")
-    load_view(gateway.database, "colliding", f"SELECT 1 AS {'a' * 63}1, 2 AS {'a' * 63}2")
-    load_view(gateway.database, "Mixed", "SELECT 1 AS a")
-    with gateway.connect() as connection:
+def test_names_that_postgres_reserves_or_truncates(postgres_gateway):
+    load_view(postgres_gateway.database, "boxes", "SELECT 1 AS xmin, 3 AS xmax")
+    load_view(postgres_gateway.database, "colliding", f"SELECT 1 AS {'a' * 63}1, 2 AS {'a' * 63}2")
+    load_view(postgres_gateway.database, "Mixed", "SELECT 1 AS a")
+    with postgres_gateway.connect() as connection:
         assert fetch_value(connection, "SELECT xmax - xmin FROM boxes") == 2
         with pytest.raises(errors.UndefinedTable, match='write "Mixed"'):
             connection.execute("TABLE Mixed")

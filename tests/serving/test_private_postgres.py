@@ -28,10 +28,10 @@ def has_ended(process):
 
 
 @pytest.mark.parametrize("is_postmaster", [True, False])
-def test_queries_continue_after_a_crash(gateway, is_postmaster):
-    with gateway.connect(autocommit=False) as connection:
+def test_queries_continue_after_a_crash(postgres_gateway, is_postmaster):
+    with postgres_gateway.connect(autocommit=False) as connection:
         assert fetch_count(connection) == 1000
-        postmaster = get_postmaster(gateway.database.cache_directory / "postgres")
+        postmaster = get_postmaster(postgres_gateway.database.cache_directory / "postgres")
         processes = [postmaster, *postmaster.children()]
         processes[0 if is_postmaster else -1].kill()
         assert connection.execute("SELECT max(order_id) FROM freight").fetchone() == (999,)

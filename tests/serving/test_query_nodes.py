@@ -22,6 +22,7 @@ SETTINGS = """
 [cluster]
 secret = "0123456789abcdef"
 [gateway]
+dialect = "duckdb"
 shard_count = 2
 threads = 2
 """

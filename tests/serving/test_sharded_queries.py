@@ -72,7 +72,7 @@ FLOAT_OIDS = (700, 701)
 
 @pytest.fixture(scope="module")
 def sharded(tmp_path_factory):
-    with ShardedGateway(tmp_path_factory.mktemp("sharded"), 4) as gateway:
+    with ShardedGateway(tmp_path_factory.mktemp("sharded"), 4, dialect="duckdb") as gateway:
         for name, sql in VIEWS.items():
             gateway.load_view(name, sql)
         yield gateway
@@ -83,7 +83,7 @@ def check_query(sharded, tmp_path_factory):
     """A function that compares a query's outcomes, and returns whether it succeeded."""
     options = "-c TimeZone=America/New_York"
     with (
-        Gateway(tmp_path_factory.mktemp("whole")) as whole,
+        Gateway(tmp_path_factory.mktemp("whole"), dialect="duckdb") as whole,
         whole.connect(options=options) as reference,
         sharded.connect(options=options) as connection,
     ):

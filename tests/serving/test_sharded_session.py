@@ -22,7 +22,7 @@ SLOW_FRAGMENT_SQL = "SELECT sum(levenshtein(repeat(i::VARCHAR, 30), repeat('x', 
 
 @pytest.fixture
 def sharded(tmp_path):
-    with ShardedGateway(tmp_path, 3, users=USERS, max_gathered_bytes="20MB") as gateway:
+    with ShardedGateway(tmp_path, 3, users=USERS, max_gathered_bytes="20MB", dialect="duckdb") as gateway:
         gateway.load_view("freight", FREIGHT_SQL)
         gateway.load_view("salaries", "SELECT 100 AS salary")
         yield gateway

@@ -46,6 +46,8 @@ class FakeGateway:
         )
 
     def execute(self, sql, parameters=None):
+        if sql.startswith("SET LOCAL crossfeed.dialect"):
+            return None
         return self._connection.execute(sql.replace("%s", "?"), parameters)
 
 
