@@ -3,12 +3,14 @@
 from contextlib import closing
 
 import duckdb
+import msgspec
 import psycopg
 import pytest
 import trustme
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.row_errors import ErrorSample, RowError, ViewErrors
 from crossfeed.serving.sql.egress import EgressRow
 from crossfeed.serving.wire.server import check_listen_address
 from tests.serving.gateway import DUCKDB_OPTIONS, FREIGHT_SQL, Gateway, build_status, load_view
@@ -168,7 +170,9 @@ def test_cause_that_quotes_source_rows_is_hidden_from_limited_users(tmp_path, op
     with Gateway(tmp_path, users=USERS) as gateway:
         if version:
             load_view(gateway.database, "freight", FREIGHT_SQL)
-        gateway.database.set_status(build_status("freight", version, cause, cause, status="stale"))
+        errors = ViewErrors(cells=ErrorSample(1, (RowError("erp.orders", "amount", cause, "id = 987654"),)))
+        status = build_status("freight", version, cause, cause, status="stale")
+        gateway.database.set_status(msgspec.structs.replace(status, errors=errors))
         for user in USERS:
             with gateway.connect(user=user, password=USERS[user]["password"], options=options) as connection:
                 texts = []
@@ -179,13 +183,14 @@ def test_cause_that_quotes_source_rows_is_hidden_from_limited_users(tmp_path, op
                     "freight",
                     "crossfeed.views",
                     "crossfeed.shards",
+                    "crossfeed.errors",
                     "crossfeed.wait_for('erp', '0/0', 0, 'freight')",
                 ):
                     try:
                         texts.append(str(connection.execute(f"SELECT * FROM {source}").fetchone()))
                     except psycopg.errors.ObjectNotInPrerequisiteState as error:
                         texts.append(str(error))
-            assert sum("987654" in text for text in texts) == (3 if user == "mo" else 0)
+            assert sum("987654" in text for text in texts) == (4 if user == "mo" else 0)
             assert ("is stale" if version else "is still backfilling") in texts[0]
 
 

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import msgspec
 from msgspec.structs import replace
 
+from crossfeed.model.row_errors import ViewErrors
 from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.store.view_writer import ViewState, ViewStates
@@ -26,13 +27,23 @@ def select_readable(views: ViewStates, login: Login) -> ViewStates:
 def _hide_messages(state: ViewState) -> ViewState:
     """A cause can quote the keys and values of any table, row or column of the view's sources."""
     view = state.status
-    messages = [view.message, *(shard.message for shard in view.shards)]
-    if all(map(_PROGRESS_PATTERN.fullmatch, filter(None, messages))):
-        return state
-    shards = tuple(replace(shard, message=shard.message and _HIDDEN_CAUSE) for shard in view.shards)
-    return dataclasses.replace(
-        state, status=replace(view, shards=shards, message=view.message and _HIDDEN_CAUSE)
+    blocking, cells = (
+        replace(
+            sample, examples=tuple(replace(error, key="", cause=_HIDDEN_CAUSE) for error in sample.examples)
+        )
+        for sample in (view.errors.blocking, view.errors.cells)
     )
+    view = replace(
+        view,
+        message=_hide_cause(view.message),
+        shards=tuple(replace(shard, message=_hide_cause(shard.message)) for shard in view.shards),
+        errors=ViewErrors(blocking, cells),
+    )
+    return dataclasses.replace(state, status=view)
+
+
+def _hide_cause(message: str) -> str:
+    return message if not message or _PROGRESS_PATTERN.fullmatch(message) else _HIDDEN_CAUSE
 
 
 def check_view_published(state: ViewState) -> None:
