@@ -140,6 +140,8 @@ SELECT id, count(*) OVER (ORDER BY i2 GROUPS 1 PRECEDING EXCLUDE TIES), count(*)
 SELECT id, count(*) OVER (ORDER BY n2 RANGE 0.505 PRECEDING), count(*) OVER (ORDER BY d DESC RANGE BETWEEN '1 month' PRECEDING AND '10 days' FOLLOWING), count(*) OVER (ORDER BY i2 RANGE 1 PRECEDING) FROM typed
 SELECT id, count(*) OVER (PARTITION BY 1 ORDER BY 2), count(*) OVER (PARTITION BY CASE WHEN b THEN n2 ELSE n0 END) FROM typed
 SELECT i2, count(*), rank() OVER (ORDER BY count(*) DESC), sum(count(*)) OVER (ORDER BY i2) FROM typed GROUP BY i2 HAVING count(*) > 6
+SELECT id, d + i4, rank() OVER (PARTITION BY extract(year FROM ts) ORDER BY d + i4), (SELECT max(x.id) FROM typed x WHERE x.i2 = a.i2), to_json(v) FROM typed a, (SELECT 1) v
+SELECT b, grouping(b), coalesce(sum(n2), 0), rank() OVER (ORDER BY max(d) + 1, to_hex(count(*))), (SELECT max(id)) FROM typed GROUP BY ROLLUP (b)
 
 -- Set-returning functions
 SELECT id, unnest(ia), unnest(ta), generate_series(1, 2) + 1 FROM typed
@@ -156,6 +158,7 @@ SELECT order_id, e.* FROM freight, json_each_text(attributes) e WHERE order_id <
 SELECT order_id, (jsonb_each(attributes::jsonb)).* FROM freight WHERE order_id < 9
 
 -- Calls
+SELECT id, '{"a": [1.0]}'::json #>> '{a,0}', - (1 + 1), @ -2 FROM typed
 SELECT id, make_interval(days => i2, months => 1), make_interval(i2), jsonb_set(j::jsonb, '{a}', '1') FROM typed WHERE j::text LIKE '{%'
 SELECT count(*) FROM freight WHERE CASE floor(random() * 2) WHEN 0 THEN true WHEN 1 THEN true END
 SELECT count(*) FROM (SELECT random() AS r FROM freight) s WHERE r = r

@@ -114,6 +114,11 @@ class _QueryConverter(ScalarConverter):
             group_keys=self._convert_scalars(keys),
             grouping_sets=_expand_grouping_sets(scope) if query["groupingSets"] else None,
             having=self._convert_optional(query["havingQual"]),
+            window_keys=tuple(
+                key.value
+                for window in query["windowClause"]
+                for key in self._convert_order([*window["partitionClause"], *window["orderClause"]])
+            ),
             outputs=tuple(
                 self._convert_target(entry) for entry in query["targetList"] if entry["resjunk"] == "false"
             ),

@@ -230,6 +230,7 @@ class Select:
     Attributes:
         group_alias: Set if the rows are grouped. All clauses after `group_keys` then read the groups.
         grouping_sets: Indexes into `group_keys`. None for a plain GROUP BY.
+        window_keys: The nodes that the windows partition and sort by.
     """
 
     ctes: list[Cte] = field(default_factory=list)
@@ -239,6 +240,7 @@ class Select:
     group_keys: tuple[Scalar, ...] = ()
     grouping_sets: list[tuple[int, ...]] | None = None
     having: Scalar | None = None
+    window_keys: tuple[Scalar, ...] = ()
     outputs: tuple[Scalar, ...]
     distinct_keys: tuple[Scalar, ...] = ()
     order: tuple[SortKey, ...] = ()

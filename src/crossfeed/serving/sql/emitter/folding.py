@@ -36,6 +36,8 @@ class ConstantFolder:
         if call.is_variadic:
             arguments[-1] = f"VARIADIC {arguments[-1]}"
         sql = f"{function.qualified_name}({', '.join(arguments)})"
+        if call.operator:  # Its function may be variadic.
+            sql = f"{''.join(arguments[:-1])} OPERATOR({function.schema}.{call.operator}) {arguments[-1]}"
         return self.evaluate_sql(sql, call.result_type, function.volatility is Volatility.STABLE)
 
     def fold_cast(self, value: Expression, target: PgType) -> Expression:

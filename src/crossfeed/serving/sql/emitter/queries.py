@@ -1,11 +1,14 @@
 """Emits queries: their sources, their clauses and the subqueries in their expressions."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import partial
 
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.rows import (
+    DerivedTable,
+    Grouping,
     Rows,
     align_columns,
     build_group_keys,
@@ -15,7 +18,7 @@ from crossfeed.serving.sql.emitter.rows import (
     read_stored_parts,
     remove_duplicates,
 )
-from crossfeed.serving.sql.emitter.scalars import DerivedTable, Grouping, ScalarEmitter
+from crossfeed.serving.sql.emitter.scalars import ScalarEmitter
 from crossfeed.serving.sql.values.calls import SortItem
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
@@ -24,6 +27,9 @@ from crossfeed.serving.sql.values.comparison import (
 )
 from crossfeed.serving.sql.values.expression import MAX_PRECISION, Expression, raise_unsupported
 from crossfeed.serving.wire.pg_types import BOOL, INT8
+
+_LateSql = Callable[[], str]
+"""Formats a source once it is known which of its columns are read, so that a scan reads no others."""
 
 
 class QueryEmitter(ScalarEmitter):
@@ -40,7 +46,7 @@ class QueryEmitter(ScalarEmitter):
         return rows
 
     def _emit_select(self, select: tree.Select) -> Rows:
-        ctes = ", ".join(map(self._emit_cte, select.ctes))
+        ctes = list(map(self._emit_cte, select.ctes))
         sources = list(map(self._emit_source, select.sources))
         where_sql = f" WHERE {self._emit_scalar(select.condition).sql}" if select.condition else ""
         grouping = self._start_grouping(select, sources) if select.group_alias else None
@@ -48,30 +54,34 @@ class QueryEmitter(ScalarEmitter):
         keys = [*select.distinct_keys, *(key.value for key in select.order)]
         nodes = [*select.outputs, *dict.fromkeys(key for key in keys if key not in select.outputs)]
         call_counts = (self._volatile_call_count, self._unnest_count)
+        projections, known_values = self._projections, self._known_values
+        projection = self._project_window_keys(select)
         values = list(map(self._emit_scalar, nodes))
 
-        clauses_sql = (f"FROM {', '.join(sources)}" if sources else "") + where_sql
+        clauses_sql = (f"FROM {_join_late(sources)}" if sources else "") + where_sql
         if grouping:
-            clauses_sql = (
-                f"FROM ({_format_grouping(grouping, select, clauses_sql)}) {grouping.alias}{having_sql}"
-            )
+            clauses_sql = f"FROM {_format_grouping(grouping, select, clauses_sql)}{having_sql}"
+        if projection:
+            clauses_sql = f"FROM {projection.format_table(Rows([], clauses_sql))}"
+        self._projections, self._known_values = projections, known_values
         rows = Rows(values, clauses_sql)
         if call_counts != (self._volatile_call_count, self._unnest_count):
             rows = rows.wrap_in_subquery(
                 next(self._names)
             )  # Later clauses must not repeat or drop these calls.
         rows = self._apply_modifiers(select, nodes, rows)
-        with_sql = f"WITH {'RECURSIVE ' if any(cte.is_recursive for cte in select.ctes) else ''}{ctes} "
+        keywords = "WITH RECURSIVE" if any(cte.is_recursive for cte in select.ctes) else "WITH"
+        with_sql = f"{keywords} {_join_late(ctes)} "
         return Rows(rows.values[: len(select.outputs)], rows.clauses_sql, with_sql if ctes else "")
 
-    def _start_grouping(self, select: tree.Select, sources: list[str]) -> Grouping:
+    def _start_grouping(self, select: tree.Select, sources: list[_LateSql]) -> Grouping:
         """Emit the group keys. Set-returning calls in them are appended to `sources`."""
         assert select.group_alias
         unnests = self._hoisted_unnests = DerivedTable(next(self._names))
         values = list(map(self._emit_scalar, select.group_keys))
         self._hoisted_unnests = None
         if unnests.names_by_sql:
-            sources.append(f"({Rows([], '').format_select(unnests.names_by_sql)}) {unnests.alias}")
+            sources.append(unnests.format_table)
         grouping = self._groupings[select.group_alias] = Grouping(
             select.group_alias, keys=build_group_keys(values)
         )
@@ -79,6 +89,18 @@ class QueryEmitter(ScalarEmitter):
             _read_group_key(grouping, value, key) for value, key in zip(values, grouping.keys, strict=True)
         ]
         return grouping
+
+    def _project_window_keys(self, select: tree.Select) -> DerivedTable | None:
+        """Compute the keys in a subquery. DuckDB refuses one that it deems volatile, as it does `error`."""
+        keys = [key for key in select.window_keys if not isinstance(key, tree.ColumnReference)]
+        if not keys:
+            return None
+        projection = DerivedTable(next(self._names))
+        values = {key: projection.add_value(self._emit_scalar(key)) for key in dict.fromkeys(keys)}
+        aliases = [select.group_alias] if select.group_alias else _list_aliases(select.sources)
+        self._known_values = self._known_values | values
+        self._projections = self._projections | dict.fromkeys(aliases, projection)
+        return projection
 
     def _apply_modifiers(self, select: tree.Select, nodes: Sequence[tree.Scalar], rows: Rows) -> Rows:
         """Apply DISTINCT, ORDER BY, OFFSET and LIMIT to `rows`, whose values are those of `nodes`."""
@@ -110,14 +132,15 @@ class QueryEmitter(ScalarEmitter):
         count = self._emit_scalar(node)
         return count.constant if count.is_constant else count.sql
 
-    def _emit_cte(self, cte: tree.Cte) -> str:
+    def _emit_cte(self, cte: tree.Cte) -> _LateSql:
         if cte.is_recursive:
-            return f"{cte.name} AS ({self._emit_recursion(cte)})"
+            sql = self._emit_recursion(cte)
+            return lambda: f"{cte.name} AS ({sql})"
         call_count = self._volatile_call_count
         rows = self.emit_query(cte.query)
-        self._sources[cte.name] = rows.values
+        table = self._add_subquery(cte.name, rows)
         keyword = "MATERIALIZED " if self._volatile_call_count > call_count else ""
-        return f"{cte.name} AS {keyword}({rows.format_select()})"
+        return lambda: f"{cte.name} AS {keyword}({rows.format_select(table.names_by_sql)})"
 
     def _emit_recursion(self, cte: tree.Cte) -> str:
         """A numeric column is a DECIMAL if every iteration keeps its scale, and text otherwise."""
@@ -151,34 +174,44 @@ class QueryEmitter(ScalarEmitter):
         )
         return f"({first_sql}) UNION {'ALL ' if union.keeps_duplicates else ''}({step_sql})"
 
-    def _emit_source(self, source: tree.Source) -> str:
+    def _emit_source(self, source: tree.Source) -> _LateSql:
         match source:
             case tree.Join():
                 left, right = self._emit_source(source.left), self._emit_source(source.right)
-                right = f"({right})" if isinstance(source.right, tree.Join) else right
                 condition = self._emit_scalar(source.condition).sql if source.condition else "true"
-                return f"{left} {source.kind} JOIN {right} ON {condition}"
-            case tree.TableSource():
-                table = self._context.tables.get(source.oid) or raise_unsupported(
-                    f"the system table {source.name}"
+                pattern = (
+                    "{} {} JOIN ({}) ON {}" if isinstance(source.right, tree.Join) else "{} {} JOIN {} ON {}"
                 )
-                self._sources[source.alias] = table
-                return f"{table.sql} {source.alias}"
-            case tree.FunctionSource():
-                return self._emit_function_source(source)
-            case tree.CteSource():
-                values, sql = self._sources[source.name], f"{source.name} {source.alias}"
+                return lambda: pattern.format(left(), source.kind, right(), condition)
             case tree.QuerySource():
                 rows = self.emit_query(source.query)
-                values, sql = rows.values, f"({rows.format_select()}) {source.alias}"
+                return partial(self._add_subquery(source.alias, rows).format_table, rows)
+            case tree.TableSource():
+                if not (table := self._context.tables.get(source.oid)):
+                    raise_unsupported(f"the system table {source.name}")
+                self._sources[source.alias], sql = table, f"{table.sql} {source.alias}"
+            case tree.CteSource():
+                values, sql = self._sources[source.name], f"{source.name} {source.alias}"
+                assert isinstance(values, list)
+                if cte := self._subqueries.get(source.name):
+                    self._subqueries[source.alias] = DerivedTable(source.alias, cte.names_by_sql)
+                self._sources[source.alias] = values if cte else read_stored_parts(values, source.alias)
+            case tree.FunctionSource():
+                sql = self._emit_function_source(source)
             case tree.ValuesSource():
-                aligned = align_columns([list(map(self._emit_scalar, row)) for row in source.rows])
-                items = ", ".join(f"({', '.join(list_stored_parts(row))})" for row in aligned)
-                names = ", ".join(f"c{number}" for number, _ in enumerate(list_stored_parts(aligned[0]), 1))
-                values, sql = aligned[0], f"(VALUES {items}) {source.alias}({names})"
-        assert isinstance(values, list)
-        self._sources[source.alias] = read_stored_parts(values, source.alias)
-        return sql
+                sql = self._emit_values(source)
+        return lambda: sql
+
+    def _add_subquery(self, alias: str, rows: Rows) -> DerivedTable:
+        self._sources[alias], self._subqueries[alias] = rows.values, DerivedTable(alias)
+        return self._subqueries[alias]
+
+    def _emit_values(self, source: tree.ValuesSource) -> str:
+        rows = align_columns([list(map(self._emit_scalar, row)) for row in source.rows])
+        items = ", ".join(f"({', '.join(list_stored_parts(row))})" for row in rows)
+        names = ", ".join(f"c{number}" for number, _ in enumerate(list_stored_parts(rows[0]), 1))
+        self._sources[source.alias] = read_stored_parts(rows[0], source.alias)
+        return f"(VALUES {items}) {source.alias}({names})"
 
     def _emit_function_source(self, source: tree.FunctionSource) -> str:
         table, values, lengths = DerivedTable(source.alias), [], []
@@ -195,7 +228,7 @@ class QueryEmitter(ScalarEmitter):
             numbers = f"unnest(generate_series(1, greatest({', '.join(lengths)})))"
             values.append(table.add_value(Expression(numbers, INT8)))
         self._sources[source.alias] = values
-        return f"({Rows([], '').format_select(table.names_by_sql)}) {source.alias}"
+        return table.format_table()
 
     def _emit_subquery(self, node: tree.Subquery) -> Expression:
         outer_aliases, read_count = set(self._sources), len(self._read_aliases)
@@ -239,6 +272,19 @@ class QueryEmitter(ScalarEmitter):
         return f"(({', '.join(outer_keys)}) {operator} {node.kind} ({rows.format_select(inner_keys)}))"
 
 
+def _join_late(parts: Sequence[_LateSql]) -> str:
+    return ", ".join(format_part() for format_part in parts)
+
+
+def _list_aliases(sources: Sequence[tree.Source]) -> list[str]:
+    aliases = []
+    for source in sources:
+        aliases += (
+            _list_aliases([source.left, source.right]) if isinstance(source, tree.Join) else [source.alias]
+        )
+    return aliases
+
+
 def _read_group_key(grouping: Grouping, value: Expression, key: str) -> Expression:
     """Where equal values differ, as 1.0 and 1.00 do, PostgreSQL too returns any one of them."""
     sql = grouping.add_column(key)
@@ -255,7 +301,9 @@ def _format_grouping(grouping: Grouping, select: tree.Select, clauses_sql: str) 
         clauses_sql += f" GROUP BY GROUPING SETS ({', '.join(sets)})"
     elif grouping.keys:
         clauses_sql += f" GROUP BY {', '.join(grouping.keys)}"
-    return Rows([], clauses_sql).format_select(grouping.names_by_sql or ["count(*)"])
+    if not grouping.names_by_sql:
+        grouping.add_column("count(*)")
+    return grouping.format_table(Rows([], clauses_sql))
 
 
 def _widen_for_recursion(value: Expression) -> Expression:

@@ -1,7 +1,7 @@
 """A SELECT whose select list is still open, and the clauses that turn one into another."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from crossfeed.serving.sql.values.comparison import build_equality_key, unify_representations
 from crossfeed.serving.sql.values.expression import Expression
@@ -26,6 +26,33 @@ class Rows:
 
     def append_clause(self, sql: str) -> "Rows":
         return Rows(self.values, f"{self.clauses_sql} {sql}", self.with_sql)
+
+
+@dataclass
+class DerivedTable:
+    """A subquery with the alias `alias`, whose columns are added as the enclosing query needs them."""
+
+    alias: str
+    names_by_sql: dict[str, str] = field(default_factory=dict)
+
+    def add_column(self, sql: str) -> str:
+        name = self.names_by_sql.setdefault(sql, f"c{len(self.names_by_sql) + 1}")
+        return f"{self.alias}.{name}"
+
+    def add_value(self, value: Expression) -> Expression:
+        return value.replace_sql(
+            self.add_column(value.sql), value.scale_sql and self.add_column(value.scale_sql)
+        )
+
+    def format_table(self, rows: Rows | None = None) -> str:
+        return f"({(rows or Rows([], '')).format_select(self.names_by_sql)}) {self.alias}"
+
+
+@dataclass
+class Grouping(DerivedTable):
+    """The subquery that computes the group keys and the aggregates of a SELECT."""
+
+    keys: list[str] = field(default_factory=list)
 
 
 def list_stored_parts(values: Iterable[Expression]) -> list[str]:

@@ -3,7 +3,7 @@
 import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from functools import partial
 
 from crossfeed.serving.errors import SqlError, SqlState
@@ -14,6 +14,7 @@ from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.columns import read_column
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.folding import ConstantFolder
+from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
 from crossfeed.serving.sql.values.comparison import (
@@ -30,32 +31,12 @@ _MAX_EXPRESSION_LENGTH = 2**24
 _STRING_TYPES = ("text", "varchar", "bpchar", "citext")
 
 
-@dataclass
-class DerivedTable:
-    """A subquery with the alias `alias`, whose columns are added as the enclosing query needs them."""
-
-    alias: str
-    names_by_sql: dict[str, str] = field(default_factory=dict)
-
-    def add_column(self, sql: str) -> str:
-        name = self.names_by_sql.setdefault(sql, f"c{len(self.names_by_sql) + 1}")
-        return f"{self.alias}.{name}"
-
-    def add_value(self, value: Expression) -> Expression:
-        return value.replace_sql(
-            self.add_column(value.sql), value.scale_sql and self.add_column(value.scale_sql)
-        )
-
-
-@dataclass
-class Grouping(DerivedTable):
-    """The subquery that computes the group keys and the aggregates of a SELECT."""
-
-    keys: list[str] = field(default_factory=list)
-
-
 class ScalarEmitter(ABC):
-    """Emits the nodes that contain no query. A subclass fills `_sources` and `_groupings`, by alias."""
+    """Emits the nodes that contain no query.
+
+    A subclass fills these, by alias: `_sources` has the columns, `_subqueries` what outputs those that are
+    read, `_projections` a further subquery that they pass through, and `_groupings` the aggregates.
+    """
 
     def __init__(self, catalog: Catalog, context: TranslationContext) -> None:
         self._context = context
@@ -63,7 +44,9 @@ class ScalarEmitter(ABC):
         self._names = (f"s{index}" for index in itertools.count())
         self._sources: dict[str, Table | Sequence[Expression]] = {}
         self._groupings: dict[str, Grouping] = {}
-        self._variables: dict[tree.Variable, Expression] = {}
+        self._known_values: dict[tree.Scalar, Expression] = {}
+        self._subqueries: dict[str, DerivedTable] = {}
+        self._projections: dict[str, DerivedTable] = {}
         self._read_aliases: list[str] = []
         self._volatile_call_count = 0
         self._unnest_count = 0
@@ -78,7 +61,7 @@ class ScalarEmitter(ABC):
     def _emit_subquery(self, node: tree.Subquery) -> Expression: ...
 
     def _emit_scalar(self, node: tree.Scalar) -> Expression:
-        value = self._dispatch_node(node)
+        value = self._known_values.get(node) or self._dispatch_node(node)
         if value.type is not node.type:
             raise_unsupported(f"a value of type {value.type.sql_name} in place of {node.type.sql_name}")
         if len(value.sql) + len(value.scale_sql or "") > _MAX_EXPRESSION_LENGTH:
@@ -93,10 +76,8 @@ class ScalarEmitter(ABC):
                 return build_constant(node.text, node.type)
             case tree.Application():
                 return self._emit_application(node)
-            case tree.Aggregate():
-                return self._emit_aggregate(node)
-            case tree.Variable():
-                return self._variables[node]
+            case tree.Aggregate() | tree.GroupingMask():
+                return self._read_groups(node)
             case tree.Parameter():
                 return self._folder.read_parameter(node.index, node.type)
             case tree.ServerValue():
@@ -106,19 +87,30 @@ class ScalarEmitter(ABC):
             case tree.WholeRow():
                 values = [self._read_column(node.alias, index, None) for index in range(len(node.names))]
                 return operations.build_row(node.names, values, node.type)
-            case tree.GroupingMask():
-                grouping = self._groupings[node.group_alias]
-                keys = ", ".join(grouping.keys[index] for index in node.key_indexes)
-                return Expression(f"CAST({grouping.add_column(f'grouping({keys})')} AS INTEGER)", node.type)
         assert isinstance(node, tree.Subquery)
         return self._emit_subquery(node)
 
     def _read_column(self, alias: str, index: int, pg_type: PgType | None) -> Expression:
         self._read_aliases.append(alias)
-        source = self._sources[alias]
-        return (
-            read_column(alias, source.columns[index], pg_type) if isinstance(source, Table) else source[index]
-        )
+        if isinstance(source := self._sources[alias], Table):
+            value = read_column(alias, source.columns[index], pg_type)
+        else:
+            value = (
+                self._subqueries[alias].add_value(source[index])
+                if alias in self._subqueries
+                else source[index]
+            )
+        return self._projections[alias].add_value(value) if alias in self._projections else value
+
+    def _read_groups(self, node: tree.Aggregate | tree.GroupingMask) -> Expression:
+        if isinstance(node, tree.Aggregate):
+            value = self._emit_aggregate(node)
+        else:
+            grouping = self._groupings[node.group_alias]
+            keys = ", ".join(grouping.keys[index] for index in node.key_indexes)
+            value = Expression(f"CAST({grouping.add_column(f'grouping({keys})')} AS INTEGER)", node.type)
+        projection = self._projections.get(node.group_alias)
+        return projection.add_value(value) if projection else value
 
     def _emit_application(self, node: tree.Application) -> Expression:
         """Templates may repeat an argument, so a volatile one is bound to a variable."""
@@ -194,7 +186,7 @@ class ScalarEmitter(ABC):
         return translate_text_cast(value, target, self._context.time_zone)
 
     def _emit_body(self, node: tree.Binding, value: Expression) -> Expression:
-        self._variables[node.variable] = value
+        self._known_values[node.variable] = value
         return self._emit_scalar(node.body)
 
     def _transform_elements(self, array: Expression, emit_element: Callable[[Expression], Expression]) -> str:
