@@ -17,7 +17,7 @@ SELECT x::text FROM typed, (VALUES ('1e15'::float8), ('123456789012345678'), ('1
 SELECT x::text FROM typed, (VALUES ('1e6'::float4), ('1234567'), ('999999'), ('1.1e10'), ('0.1'), ('1e-5'), ('3.4e38'), ('16777216')) v(x) WHERE id = 0
 SELECT x::text FROM typed, (VALUES (interval '-1 year -1 month +1 day -00:00:01'), ('-1 day +01:00'), ('1 month -1 day'), ('-11 days'), ('100 hours')) v(x) WHERE id = 0
 SELECT id, ROW(i4, t, n2, b, ia)::text, (i2, t2) FROM typed
-SELECT c FROM customers c
+SELECT c::text FROM customers c
 SELECT id, ARRAY[n2, n4]::text, ARRAY[ts]::text, ARRAY[b]::text, ARRAY[bin]::text, ARRAY[t, t2]::text, ARRAY[iv]::text FROM typed
 
 -- Conditionals and display scales

@@ -1,0 +1,107 @@
+"""Every clause and kind of node has PostgreSQL's meaning, with and without query nodes."""
+
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from crossfeed.model.schema import Column
+from crossfeed.model.types import SourceType
+from tests.serving.dialect.random_structures import StructureGenerator
+from tests.serving.dialect.reference import Verdict, compare_query
+from tests.serving.gateway import build_status, compute_view_rows, replace_view
+
+
+def check_equal_answers(reference, gateway, queries):
+    with reference.connect() as expected, gateway.connect() as actual:
+        comparisons = [compare_query(expected, actual, sql) for sql in queries]
+    failures = [str(comparison) for comparison in comparisons if comparison.verdict is not Verdict.EQUAL]
+    assert not failures, "\n".join(failures)
+
+
+def test_each_construct(reference, any_gateway):
+    lines = Path(__file__).with_name("query_structures.sql").read_text().splitlines()
+    check_equal_answers(
+        reference, any_gateway, [line for line in lines if line and not line.startswith("--")]
+    )
+
+
+def test_random_nestings(reference, any_gateway):
+    check_equal_answers(
+        reference, any_gateway, [StructureGenerator(seed).generate_query() for seed in range(100)]
+    )
+
+
+def test_queries_of_one_shape_keep_their_own_literals(reference, any_gateway):
+    shape = (
+        "SELECT t = {0}, count(*) FILTER (WHERE i4 > {1}) FROM typed WHERE t2 <> {0} AND id >= {2} GROUP BY 1"
+    )
+    texts = ["'a'", "'it''s'", "'{0}'", r"'\'", "''') OR (1 = 1'", "'-- $1 /*'", "'\" = 1)'"]
+    queries = [shape.format(text, index, index % 3) for index, text in enumerate(texts)]
+    check_equal_answers(reference, any_gateway, queries)
+
+
+def test_source_types_keep_their_equality_and_order(reference, unsharded_gateway):
+    view_sql = """
+        SELECT i AS id, ['a', 'A', 'B', 'é', 'É', NULL][i % 6 + 1] AS name,
+            ['low', 'medium', 'high', NULL][i % 4 + 1] AS level,
+            ['9.0', '9', '10', '-1.5', 'NaN'][i % 5 + 1] AS price
+        FROM range(30) t(i)
+    """
+    reference.load_view("refined", view_sql)
+    with reference.connect() as connection:
+        connection.execute("""
+            CREATE EXTENSION IF NOT EXISTS citext;
+            CREATE TYPE level AS ENUM ('low', 'medium', 'high');
+            ALTER TABLE refined ALTER name TYPE citext, ALTER level TYPE level USING level::level,
+                ALTER price TYPE numeric USING price::numeric
+        """)
+    columns = [
+        Column("id", "BIGINT"),
+        Column("name", "VARCHAR", SourceType("citext")),
+        Column("level", "VARCHAR", SourceType("enum", "level", ("low", "medium", "high"))),
+        Column("price", "VARCHAR", SourceType("numeric")),
+    ]
+    replace_view(
+        unsharded_gateway.database, build_status("refined"), columns, 2, [compute_view_rows(view_sql)[1]]
+    )
+    shapes = [
+        "SELECT id, {0} = {1}, {0} > {1}, {0} IN ({1}, NULL), greatest({0}, {1})::text FROM refined",
+        "SELECT id, {0}::text FROM refined ORDER BY refined.{0} DESC, id LIMIT 20",
+        "SELECT count(*), min(id), {0} IS NULL FROM refined GROUP BY ROLLUP ({0})",
+        "SELECT DISTINCT ON ({0}) id FROM refined ORDER BY {0}, id",
+        "SELECT count(DISTINCT {0}), max({0}) = {1}, min({0}) < {1} FROM refined",
+        "SELECT id, rank() OVER (ORDER BY {0}), count(*) OVER (PARTITION BY {0}) FROM refined",
+        "SELECT a.id, b.id FROM refined a JOIN refined b USING ({0}) WHERE a.id < 3",
+        "SELECT id FROM refined WHERE {0} IN (SELECT {0} FROM refined WHERE id = 1)",
+        "SELECT count(*) FROM (SELECT {0} FROM refined EXCEPT SELECT {0} FROM refined WHERE id = 1) s",
+    ]
+    literals = {"name": "'A'", "level": "'medium'", "price": "9.00"}
+    check_equal_answers(
+        reference, unsharded_gateway, [shape.format(*item) for shape in shapes for item in literals.items()]
+    )
+
+
+@pytest.mark.parametrize(
+    ("sql", "construct"),
+    [
+        ("SELECT ARRAY[ia, ia] FROM typed", "several dimensions"),
+        ("SELECT id FROM typed ORDER BY j::jsonb", "sorting or grouping by type jsonb"),
+        ("SELECT id FROM typed TABLESAMPLE SYSTEM (1)", "TABLESAMPLE"),
+        ('SELECT upper(t COLLATE "C") FROM typed', 'collation "C"'),
+        ("SELECT t COLLATE pg_unicode_fast FROM typed", "collation"),
+        ("SELECT b FROM customers a LEFT JOIN customers b ON false", "whole-row reference"),
+        ("SELECT t IS JSON FROM typed", "IS JSON"),
+    ],
+)
+def test_unsupported_construct_is_refused_by_name(unsharded_gateway, sql, construct):
+    with (
+        unsharded_gateway.connect() as connection,
+        pytest.raises(psycopg.errors.FeatureNotSupported, match=construct),
+    ):
+        connection.execute(sql)
+
+
+def test_deep_nesting_is_refused(unsharded_gateway):
+    with unsharded_gateway.connect() as connection, pytest.raises(psycopg.errors.StatementTooComplex):
+        connection.execute(f"SELECT {' + '.join(['id'] * 900)} FROM typed")
