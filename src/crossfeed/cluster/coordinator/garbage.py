@@ -26,6 +26,10 @@ class GarbageTracker:
         self._epoch = epoch
         self._dead_since: dict[str, tuple[int, float]] = {}
 
+    @property
+    def has_dead_objects(self) -> bool:
+        return bool(self._dead_since)
+
     def add_dead_objects(self, names: Iterable[str], sequence: int, now: float) -> None:
         """Record that no manifest from `sequence` on refers to `names`."""
         for name in names:

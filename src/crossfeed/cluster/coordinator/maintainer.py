@@ -63,10 +63,16 @@ class Builds:
     maintainers: dict[int, "ViewMaintainer"] = field(default_factory=dict)
     catalog_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     pacer: VersionPacer = field(default_factory=VersionPacer)
+    _maintainers_by_name: dict[str, list["ViewMaintainer"]] = field(default_factory=dict)
 
     def list_by_name(self, name: str) -> list["ViewMaintainer"]:
         """Return the maintainers of a view's builds, oldest first."""
-        return [item for _, item in sorted(self.maintainers.items()) if item.definition.name == name]
+        return self._maintainers_by_name.get(name, [])
+
+    def set_maintainers(self, maintainers: dict[int, "ViewMaintainer"]) -> None:
+        self.maintainers, self._maintainers_by_name = maintainers, {}
+        for _, maintainer in sorted(maintainers.items()):
+            self._maintainers_by_name.setdefault(maintainer.definition.name, []).append(maintainer)
 
 
 class ViewMaintainer:
@@ -144,6 +150,7 @@ class ViewMaintainer:
                     await self._pace_versions(started_at, self._latest.next_row_id > first_row_id)
                 elif not has_committed:
                     await wait_for_event(next_change, _IDLE_CHECK_INTERVAL)
+            await asyncio.sleep(self._builds.pacer.reserve_pass(time.monotonic()))
 
     def _handle_transient_error(self, error: TransientError) -> None:
         _logger.debug("view %r retries a version: %s", self.definition.name, error)

@@ -38,7 +38,7 @@ from crossfeed.storage.records import (
     read_view_snapshot,
 )
 
-_REPORT_INTERVAL = 0.25
+_REPORT_INTERVAL, _REPORTS_PER_INTERVAL = 0.25, 75
 _LEASE_CHECK_INTERVAL = 0.5
 _OPEN_THREAD_COUNT = 8
 _DELETION_DELAY = 2.0
@@ -78,6 +78,7 @@ class _ActiveCoordinator:
                 self._membership, self._storage.metadata, self._lease.epoch, lambda: self._catalog
             )
             tasks.create_task(serving.run())
+            tasks.create_task(self._repeat_reports())
             if self._may_have_standby:
                 tasks.create_task(self._fail_if_partitioned_from_workers())
             if self._builds.get_config().standby_count:
@@ -88,8 +89,15 @@ class _ActiveCoordinator:
                 if self._may_have_standby and self._membership.is_isolated():
                     raise TransientError("no other node can reach this coordinator")
                 self._release_unknown_replicas()
-                for maintainer in self._builds.maintainers.values():
-                    maintainer.publish_report()
+                await asyncio.sleep(_REPORT_INTERVAL)
+
+    async def _repeat_reports(self) -> None:
+        """Keep the gateways' `complete_at` times current, also for views that have no new version."""
+        while True:
+            builds = list(self._builds.maintainers)
+            for start in range(0, len(builds) or 1, _REPORTS_PER_INTERVAL):
+                for build in self._builds.maintainers.keys() & builds[start : start + _REPORTS_PER_INTERVAL]:
+                    self._builds.maintainers[build].publish_report()
                 await asyncio.sleep(_REPORT_INTERVAL)
 
     async def _fail_if_partitioned_from_workers(self) -> None:
@@ -122,15 +130,14 @@ class _ActiveCoordinator:
         stopped = [self._running.pop(build) for build in maintainers.keys() - definitions.keys()]
         for task in stopped:
             task.cancel()
-        for build in list(maintainers):
-            if build in definitions:
-                maintainers[build].definition = definitions[build]
-            else:
-                del maintainers[build]
+        maintainers = {build: item for build, item in maintainers.items() if build in definitions}
+        for build, maintainer in maintainers.items():
+            maintainer.definition = definitions[build]
+        self._builds.set_maintainers(maintainers)
         stores = await asyncio.to_thread(open_stores)
-        for definition, store in zip(added, stores, strict=True):
-            maintainers[definition.build] = ViewMaintainer(definition, store, self._builds)
-            self._running[definition.build] = tasks.create_task(maintainers[definition.build].run())
+        started = {d.build: ViewMaintainer(d, s, self._builds) for d, s in zip(added, stores, strict=True)}
+        self._builds.set_maintainers(maintainers | started)
+        self._running |= {build: tasks.create_task(item.run()) for build, item in started.items()}
         tasks.create_task(self._delete_removed_builds())
 
     def _release_unknown_replicas(self) -> None:

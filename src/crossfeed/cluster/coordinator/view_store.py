@@ -182,6 +182,8 @@ class ViewStore:
             try:
                 if self._listing_backoff.is_due():
                     await self._list_objects()
+                if not self._garbage.has_dead_objects:
+                    continue
                 arguments = (self._metadata, get_config(), self._build, time.time())
                 pins = await asyncio.to_thread(read_export_pins, *arguments)
                 pins += [*self._pins, *get_replica_pins(), *self._membership.get_gateway_pins(self._build)]
