@@ -136,6 +136,8 @@ SELECT tier, count(*) FROM freight GROUP BY 1 UNION ALL BY NAME SELECT count(*),
 -- Joins
 200 SELECT name, sum(amount), count(*), avg(f.rate) FROM freight f JOIN customers c ON c.customer_id = f.customer_id GROUP BY name
 61 SELECT * FROM freight f JOIN customers c ON c.customer_id = f.customer_id WHERE c.name = 'name 3'
+42 SELECT order_id FROM freight f, customers c WHERE (f.customer_id = c.customer_id AND order_id = 1 AND credit > 9) OR (f.customer_id = c.customer_id AND order_id = 2 AND credit < 60)
+SELECT count(*) FROM freight f JOIN customers c ON credit = order_id OR (credit = order_id AND rate > 1)
 2 SELECT * FROM freight a LEFT JOIN freight b USING (order_id) WHERE order_id = 5
 12 SELECT label, sum(amount) FROM freight JOIN (VALUES ('gold', 1), ('gold', 2), ('silver', 2)) v(tier, label) USING (tier) GROUP BY 1
 0 SELECT i, count(*) FROM freight, range(3) t(i) WHERE order_id < 0 GROUP BY i

@@ -34,6 +34,9 @@ class QueryNormalizer:
         queries = list(filter(syntax.is_query, nodes))
         self._fix_column_names(queries)
         self._remove_schema_qualifiers(nodes)
+        for node, key in itertools.product(reversed(nodes), ("where_clause", "condition")):
+            if node.get(key):
+                node[key] = _factor_condition(node[key])
         for query in queries:
             _share_grouped_subqueries(query)
             _nest_repeated_modifiers(query)
@@ -134,6 +137,31 @@ def _is_rewritable(expression: Node) -> bool:
     return expression["class"] not in ("COLUMN_REF", "CONSTANT", "POSITIONAL_REFERENCE") and not any(
         node.get("class") == "STAR" or syntax.get_function_name(node) in ("unlist", "unnest")
         for node in syntax.walk_tree(expression, syntax.is_query)
+    )
+
+
+def _factor_condition(condition: Node) -> Node | None:
+    """Turn `(a AND b) OR (a AND c)` into `a AND (b OR c)`, so that `a` can be a filter or a join's key."""
+    factors = []
+    for conjunct in syntax.split_conjunction(condition):
+        branches = list(map(syntax.split_conjunction, syntax.split_conjunction(conjunct, "OR")))
+        common = [
+            part
+            for part in branches[0]
+            if len(branches) > 1 and all(part in branch for branch in branches) and not _has_named_call(part)
+        ]
+        rests = [
+            syntax.build_conjunction([part for part in branch if part not in common]) for branch in branches
+        ]
+        rest = syntax.build_conjunction(list(filter(None, rests)), "OR")
+        factors += [*common, rest] if rest and all(rests) else common
+    return syntax.build_conjunction(factors)
+
+
+def _has_named_call(expression: Node) -> bool:
+    """Such a call may be volatile, as an operator never is."""
+    return any(
+        "function_name" in node and not node.get("is_operator") for node in syntax.walk_tree(expression)
     )
 
 

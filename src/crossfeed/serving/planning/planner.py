@@ -26,7 +26,7 @@ from crossfeed.serving.planning.plan import (
 from crossfeed.serving.planning.sources import Source, SourceFinder, is_view
 from crossfeed.serving.planning.syntax import Node
 from crossfeed.serving.planning.values import ValueConverter, build_key_test, is_constant
-from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.scan.requests import Call, Value
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.sql.lexer import fold_case
 
@@ -203,6 +203,7 @@ class QueryPlanner:
                     source.conditions.append(value)
                 else:
                     residual.append(condition)
+                    source.conditions += _list_implied_conditions(condition, converter)
             default = None if owner is select else syntax.parse_expression("true")
             owner[key] = syntax.build_conjunction(residual) or default
 
@@ -289,6 +290,21 @@ def _build_table(name: str, alias: str, column_names: Sequence[str]) -> Node:
         "alias": alias,
         "column_name_alias": list(column_names),
     }
+
+
+def _list_implied_conditions(condition: Node, converter: ValueConverter) -> list[Value]:
+    """Return `a OR c` for `(a AND b) OR (c AND d)`, if only `a` and `c` can be converted."""
+    branches = [
+        syntax.build_conjunction(list(filter(converter.find_value, syntax.split_conjunction(branch))))
+        for branch in syntax.split_conjunction(condition, "OR")
+    ]
+    implied = syntax.build_conjunction(list(filter(None, branches)), "OR") if all(branches) else None
+    # Anything but a comparison of plain operands could fail on a row that `b` and `d` exclude.
+    is_safe = all(
+        node.get("class") not in ("CAST", "FUNCTION") or is_constant(converter.find_value(node) or Call(""))
+        for node in syntax.walk_tree(implied)
+    )
+    return list(converter.find_values([implied]) or ()) if implied and is_safe else []
 
 
 def _find_row_count(node: Node | None) -> int | None:

@@ -83,15 +83,20 @@ def build_column(*path: str) -> Node:
     return {"class": "COLUMN_REF", "type": "COLUMN_REF", "alias": "", "column_names": list(path)}
 
 
-def build_conjunction(conditions: Sequence[Node]) -> Node | None:
+def build_conjunction(conditions: Sequence[Node], keyword: str = "AND") -> Node | None:
     if len(conditions) < 2:
         return conditions[0] if conditions else None
-    return {"class": "CONJUNCTION", "type": "CONJUNCTION_AND", "alias": "", "children": list(conditions)}
+    return {
+        "class": "CONJUNCTION",
+        "type": f"CONJUNCTION_{keyword}",
+        "alias": "",
+        "children": list(conditions),
+    }
 
 
-def split_conjunction(condition: Node | None) -> list[Node]:
-    if condition and condition["type"] == "CONJUNCTION_AND":
-        return [part for child in condition["children"] for part in split_conjunction(child)]
+def split_conjunction(condition: Node | None, keyword: str = "AND") -> list[Node]:
+    if condition and condition["type"] == f"CONJUNCTION_{keyword}":
+        return [part for child in condition["children"] for part in split_conjunction(child, keyword)]
     return [condition] if condition else []
 
 

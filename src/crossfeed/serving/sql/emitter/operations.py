@@ -51,7 +51,9 @@ def build_comparison_keys(operator: str, values: Sequence[Expression]) -> list[s
 
 def build_connective(keyword: str, conditions: Sequence[Expression]) -> Expression:
     sql = f" {keyword} ".join(condition.sql for condition in conditions)
-    return Expression(f"({sql})", BOOL) if conditions else build_constant("t" if keyword == "AND" else "f", BOOL)
+    return (
+        Expression(f"({sql})", BOOL) if conditions else build_constant("t" if keyword == "AND" else "f", BOOL)
+    )
 
 
 def build_predicate(value: Expression, keywords: str) -> Expression:
