@@ -78,6 +78,7 @@ class FatalSqlError(SqlError):
     """Ends the session."""
 
 
+_ENCODED_ERROR = re.compile(r"(?:Could not convert string ')?SQLSTATE (\w{5}): (.*?)(' to BOOL|$)")
 _PYTHON_EXCEPTION = re.compile(
     r"(?s)(?:[\w ]+ Error: )?Python exception occurred while executing the UDF: ValueError: "
     r"(.*?)(\n\nAt:\n|$)"
@@ -124,7 +125,7 @@ def build_sql_error(exception_type: str, message: str) -> SqlError:
     default = _STATES_BY_EXCEPTION_TYPE.get(exception_type.lower(), SqlState.DATA_EXCEPTION)
     state = next((state for text, state in _STATES_BY_MESSAGE.items() if text in message), default)
     first_line, _, other_lines = re.sub(r"^[A-Za-z ]+ Error: ", "", message).partition("\n")
-    if match := re.match(r"SQLSTATE (\w{5}): (.*)", first_line):
+    if match := _ENCODED_ERROR.match(first_line):
         return SqlError(match[1], match[2], other_lines.strip() or None)
     if state is SqlState.OUT_OF_MEMORY:
         return SqlError(

@@ -301,6 +301,7 @@ class QueryGenerator:
             f"{self._expand(kind, 1, 'a')} = {self._expand(kind, 1, 'b')}{self._choose(['', ' AND {bool}'])}"
         )
         join = self._choose(["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
+        condition += " AND a.id % 2 = b.id % 2" * (join == "FULL JOIN")  # PostgreSQL needs an equality.
         outputs = self._choose(["a.id, b.id, {any}", f"count(*), {self._choose(_AGGREGATES)}"])
         return self._expand(
             f"SELECT {outputs} FROM typed a {join} typed b ON {condition}{self._choose_filter()}", 1, "ab"

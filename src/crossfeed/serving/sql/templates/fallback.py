@@ -84,6 +84,9 @@ def build_fallback_call(call: Call) -> Expression:
         return _build_aggregate_call(call, call.clauses, name)
 
     def build_expression(arguments: _Arguments) -> str:
+        if call.operator:  # Its function may be variadic.
+            *left, right = map(arguments.add_value, call.arguments)
+            return f"({''.join(left)} OPERATOR({function.schema}.{call.operator}) {right})"
         return f"{function.qualified_name}({_build_argument_list(call, arguments)})"
 
     if not function.returns_set:

@@ -68,8 +68,11 @@ def escape_braces(sql: str) -> str:
 
 
 def build_error(message: str, state: str = SqlState.FEATURE_NOT_SUPPORTED) -> str:
-    """Return SQL that fails the query when it is evaluated."""
-    return f"error({quote_literal(encode_error(state, message))})"
+    """Return SQL that fails the query when it is evaluated, and that has the type of an untyped NULL.
+
+    DuckDB's `error` function is volatile, so an expression with it cannot be the key of a window or a join.
+    """
+    return f'CAST(CAST({quote_literal(encode_error(state, message))} AS BOOLEAN) AS "NULL")'
 
 
 def get_constant(value: Expression) -> str:

@@ -1,0 +1,84 @@
+"""A gateway gives the answers of a real PostgreSQL that holds the same rows, or an error.
+
+CROSSFEED_RANDOM_QUERY_COUNT lengthens the random test.
+"""
+
+import os
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from tests.serving.dialect.random_queries import QueryGenerator
+from tests.serving.dialect.reference import Verdict, compare_query, fetch_answer
+
+RANDOM_QUERY_COUNT = int(os.environ.get("CROSSFEED_RANDOM_QUERY_COUNT", "200"))
+TIME_ZONES = ["UTC", "America/New_York"]
+
+
+def read_queries(file_name):
+    lines = Path(__file__).with_name(file_name).read_text().splitlines()
+    return [line for line in lines if line and not line.startswith("--")]
+
+
+def check_queries(reference, gateway, time_zone, queries, max_refused_share):
+    with reference.connect() as expected, gateway.connect() as actual:
+        for connection in (expected, actual):
+            connection.execute(f"SET TimeZone = '{time_zone}'")
+        comparisons = [compare_query(expected, actual, sql) for sql in queries]
+    reports = {verdict: [str(item) for item in comparisons if item.verdict is verdict] for verdict in Verdict}
+    print({verdict.value: len(items) for verdict, items in reports.items()})
+    differences = reports[Verdict.DIFFERENT] + reports[Verdict.MISSED_ERROR]
+    assert not differences, "\n".join(differences)
+    assert len(reports[Verdict.REFUSED]) <= max_refused_share * len(queries), "\n".join(
+        reports[Verdict.REFUSED]
+    )
+    assert len(reports[Verdict.EQUAL]) > len(queries) / 2
+
+
+@pytest.mark.parametrize("time_zone", TIME_ZONES)
+def test_query_has_the_meaning_of_postgres_where_duckdb_has_another(reference, any_gateway, time_zone):
+    check_queries(reference, any_gateway, time_zone, read_queries("differences.sql"), max_refused_share=0)
+
+
+@pytest.mark.parametrize("time_zone", TIME_ZONES)
+def test_ordinary_analyst_queries(reference, any_gateway, time_zone):
+    check_queries(reference, any_gateway, time_zone, read_queries("analyst_queries.sql"), max_refused_share=0)
+
+
+@pytest.mark.parametrize("time_zone", TIME_ZONES)
+def test_random_queries_over_every_type(reference, any_gateway, time_zone):
+    queries = [QueryGenerator(f"{time_zone} {seed}").generate_query() for seed in range(RANDOM_QUERY_COUNT)]
+    check_queries(reference, any_gateway, time_zone, queries, max_refused_share=0.03)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "id / 0",
+        "n2 / 0",
+        "round(n2 / 0, 1)",
+        "f8 / 0",
+        "t::int",
+        "t::numeric",
+        "to_date(t, 'YYYY')",
+        "sqrt(f8)",
+    ],
+)
+def test_error_has_the_state_of_postgres(reference, any_gateway, expression):
+    with reference.connect() as expected, any_gateway.connect() as actual:
+        errors = [
+            fetch_answer(item, f"SELECT max({expression}) FROM typed").error for item in (expected, actual)
+        ]
+    assert errors[0][:5] == errors[1][:5]
+    assert "Python" not in errors[1]
+
+
+def test_function_without_template_is_limited_by_its_distinct_arguments(unsharded_gateway):
+    sql = "SELECT count(to_hex({})) FROM freight a, freight b WHERE b.order_id < 600"
+    with unsharded_gateway.connect() as connection:
+        with pytest.raises(
+            psycopg.errors.ProgramLimitExceeded, match=r"to_hex\(int8\) is limited to 1,000,000"
+        ):
+            connection.execute(sql.format("a.order_id * 1000 + b.order_id"))
+        assert connection.execute(sql.format("a.order_id + b.order_id")).fetchall() == [(1_200_000,)]
