@@ -3,7 +3,7 @@
 import contextlib
 import re
 import tomllib
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import typer
 
@@ -91,8 +91,12 @@ def run_benchmark(
     delta_shards: ShardCount = 1,
     samples: Annotated[int, typer.Option(min=0, help="Versions to sample under load for the oracle.")] = 24,
     analysts: Annotated[
-        int, typer.Option(min=0, help="SQL clients, each with a query per 10 s on average.")
-    ] = 4,
+        int, typer.Option(min=0, help="SQL clients, each with a query per 15 s on average.")
+    ] = 0,
+    mix: Annotated[
+        Literal["fair", "rich"],
+        typer.Option(help="The analysts' queries. With analysts, it also sets the view."),
+    ] = "fair",
     seed: Annotated[int, typer.Option(min=0, help="Seed of the data and the load.")] = 1,
     pipeline_cpus: Annotated[
         str | None,
@@ -117,6 +121,7 @@ def run_benchmark(
     from crossfeed.testbed.freight.tables import FreightSize
     from crossfeed.testbed.interrupts import create_command_directory
     from crossfeed.testbed.load.generator import LoadRates
+    from crossfeed.testbed.mixes import MIXES
     from crossfeed.testbed.progress import ProgressPrinter
 
     settings = BenchmarkSettings(
@@ -145,7 +150,8 @@ def run_benchmark(
         load_during_backfill=load_during_backfill,
         backfill_timeout_seconds=backfill_timeout,
         catch_up_timeout_seconds=catch_up_timeout,
-        view_sql=sql or FREIGHT_VIEW_SQL,
+        view_sql=sql or (MIXES[mix].view_sql if analysts else FREIGHT_VIEW_SQL),
+        mix=mix,
         view_count=views,
         config_settings=parse_assignments(assignments or []),
         mongo_history_seconds=mongodb_history,

@@ -8,6 +8,7 @@ one commit too many or too few is a mismatch. DuckDB then runs the view's SQL as
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Self
 
 import duckdb
@@ -114,6 +115,9 @@ class Oracle:
 
     def compute_table(self, view_name: str, positions: Mapping[SourceShard, int]) -> pa.Table:
         return self._query_view("FROM {view}", view_name, positions).to_arrow_table()
+
+    def write_parquet(self, view_name: str, positions: Mapping[SourceShard, int], path: Path) -> None:
+        self._query_view("FROM {view}", view_name, positions).write_parquet(str(path))
 
     def find_mismatch(self, sample: ViewSample) -> str | None:
         """Describe how `sample` differs from the join at its positions, or return None if it is equal."""

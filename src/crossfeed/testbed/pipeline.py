@@ -29,7 +29,8 @@ class Pipeline:
     """`crossfeed run` on a loopback port that stays the same across restarts.
 
     As a context manager it starts on entry and kills all processes on exit. The output of all runs goes to
-    `log_path`, and their temporary files go beside it. A start adds `environment` to their variables.
+    `log_path`, and their temporary files go beside it. A start adds `environment` to their variables, and
+    runs the Crossfeed that is installed for `python_path`.
     """
 
     def __init__(self, config_path: Path, worker_count: int = 2, query_node_count: int = 0) -> None:
@@ -38,6 +39,7 @@ class Pipeline:
         self.query_node_count = query_node_count
         self.log_path = config_path.with_name("pipeline.log")
         self.environment = {"TMPDIR": str(config_path.parent)}
+        self.python_path = sys.executable
         self._reservation = PortReservation()
         self.port = self._reservation.port
         self.url = f"postgresql://crossfeed@{LOOPBACK_HOST}:{self.port}/crossfeed"
@@ -57,7 +59,7 @@ class Pipeline:
         options += ["--query-nodes", str(self.query_node_count)] if self.query_node_count else []
         with self.log_path.open("ab") as log_file:
             self._process = GuardedProcess(
-                [sys.executable, "-P", "-m", "crossfeed", "run", self.config_path, *options],
+                [self.python_path, "-P", "-m", "crossfeed", "run", self.config_path, *options],
                 stdout=log_file,
                 stderr=subprocess.STDOUT,
                 env=os.environ | self.environment,

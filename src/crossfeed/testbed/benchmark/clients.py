@@ -5,22 +5,17 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import psycopg
 
 from crossfeed.testbed.benchmark.lag import Observation
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
+from crossfeed.testbed.mixes import Query, QueryMix
 from crossfeed.testbed.oracle import SourceShard, ViewSample, read_sample
 from crossfeed.testbed.record import parse_position
 
 _POLL_INTERVAL_SECONDS = 0.05
-_ANALYST_QUERIES = (
-    "SELECT tier, count(*), sum(amount) FROM freight GROUP BY tier",
-    "SELECT city, sum(rate) AS total FROM freight WHERE order_id > %(order_id)s "
-    "GROUP BY city ORDER BY total DESC LIMIT 10",
-    "SELECT * FROM freight WHERE order_id = %(order_id)s",
-)
 
 
 class Gateway(Protocol):
@@ -105,23 +100,36 @@ class VersionSampler(SqlClient):
             self.samples.append(read_sample(connection, FREIGHT_VIEW_NAME, self._fetch_rows))
 
 
-class Analyst(SqlClient):
-    """Sends dashboard queries at seeded random times. Latency counts from the time that a query was due."""
+class ScheduledClient(SqlClient):
+    """Sends requests at seeded random times, which a slow answer does not move. 300 send 20 a second."""
 
-    interval_seconds = 10.0
+    interval_seconds = 15.0
 
-    def __init__(self, pipeline: Gateway, seed: str, order_count: int) -> None:
+    def __init__(self, pipeline: Gateway, seed: str) -> None:
         super().__init__(pipeline)
-        self.latencies_seconds: list[float] = []
         self._random = random.Random(seed)
-        self._order_count = order_count
         self._due_time = time.monotonic()
 
     def _get_wait_seconds(self) -> float:
         self._due_time += self._random.expovariate(1 / self.interval_seconds)
         return self._due_time - time.monotonic()
 
+
+class TimedQuery(NamedTuple):
+    """`ended_at` is a Unix time. The latency counts from the time at which the query was due."""
+
+    query: Query
+    ended_at: float
+    latency_seconds: float
+
+
+class Analyst(ScheduledClient):
+    def __init__(self, pipeline: Gateway, seed: str, mix: QueryMix) -> None:
+        super().__init__(pipeline, seed)
+        self.answered_queries: list[TimedQuery] = []
+        self._mix = mix
+
     def _send_request(self, connection: psycopg.Connection) -> None:
-        parameters = {"order_id": self._random.randrange(self._order_count)}
-        connection.execute(self._random.choice(_ANALYST_QUERIES), parameters).fetchall()
-        self.latencies_seconds.append(time.monotonic() - self._due_time)
+        query = self._mix.generate_query(self._random)
+        connection.execute(query.sql.encode())
+        self.answered_queries.append(TimedQuery(query, time.time(), time.monotonic() - self._due_time))

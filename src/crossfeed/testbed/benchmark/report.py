@@ -14,6 +14,7 @@ from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
 from crossfeed.testbed.limits import RequestCounts
 from crossfeed.testbed.load.generator import LoadRates, TableLoad
+from crossfeed.testbed.mixes import MixName
 
 
 class BenchmarkSettings(msgspec.Struct, frozen=True):
@@ -33,6 +34,7 @@ class BenchmarkSettings(msgspec.Struct, frozen=True):
     catch_up_timeout_seconds: float = 300
     view_sql: str = FREIGHT_VIEW_SQL
     view_count: int = 1
+    mix: MixName = "fair"
     config_settings: dict[str, dict[str, Any]] = {}
     mongo_history_seconds: int | None = None
     has_order_id_index: bool = False

@@ -26,6 +26,7 @@ from crossfeed.testbed.benchmark.resources import (
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.freight.tables import TABLES
 from crossfeed.testbed.load.generator import TableLoad
+from crossfeed.testbed.mixes import MIXES
 from crossfeed.testbed.oracle import SourceShard, ViewSample, read_sample
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import ValkeyServer
@@ -160,7 +161,7 @@ class BenchmarkRun:
             },
             status=status,
             analyst_queries=summarize_latencies(
-                [s for analyst in analysts for s in analyst.latencies_seconds]
+                [item.latency_seconds for analyst in analysts for item in analyst.answered_queries]
             ),
             client_error_count=len(errors),
             first_client_error=errors[0] if errors else None,
@@ -187,13 +188,14 @@ class BenchmarkRun:
 
     def _apply_load(self) -> tuple[dict[str, TableLoad], VersionSampler, list[Analyst]]:
         settings = self._settings
+        mix = MIXES[settings.mix](settings.size, settings.seed)
         with self._environment.create_load(settings.rates, settings.duration_seconds) as load:
             start_time = time.monotonic()
             sampler = VersionSampler(
                 self._pipeline, settings.sample_count, settings.duration_seconds, self._fetch_rows
             )
             analysts = [
-                Analyst(self._pipeline, f"{settings.seed}/{index}", settings.size.orders)
+                Analyst(self._pipeline, f"{settings.seed}/{index}", mix)
                 for index in range(settings.analyst_count)
             ]
             is_resync_pending = settings.resyncs_valkey

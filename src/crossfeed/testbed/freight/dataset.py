@@ -53,7 +53,7 @@ class Dataset(msgspec.Struct, frozen=True):
         return np.column_stack(table.generate_codes(random, self.size, aligned_ids))
 
     def render_rows(self, table: FreightTable, keys: np.ndarray, codes: np.ndarray) -> pa.Table:
-        return table.render_rows(keys * self.key_stride + self.key_offset, codes)
+        return self.size.map_orders(table.render_rows(keys * self.key_stride + self.key_offset, codes))
 
 
 class TableState:

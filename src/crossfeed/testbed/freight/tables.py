@@ -24,11 +24,12 @@ TIER_NAMES = ("basic", "silver", "gold", "platinum")
 
 _NULL_KEY_SHARE = 0.002
 _UNMATCHED_KEY_FACTOR = 1.05  # Foreign keys reach past the last row of the table that they refer to.
-_ORDER_STATUSES = ("new", "paid", "ready", "packed", "shipped", "returned", "delivered")
+ORDER_STATUSES = ("new", "paid", "ready", "packed", "shipped", "returned", "delivered")
 _SHIPMENT_STATUSES = ("held", "moved", "loaded", "arrived")
 _CITIES = ("São Paulo", "Zürich", "東京", "L'Aquila", *(f"City {index}" for index in range(496)))
 _FIRST_ORDER_MICROSECONDS = 1_700_000_000_000_000
 _ORDER_INTERVAL_MICROSECONDS = 100_003
+_KEY_MULTIPLIER, _KEY_MASK = 2_654_435_761, 2**32 - 1  # An odd multiplier permutes the 32-bit integers.
 _MAX_CODE = 2**31 - 1
 _HEX_DIGITS = np.frombuffer(b"0123456789abcdef", np.uint8)
 
@@ -42,12 +43,16 @@ class FreightSize:
     Attributes:
         max_tiers: Limits the number of customers, which is otherwise a tenth of `orders`.
         large_customer_share: The share of orders that belong to the customer whose tier change fans out.
+        history_days: The period over which the initial orders were created. By default there are 10 a second.
+        has_shuffled_keys: Whether order ids are in a pseudorandom order, and not in the order of time.
     """
 
     orders: int = 5_000
     shipments: int = 1_500
     max_tiers: int = MAX_INITIAL_ROW_COUNT
     large_customer_share: float = LARGE_CUSTOMER_SHARE
+    history_days: float | None = None
+    has_shuffled_keys: bool = False
 
     def __post_init__(self) -> None:
         for name, row_count in (("orders", self.orders), ("shipments", self.shipments)):
@@ -64,6 +69,32 @@ class FreightSize:
 
     def get_row_count(self, table_name: str) -> int:
         return getattr(self, table_name)
+
+    def get_order_id(self, index: int) -> int:
+        """Return the id of the order that was created after `index` others."""
+        return index * _KEY_MULTIPLIER & _KEY_MASK if self.has_shuffled_keys else index
+
+    def get_order_time(self, index: int) -> datetime:
+        """Return about when that order was created."""
+        return datetime.fromtimestamp((_FIRST_ORDER_MICROSECONDS + index * self._order_interval) / 1e6, UTC)
+
+    def map_orders(self, rows: pa.Table) -> pa.Table:
+        """Apply `has_shuffled_keys` and `history_days` to the rendered rows of any table."""
+        if self.has_shuffled_keys and (index := rows.schema.get_field_index("order_id")) >= 0:
+            order_ids = pc.bit_wise_and(pc.multiply(rows[index], _KEY_MULTIPLIER), _KEY_MASK)
+            rows = rows.set_column(index, "order_id", order_ids)
+        if self.history_days and (index := rows.schema.get_field_index("created_at")) >= 0:
+            ages = rows[index].cast(pa.int64()).to_numpy() - _FIRST_ORDER_MICROSECONDS
+            times = _FIRST_ORDER_MICROSECONDS + ages // _ORDER_INTERVAL_MICROSECONDS * self._order_interval
+            rows = rows.set_column(index, "created_at", pa.array(times, rows[index].type))
+        return rows
+
+    @property
+    def _order_interval(self) -> int:
+        """The microseconds between two orders."""
+        if self.history_days:
+            return int(self.history_days * 86_400e6 / self.orders)
+        return _ORDER_INTERVAL_MICROSECONDS
 
 
 @dataclass(frozen=True)
@@ -129,7 +160,7 @@ class Orders(FreightTable):
         customer_ids = 1 + _draw_foreign_keys(random, size.tiers, row_count)
         customer_ids[customer_ids == NULL_CODE + 1] = NULL_CODE
         customer_ids[random.random(row_count) < size.large_customer_share] = LARGE_CUSTOMER_ID
-        limits = (len(_ORDER_STATUSES), 10**6, 3, 500_000, 200, 2)
+        limits = (len(ORDER_STATUSES), 10**6, 3, 500_000, 200, 2)
         return [
             customer_ids,
             *(random.integers(limit, size=row_count) for limit in limits),
@@ -144,7 +175,7 @@ class Orders(FreightTable):
         return {
             "order_id": pa.array(keys),
             "customer_id": _render_foreign_keys(codes["customer_id"]),
-            "status": _render_choices(codes["status"], _ORDER_STATUSES),
+            "status": _render_choices(codes["status"], ORDER_STATUSES),
             "amount": _render_money(codes["amount"]),
             "currency": _render_choices(codes["currency"], ("EUR", "USD", "BRL")),
             "weight_kg": pa.array(codes["weight_kg"] / 100),
@@ -246,13 +277,6 @@ class Rates(FreightTable):
 
 ORDERS, SHIPMENTS, TIERS, RATES = Orders(), Shipments(), Tiers(), Rates()
 TABLES: dict[str, FreightTable] = {table.name: table for table in (ORDERS, SHIPMENTS, TIERS, RATES)}
-
-
-def get_order_time(order_id: int) -> datetime:
-    """Return about when the initial order `order_id` was created."""
-    return datetime.fromtimestamp(
-        (_FIRST_ORDER_MICROSECONDS + order_id * _ORDER_INTERVAL_MICROSECONDS) / 1e6, UTC
-    )
 
 
 def _draw_zipf(random: np.random.Generator, value_count: int, row_count: int) -> np.ndarray:

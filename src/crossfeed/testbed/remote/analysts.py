@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import psycopg
 
-from crossfeed.testbed.benchmark.clients import Analyst, SqlClient
+from crossfeed.testbed.benchmark.clients import ScheduledClient, SqlClient
 from crossfeed.testbed.benchmark.lag import Commits
 from crossfeed.testbed.faults.history import Fault, Read, Violation
 from crossfeed.testbed.faults.recorder import read_positions
@@ -73,12 +73,11 @@ class GatewayRotation:
         )
 
 
-class RecordingAnalyst(Analyst):
-    interval_seconds = 15.0
-
+class RecordingAnalyst(ScheduledClient):
     def __init__(self, urls: Sequence[str], index: int, order_count: int, answers: list[Answer]) -> None:
         self._gateways = GatewayRotation(urls, index)
-        super().__init__(self._gateways, str(index), order_count)
+        super().__init__(self._gateways, str(index))
+        self._order_count = order_count
         self._answers = answers
 
     def _send_request(self, connection: psycopg.Connection) -> None:

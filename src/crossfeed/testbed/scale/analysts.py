@@ -1,7 +1,6 @@
-"""Connected analysts, each of whom sends one of four kinds of query every 15 s on average."""
+"""Connected analysts, each of whom sends a query of the scenario's mix every 15 s on average."""
 
 import threading
-import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -11,22 +10,10 @@ import psycopg
 
 from crossfeed.model.addresses import Address
 from crossfeed.testbed.benchmark.clients import Analyst, SqlClient
-from crossfeed.testbed.freight.tables import FreightSize, get_order_time
+from crossfeed.testbed.mixes import MIXES
 from crossfeed.testbed.scale.configuration import ANALYST_NAME, ANALYST_PASSWORD
 from crossfeed.testbed.scale.context import HostContext, sleep_until
 from crossfeed.testbed.scale.scenario import Member
-
-# Every query has a random parameter, so that no result can be reused.
-_QUERIES = {
-    "totals by tier": "SELECT tier, count(*), sum(amount) FROM freight "
-    "WHERE amount >= %(amount)s GROUP BY tier",
-    "recent days by carrier": "SELECT carrier_id, CAST(created_at AS DATE) AS day, count(*), "
-    "sum(rate) AS total FROM freight WHERE created_at >= %(created_at)s "
-    "GROUP BY carrier_id, day ORDER BY total DESC LIMIT 100",
-    "one customer": "SELECT * FROM freight WHERE customer_id = %(customer_id)s "
-    "ORDER BY created_at DESC LIMIT 100",
-    "one order": "SELECT * FROM freight WHERE order_id = %(order_id)s",
-}
 
 
 @dataclass(frozen=True)
@@ -39,32 +26,10 @@ class RemoteGateway:
 
 
 class QueryLog(msgspec.Struct, frozen=True):
-    """The kind, Unix end time and latency of each answered query, and the messages of the others."""
+    """The family, Unix end time and latency of each answered query, and the messages of the others."""
 
     queries: list[tuple[str, float, float]]
     errors: list[str]
-
-
-class _DashboardAnalyst(Analyst):
-    interval_seconds = 15.0
-
-    def __init__(self, gateway: RemoteGateway, seed: str, size: FreightSize, log: QueryLog) -> None:
-        super().__init__(gateway, seed, size.orders)
-        self.errors = log.errors
-        self._size = size
-        self._log = log
-
-    def _send_request(self, connection: psycopg.Connection) -> None:
-        random, size = self._random, self._size
-        kind = random.choice(list(_QUERIES))
-        parameters = {
-            "amount": random.randrange(1000),
-            "created_at": get_order_time(int(size.orders * random.uniform(0.96, 0.98))),
-            "customer_id": random.randrange(size.tiers),
-            "order_id": random.randrange(size.orders),
-        }
-        connection.execute(_QUERIES[kind], parameters).fetchall()
-        self._log.queries.append((kind, time.time(), time.monotonic() - self._due_time))
 
 
 @contextmanager
@@ -85,13 +50,22 @@ def run_clients(clients: Sequence[SqlClient]) -> Iterator[None]:
 def run_analysts(context: HostContext, member: Member) -> None:
     """Run this member's share of the scenario's analysts."""
     scenario, members = context.layout.scenario, context.layout.members
-    gateways, log = [RemoteGateway(gateway.address) for gateway in members["gateway"]], QueryLog([], [])
+    gateways = [RemoteGateway(gateway.address) for gateway in members["gateway"]]
+    mix = MIXES[scenario.mix](scenario.size, scenario.seed)
     start_time = context.fetch_start_time("load")
     sleep_until(start_time + scenario.analyst_start_seconds)
     analysts = [
-        _DashboardAnalyst(gateways[index % len(gateways)], f"{scenario.seed}/{index}", scenario.size, log)
+        Analyst(gateways[index % len(gateways)], f"{scenario.seed}/{index}", mix)
         for index in range(member.number, scenario.analyst_count, len(members["analysts"]))
     ]
     with run_clients(analysts):
         sleep_until(start_time + scenario.duration_seconds)
+    log = QueryLog(
+        [
+            (query.family, ended_at, seconds)
+            for analyst in analysts
+            for query, ended_at, seconds in analyst.answered_queries
+        ],
+        [error for analyst in analysts for error in analyst.errors],
+    )
     context.publish_value(member, "queries", log)

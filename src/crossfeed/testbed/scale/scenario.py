@@ -15,6 +15,7 @@ from crossfeed.model.errors import ConfigError
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
 from crossfeed.testbed.limits import QueryLimits
 from crossfeed.testbed.load.generator import LoadRates
+from crossfeed.testbed.mixes import MIXES, MixName
 
 SourceRole = Literal["erp", "tms", "crm", "warehouse"]
 NodeRole = Literal["coordinator", "capture", "worker", "compactor", "query", "gateway"]
@@ -24,14 +25,6 @@ Count = Annotated[int, msgspec.Meta(ge=1)]
 SOURCE_TABLES = {table.source: table for table in TABLES.values()}
 _OPTIONAL_ROLES = ("analysts", "capture", "query")
 _PORTS_PER_MEMBER = 2
-_VIEW_SQL = """
-SELECT o.order_id, o.customer_id, o.created_at, o.amount,
-       s._id AS shipment_id, s.carrier_id, s.city, t.tier, r.rate
-FROM erp.orders o
-LEFT JOIN tms.shipments s ON s.order_id = o.order_id
-LEFT JOIN crm.tiers t ON t.customer_id = o.customer_id
-LEFT JOIN warehouse.rates r ON r.carrier_id = s.carrier_id
-"""
 
 
 class HostGroup(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -64,6 +57,7 @@ class Scenario(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     Attributes:
         groups: Without the role `capture`, each source shard's host runs its capture.
+        view_sql: By default the view of `mix`, whose columns the analysts need.
         sample_count: How many versions are checked under load. The last version is always checked.
         start_delay_seconds: The time that hosts get to start their writers, once the view is served.
         limits: By source, query limits in place of the defaults.
@@ -81,9 +75,13 @@ class Scenario(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     report_period_seconds: Count = 30
     start_delay_seconds: float = 10.0
     seed: int = 1
-    view_sql: str = _VIEW_SQL
+    mix: MixName = "fair"
+    view_sql: str = ""
     limits: dict[SourceRole, QueryLimits] = {}
     settings: dict[str, dict[str, int | float | str]] = {}
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "view_sql", self.view_sql or MIXES[self.mix].view_sql)
 
 
 class Member(NamedTuple):

@@ -1,0 +1,240 @@
+"""Compares the CPU time of serving a query mix under load with that of plain DuckDB on a static copy.
+
+    python benchmarks/serving.py --mix rich --orders 10000000 [--shuffled-keys] [--python OTHER/bin/python]
+
+Crossfeed's time is that of its gateways and query nodes with their child processes, so it includes applying
+50,000 changes a second. A family's time is measured in a burst of its own, less the time that applying takes
+without queries. DuckDB reads a from-scratch join, sorted by time, which also checks a sample of the answers.
+"""
+
+import argparse
+import itertools
+import math
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import duckdb
+import numpy as np
+
+from crossfeed.testbed.benchmark.clients import Analyst
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
+from crossfeed.testbed.freight.tables import FreightSize
+from crossfeed.testbed.interrupts import create_command_directory
+from crossfeed.testbed.load.generator import LoadRates
+from crossfeed.testbed.mixes import MIXES, QueryMix
+from crossfeed.testbed.oracle import SourceShard
+from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.testbed.progress import ProgressPrinter
+from crossfeed.testbed.record import parse_position
+from crossfeed.testbed.scale.analysts import run_clients
+
+ANALYST_COUNT = 300
+HISTORY_DAYS = 2300
+CONCURRENCY = 4
+CHECKED_QUERIES_PER_FAMILY = 8
+
+Rows = list[tuple[Any, ...]]
+
+
+class Usage(NamedTuple):
+    seconds: float
+    cpu_seconds: float
+
+    @property
+    def cores(self) -> float:
+        return self.cpu_seconds / self.seconds
+
+
+class ServingRun:
+    """The phases that run under load, and what they have measured."""
+
+    def __init__(self, pipeline: Pipeline, mix: QueryMix, arguments: argparse.Namespace) -> None:
+        self._pipeline, self._mix, self._arguments = pipeline, mix, arguments
+        generator = random.Random(f"families/{arguments.seed}")
+        queries = dict.fromkeys(mix.generate_query(generator) for _ in range(200 * arguments.family_queries))
+        self.families = {
+            family: [query.sql for query in queries if query.family == family][: arguments.family_queries]
+            for family in sorted({query.family for query in queries})
+        }
+
+    def run_phases(self) -> None:
+        duration_seconds = self._arguments.duration
+        self._run_analysts("warm-up", duration_seconds / 2)
+        self._read_answers()
+        start = self._read_usage()
+        time.sleep(duration_seconds / 3)
+        self.idle_usage = self._read_usage(start)
+        start = self._read_usage()
+        self.analysts = self._run_analysts("measured", duration_seconds)
+        self.mix_usage = self._read_usage(start)
+        self.family_cpu_seconds = {name: self._measure_burst(items) for name, items in self.families.items()}
+
+    def _read_usage(self, start: Usage | None = None) -> Usage:
+        roles = self._pipeline.get_role_processes()
+        # The first four times include those of children that have ended.
+        cpu_seconds = sum(
+            sum(process.cpu_times()[:4]) for process in roles["gateway"] + roles.get("query", [])
+        )
+        start = start or Usage(0, 0)
+        return Usage(time.monotonic() - start.seconds, cpu_seconds - start.cpu_seconds)
+
+    def _run_analysts(self, phase: str, duration_seconds: float) -> list[Analyst]:
+        seeds = [f"{self._arguments.seed}/{phase}/{index}" for index in range(ANALYST_COUNT)]
+        analysts = [Analyst(self._pipeline, seed, self._mix) for seed in seeds]
+        with run_clients(analysts):
+            time.sleep(duration_seconds)
+        return analysts
+
+    def _read_answers(self) -> None:
+        queries = [sql for items in self.families.values() for sql in items[:CHECKED_QUERIES_PER_FAMILY]]
+        with self._pipeline.connect() as connection, connection.transaction():
+            rows = connection.execute("SELECT source, shard, position FROM crossfeed.positions")
+            self.positions = {(source, shard): parse_position(source, text) for source, shard, text in rows}
+            self.answers = {sql: connection.execute(sql.encode()).fetchall() for sql in queries}
+
+    def _measure_burst(self, queries: list[str]) -> float:
+        def run_queries(first_index: int) -> None:
+            with self._pipeline.connect() as connection:
+                for sql in queries[first_index::CONCURRENCY]:
+                    connection.execute(sql.encode())
+
+        start = self._read_usage()
+        with ThreadPoolExecutor(CONCURRENCY) as executor:
+            list(executor.map(run_queries, range(CONCURRENCY)))
+        usage = self._read_usage(start)
+        return usage.cpu_seconds - usage.seconds * self.idle_usage.cores
+
+
+def open_static_copy(
+    environment: FreightEnvironment, positions: dict[SourceShard, int]
+) -> duckdb.DuckDBPyConnection:
+    """Return a DuckDB with its default optimizer and compression."""
+    parquet_path = environment.directory / "flat.parquet"
+    with environment.open_oracle() as oracle:
+        oracle.write_parquet(FREIGHT_VIEW_NAME, positions, parquet_path)
+    database = duckdb.connect(environment.directory / "flat.duckdb", config={"threads": CONCURRENCY})
+    database.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
+    database.execute("CREATE TABLE freight AS FROM read_parquet($1) ORDER BY created_at", [str(parquet_path)])
+    database.execute("CHECKPOINT; SELECT max(hash(COLUMNS(*))) FROM freight").fetchall()
+    return database
+
+
+def measure_duckdb(database: duckdb.DuckDBPyConnection, queries: list[str]) -> float:
+    start = time.process_time()
+    for sql in queries:
+        database.execute(sql).to_arrow_table()
+    return time.process_time() - start
+
+
+def are_rows_equal(expected: Rows, actual: Rows) -> bool:
+    """Values that DuckDB computes in doubles, such as averages, have a tolerance."""
+    float_indexes = {index for row in expected for index, value in enumerate(row) if isinstance(value, float)}
+
+    def split_row(row: tuple[Any, ...]) -> tuple[list[Any], list[float]]:
+        exact_values = [
+            (value is None, value) for index, value in enumerate(row) if index not in float_indexes
+        ]
+        numbers: list[float | Decimal | None] = [row[index] for index in float_indexes]
+        return exact_values, [-math.inf if number is None else float(number) for number in numbers]
+
+    return len(expected) == len(actual) and all(
+        left[0] == right[0] and all(map(math.isclose, left[1], right[1]))
+        for left, right in zip(sorted(map(split_row, expected)), sorted(map(split_row, actual)), strict=True)
+    )
+
+
+def print_report(run: ServingRun, database: duckdb.DuckDBPyConnection) -> bool:
+    """Return whether every query succeeded and every checked answer is right."""
+    answered = [item for analyst in run.analysts for item in analyst.answered_queries]
+    errors = [error for analyst in run.analysts for error in analyst.errors]
+    print(f"Serving used {run.mix_usage.cores:.2f} cores, and {run.idle_usage.cores:.2f} without queries.\n")
+    print("| Queries | Count | Crossfeed, CPU ms | DuckDB, CPU ms | Ratio | Latency p50, s | p95 | Maximum |")
+    print("|---" * 8 + "|")
+    rows = [("whole mix", [item.query.sql for item in answered], run.mix_usage.cpu_seconds)]
+    rows += [(name, queries, run.family_cpu_seconds[name]) for name, queries in run.families.items()]
+    for name, queries, cpu_seconds in rows:
+        times = [
+            1000 * seconds / len(queries) for seconds in (cpu_seconds, measure_duckdb(database, queries))
+        ]
+        latencies = [item.latency_seconds for item in answered if name in ("whole mix", item.query.family)]
+        numbers = [times[0] / times[1], *np.percentile(latencies or [math.nan], [50, 95, 100])]
+        cells = itertools.chain((f"{value:.1f}" for value in times), (f"{value:.2f}" for value in numbers))
+        print(f"| {name} | {len(queries)} | {' | '.join(cells)} |", flush=True)
+    wrong_queries = [
+        sql for sql, rows in run.answers.items() if not are_rows_equal(database.execute(sql).fetchall(), rows)
+    ]
+    print(
+        f"\n{len(errors)} queries failed. {len(wrong_queries)} of {len(run.answers)} checked answers are "
+        f"wrong."
+    )
+    print(*errors[:3], *wrong_queries, sep="\n")
+    return not (errors or wrong_queries)
+
+
+def run_benchmark(arguments: argparse.Namespace, directory: Path) -> bool:
+    size = FreightSize(
+        arguments.orders,
+        arguments.orders * 3 // 10,
+        max_tiers=1_000_000,
+        large_customer_share=0.03,
+        history_days=HISTORY_DAYS,
+        has_shuffled_keys=arguments.shuffled_keys,
+    )
+    mix, report_progress = MIXES[arguments.mix](size, arguments.seed), ProgressPrinter(30).print_message
+    rates = LoadRates(
+        0.8 * arguments.change_rate,
+        0.2 * arguments.change_rate,
+        tiers=20,
+        rates=0.1,
+        fanout_interval_seconds=arguments.duration,
+        rate_card_interval_seconds=arguments.duration,
+    )
+    with FreightEnvironment(
+        size,
+        extra_views={FREIGHT_VIEW_NAME: mix.view_sql},
+        seed=arguments.seed,
+        parent_directory=directory,
+        report_progress=report_progress,
+    ) as environment:
+        environment.write_config(
+            f"[gateway]\nshard_count = {arguments.shards}\nthreads = {arguments.threads}\n"
+        )
+        pipeline = Pipeline(environment.config_path, arguments.workers, arguments.shards)
+        pipeline.python_path = arguments.python or pipeline.python_path
+        run = ServingRun(pipeline, mix, arguments)
+        with pipeline:
+            pipeline.wait_until_served(FREIGHT_VIEW_NAME, None, math.inf, report_progress)
+            with environment.create_load(rates) as load:
+                run.run_phases()
+            change_rate = sum(table.achieved_changes_per_second for table in load.stop().values())
+        print(f"\n{vars(arguments)}\nThe sources committed {change_rate:,.0f} changes/s.")
+        environment.remove_servers()
+        with open_static_copy(environment, run.positions) as database:
+            return print_report(run, database)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--mix", choices=MIXES, default="fair")
+    parser.add_argument("--orders", type=int, default=10_000_000)
+    parser.add_argument("--shuffled-keys", action="store_true", help="order ids are not in the order of time")
+    parser.add_argument("--change-rate", type=float, default=50_000, help="changes a second")
+    parser.add_argument("--duration", type=float, default=60, help="seconds of the measured mix")
+    parser.add_argument("--family-queries", type=int, default=60, help="queries in each family's burst")
+    parser.add_argument("--shards", type=int, default=0, help="query nodes")
+    parser.add_argument("--threads", type=int, default=8, help="of each gateway and query node")
+    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--python", help="the interpreter of another installation of Crossfeed")
+    arguments = parser.parse_args()
+    with create_command_directory() as directory:
+        is_passed = run_benchmark(arguments, directory)
+    raise SystemExit(0 if is_passed else 1)
+
+
+if __name__ == "__main__":
+    main()

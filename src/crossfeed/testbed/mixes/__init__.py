@@ -1,0 +1,12 @@
+"""Seeded mixes of analysts' queries, for benchmarks. Each query is valid in PostgreSQL and in DuckDB."""
+
+from typing import Literal
+
+from crossfeed.testbed.mixes.base import Query, QueryMix
+from crossfeed.testbed.mixes.fair import FairMix
+from crossfeed.testbed.mixes.rich import RichMix
+
+MixName = Literal["fair", "rich"]
+MIXES: dict[str, type[QueryMix]] = {"fair": FairMix, "rich": RichMix}
+
+__all__ = ["MIXES", "MixName", "Query", "QueryMix"]
