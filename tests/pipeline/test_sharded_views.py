@@ -25,7 +25,7 @@ def environment():
 
 def read_statuses(pipeline):
     with pipeline.connect() as connection:
-        sql = "SELECT view_name, list(DISTINCT status)::VARCHAR FROM crossfeed.positions GROUP BY ALL"
+        sql = "SELECT view_name, string_agg(DISTINCT status, ', ') FROM crossfeed.positions GROUP BY 1"
         return dict(connection.execute(sql).fetchall())
 
 
@@ -37,7 +37,7 @@ def test_views_are_exact_while_one_source_is_cut_off(environment):
                 log.read_new_versions(view_name, 5)
 
             environment.proxies["tms"][1].cut("reset")
-            expected = dict.fromkeys(environment.views, "[stale]") | {"order_tiers": "[fresh]"}
+            expected = dict.fromkeys(environment.views, "stale") | {"order_tiers": "fresh"}
             wait_until(lambda: read_statuses(pipeline) == expected)
             stopped = log.read_view("freight")
             log.read_new_versions("order_tiers", 10)
@@ -46,4 +46,4 @@ def test_views_are_exact_while_one_source_is_cut_off(environment):
             environment.proxies["tms"][1].restore()
             log.read_new_versions("freight", 5)
         log.check_all()
-        wait_until(lambda: set(read_statuses(pipeline).values()) == {"[fresh]"})
+        wait_until(lambda: set(read_statuses(pipeline).values()) == {"fresh"})

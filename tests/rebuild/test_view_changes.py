@@ -111,20 +111,21 @@ def test_views_are_added_renamed_and_edited_under_load(environment, pipeline):
 def test_declared_columns_change_without_disturbing_other_views(environment, pipeline):
     """Only the view that reads the retyped column is rebuilt. The load has ended, so rows do not change."""
     cities_builds, freight_builds = pipeline.list_builds("cities"), pipeline.list_builds("freight")
-    total_sql = "SELECT sum(scan_count)::BIGINT, typeof(any_value(scan_count)) FROM freight"
-    [(total, _)] = pipeline.query(total_sql)
+    total_sql = "SELECT sum(scan_count)::BIGINT FROM freight"
+    type_sql = "SELECT pg_typeof((NULL::freight).scan_count)"
+    [total] = pipeline.query(total_sql)
     text = environment.config_path.read_text().replace(
         'scan_count", type = "BIGINT" }', 'scan_count", type = "INTEGER" }\nunused = "VARCHAR"'
     )
     environment.config_path.write_text(text)
     assert pipeline.reload()
-    pipeline.wait_for(lambda: pipeline.query(total_sql) == [(total, "INTEGER")])
+    pipeline.wait_for(lambda: pipeline.query(type_sql) == [("integer",)] and pipeline.query(total_sql) == [total])
     assert pipeline.list_builds("cities") == cities_builds
     assert pipeline.list_builds("freight") != freight_builds
 
     environment.write_config()
     assert pipeline.reload()
-    pipeline.wait_for(lambda: pipeline.query(total_sql) == [(total, "BIGINT")])
+    pipeline.wait_for(lambda: pipeline.query(type_sql) == [("bigint",)] and pipeline.query(total_sql) == [total])
     pipeline.wait_for(lambda: len(pipeline.list_builds("freight")) == 1)
     SampleLog(environment, pipeline).check_all()
 

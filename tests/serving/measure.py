@@ -46,7 +46,7 @@ from crossfeed.testbed.servers.process import GuardedProcess
 
 CONFIG = """
 storage.url = "./data"
-gateway = {{ shard_count = {shard_count}, threads = {threads} }}
+gateway = {{ shard_count = {shard_count}, threads = {threads}, dialect = "duckdb" }}
 sources.erp = {{ type = "delta", urls = ["./unused"] }}
 views.freight.sql = "FROM erp.unused"
 """

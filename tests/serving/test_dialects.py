@@ -139,6 +139,7 @@ def test_search_path_resolves_names(connection):
         ("SELECT * FROM ts_stat('SELECT tier::tsvector FROM freight')", "42501"),
         ("SELECT count(*) FROM freight, pg_class", "0A000"),
         ("SELECT set_config('TimeZone', tier, false) FROM freight", "0A000"),
+        ("SELECT FROM freight", "0A000"),
         ("SELECT ctid FROM freight", "42703"),
     ],
 )

@@ -94,5 +94,5 @@ def test_query_waits_for_the_version_that_the_other_gateway_showed(connection, m
 def test_view_that_stays_behind_is_an_error(connection, monkeypatch):
     monkeypatch.setattr(served_views, "UNAVAILABLE_TIMEOUT", 0.0)
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="behind a gateway"):
-        connection.execute("FROM freight")
+        connection.execute("TABLE freight")
     assert connection.execute(VERSION_SQL).fetchone() == (None,)

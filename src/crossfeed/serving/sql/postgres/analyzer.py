@@ -22,7 +22,7 @@ from psycopg.pq.abc import PGresult
 
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, AdmissionQueue, Cancellation
-from crossfeed.serving.errors import SqlError
+from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis.catalog import Catalog
 from crossfeed.serving.sql.analysis.conversion import CLOCK_LITERAL
 from crossfeed.serving.sql.analysis.node_text import find_table_oids
@@ -150,6 +150,8 @@ class Analyzer:
         if _WRITE_PATTERN.search(tree_text):
             raise build_read_only_error("a query that writes or locks rows")
         catalog, table_oids = declaration.catalog, find_table_oids(tree_text)
+        if table_oids and not description.nfields:
+            raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "the query must select at least one column")
         return Analysis(
             sql,
             tree_text,
