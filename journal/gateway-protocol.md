@@ -6,6 +6,8 @@ Analysts' own clients must work against DuckDB, with nothing installed beyond th
 that the three Python protocol libraries each fail pinned transactions or cancel, and that only a real PostgreSQL
 beside the gateway passed `\d`, reflection and parameter inference. That helper server was ruled out.
 
+private-postgres.md reverses that, and with it the decisions below on the catalog, parameter types and the dialect.
+
 ## Decisions
 
 **A thread per connection** (reasoning; asyncio sessions were not built). Every DuckDB call blocks, so an

@@ -119,13 +119,17 @@ def test_declared_columns_change_without_disturbing_other_views(environment, pip
     )
     environment.config_path.write_text(text)
     assert pipeline.reload()
-    pipeline.wait_for(lambda: pipeline.query(type_sql) == [("integer",)] and pipeline.query(total_sql) == [total])
+    pipeline.wait_for(
+        lambda: pipeline.query(type_sql) == [("integer",)] and pipeline.query(total_sql) == [total]
+    )
     assert pipeline.list_builds("cities") == cities_builds
     assert pipeline.list_builds("freight") != freight_builds
 
     environment.write_config()
     assert pipeline.reload()
-    pipeline.wait_for(lambda: pipeline.query(type_sql) == [("bigint",)] and pipeline.query(total_sql) == [total])
+    pipeline.wait_for(
+        lambda: pipeline.query(type_sql) == [("bigint",)] and pipeline.query(total_sql) == [total]
+    )
     pipeline.wait_for(lambda: len(pipeline.list_builds("freight")) == 1)
     SampleLog(environment, pipeline).check_all()
 
