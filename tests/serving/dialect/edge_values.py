@@ -155,6 +155,9 @@ CONSTANT_VALUES = {
     ],
     (r"percentile_\w+\(float8", 0): ["0", "0.07", "0.25", "0.3", "0.5", "0.7", "1", "1.5"],
     (r"percentile_\w+\(_float8", 0): ["{0.5,0.1}", "{}", "{NULL}"],
+    (r"width_bucket", 1): ["0", "-2.5", "NaN"],
+    (r"width_bucket", 2): ["3", "10000.00", "0"],
+    (r"width_bucket", 3): ["6", "11", "0"],
     (r"ntile", 0): ["1", "3", "200"],
     (r"nth_value", 1): ["1", "3"],
 }

@@ -241,6 +241,33 @@ def _translate_sign(_: Call, value: Expression) -> Expression | str:
     return format_sql("if({0} = 'NaN', {0}, CAST(numeric_compare({0}, '0') AS VARCHAR))", value.sql)
 
 
+@TEMPLATES.register(
+    "width_bucket(numeric,numeric,numeric,int4)",
+    "width_bucket(float8,float8,float8,int4)",
+    constants=[1, 2, 3],
+)
+def _translate_width_bucket(
+    call: Call, value: Expression, lower: Expression, upper: Expression, count: Expression
+) -> str | None:
+    low, high, bucket_count = (float(get_constant(item)) for item in (lower, upper, count))
+    if not (-1e15 < low < high < 1e15 and 0 < bucket_count < 1e6):
+        return None
+    if value.type is not NUMERIC:
+        index = "least(floor({3} * (({0} - {1}) / ({2} - {1}))), {3} - 1)"
+    elif all(item.precision and item.scale <= 12 for item in (value, lower, upper)):
+        decimal_type = f"DECIMAL(28,{max(value.scale, lower.scale, upper.scale)})"
+        offset, width = f"CAST({{0}} - {{1}} AS {decimal_type}) * {{3}}", "({2} - {1})"
+        index = f"({offset} - {offset} % {width}) / {width}"
+    else:
+        return None
+    nan_check = "" if value.precision else f"WHEN isnan({{0}}) THEN {OUT_OF_RANGE} "
+    return format_sql(
+        f"CASE {nan_check}WHEN {{0}} < {{1}} THEN 0 WHEN {{0}} >= {{2}} THEN {{3}} + 1 "
+        f"WHEN {{0}} < {{2}} THEN CAST({index} AS INTEGER) + 1 END",
+        *(item.sql for item in call.arguments),
+    )
+
+
 TEMPLATES.add_patterns(
     {
         "numeric(float8)": "numeric_input(replace(printf('%.15g', {0}), '-nan', 'nan'))",
