@@ -19,7 +19,8 @@ a change with an upsert of the complete row, and delay `SourceSession.try_end_ba
 Predicates
 ----------
 `TableSchema.predicate` is a permission, not a duty. Chunks and lookups may omit any row that fails it, and
-must return every row that passes it in DuckDB. The log may omit the insert of a row that fails it. It may
+must return every row that passes it in DuckDB. A row with an error cell in one of its columns counts as
+passing. The log may omit the insert of a row that fails it. It may
 omit other changes only to rows that fail it both before and afterwards, and must then report a row that
 begins to pass as a complete upsert, and one that ceases to as a delete. Any write after which a row is
 known to fail may be reported as a delete. So a partial update can follow a delete, and its row does exist.
@@ -57,6 +58,12 @@ TableReader = TableChecksums | Iterator[pa.Table]
 """A table's checksums or, where the store cannot compute any, all of its rows."""
 
 DEFAULT_CHUNK_ROW_COUNT = 250_000
+CHUNK_BYTE_COUNT = 32 << 20
+
+
+def limit_chunk_row_count(row_count: int, row_size: float) -> int:
+    """Return at most `row_count`, such that rows of `row_size` uncompressed bytes fit `CHUNK_BYTE_COUNT`."""
+    return max(1, min(row_count, int(CHUNK_BYTE_COUNT / max(row_size, 1))))
 
 
 @dataclass(frozen=True)

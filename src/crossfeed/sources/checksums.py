@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.columnar.hashing import Hashes
 from crossfeed.model.concurrency import map_in_threads
+from crossfeed.sources.error_cells import find_rows_with_errors
 
 ReadRows = Callable[[], Iterator[pa.Table]]
 """Streams the same rows on every call."""
@@ -84,8 +85,12 @@ def select_differing_rows(
         buckets = checksums.hash_keys(rows) % bucket_counts[ranges].astype(np.uint64)
         return offsets[ranges] + buckets.astype(np.int64)
 
+    def hash_rows(rows: pa.Table) -> Hashes:
+        """An error cell is stored as NULL, and must not match a NULL that has replaced it in the source."""
+        return checksums.hash_rows(rows) + find_rows_with_errors(rows)
+
     sums = np.zeros(offsets[-1], np.uint64)
-    for buckets, hashes in map_stored_rows(lambda rows: (assign_buckets(rows), checksums.hash_rows(rows))):
+    for buckets, hashes in map_stored_rows(lambda rows: (assign_buckets(rows), hash_rows(rows))):
         np.add.at(sums, buckets, hashes)
 
     def compare_range(index: int) -> Mask:

@@ -6,9 +6,11 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Mask
+from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.predicates import format_predicate, list_predicate_columns
 from crossfeed.model.schema import TableSchema
+from crossfeed.sources.error_cells import find_rows_with_errors
 from crossfeed.sources.warehouse import open_cursor
 
 
@@ -50,4 +52,6 @@ def _find_failing_writes(table: TableSchema, changes: Changes) -> Mask:
     with open_cursor() as cursor:
         [is_failing] = cursor.from_arrow(inputs).project(f"({condition}) IS NOT TRUE").fetchnumpy().values()
     is_unknown = [changes.unchanged[name] for name in names if name in changes.unchanged]
+    error_names = set(map(get_error_column_name, names)).intersection(changes.rows.column_names)
+    is_unknown.append(find_rows_with_errors(changes.rows.select([*names, *error_names])))
     return np.asarray(is_failing) & ~np.any([changes.operations == Operation.DELETE, *is_unknown], axis=0)

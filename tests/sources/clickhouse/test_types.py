@@ -2,10 +2,13 @@ from datetime import UTC, date, datetime
 from decimal import Decimal
 
 import pytest
+from msgspec.structs import replace
 
+from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
+from crossfeed.model.predicates import Comparison
 from crossfeed.model.types import normalize_type
-from tests.sources.replica import Replica
+from tests.sources.replica import Replica, describe_with_errors
 
 UUID = "00112233-4455-6677-8899-aabbccddeeff"
 INSTANT = datetime(2020, 6, 1, 3, tzinfo=UTC)
@@ -104,6 +107,31 @@ def test_value_that_does_not_fit_is_refused(database, column_type, literal):
         database.execute(f"INSERT INTO rates VALUES (1, {literal})")
         with pytest.raises(DataError, match="column 'value' does not fit"):
             replica.catch_up()
+
+
+@pytest.mark.parametrize(
+    ("column_type", "literal", "cause"),
+    [
+        ("String", r"'\xff'", CellError.INVALID_UTF8),
+        ("Array(String)", r"['a', '\xff']", CellError.INVALID_UTF8),
+        ("DateTime64(9)", "'2020-01-01 00:00:00.000000001'", CellError.INEXACT),
+    ],
+)
+def test_value_that_does_not_fit_is_an_error_cell_that_no_predicate_hides(
+    database, column_type, literal, cause
+):
+    database.execute(
+        f"CREATE TABLE rates (id Int8, value {column_type}) ENGINE MergeTree ORDER BY id",
+        f"INSERT INTO rates VALUES (1, {literal}), (2, DEFAULT)",
+    )
+    source = database.create_source()
+    table = replace(describe_with_errors(source, "rates"), predicate=((Comparison("value", "IS NULL"),),))
+    with Replica(source, [table]) as replica:
+        replica.backfill()
+        database.execute(f"INSERT INTO rates VALUES (3, {literal})")
+        replica.catch_up()
+        rows = [tuple(row.values()) for row in replica.rows["rates"].values()]
+        assert rows == [(1, None, cause), (3, None, cause)]
 
 
 def test_unsupported_columns_are_reported(database):

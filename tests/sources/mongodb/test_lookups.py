@@ -56,6 +56,15 @@ VALUES = {
     "TIMESTAMP": [datetime(1969, 12, 31, 23, 59, 59, 999_000), datetime(2024, 2, 29, 0, 0, 0, 1000)],
     "TIMESTAMPTZ": [datetime(1900, 1, 1), datetime(2024, 2, 29, 12)],
 }
+SPELLINGS = {
+    "BIGINT": ["7", "9", str(2**60)],
+    "DOUBLE": ["1e-1"],
+    "DECIMAL(38,2)": ["019.990"],
+    "BOOLEAN": ["true"],
+    "UUID": [str(UUID)],
+    "DATE": ["2024-02-29"],
+    "TIMESTAMPTZ": ["2024-02-29T13:00+01:00"],
+}
 FURTHER_CONSTANTS = {
     "DATE": ["infinity", "-infinity"],
     "TIMESTAMP": ["2024-02-29 00:00:00.0015", "1969-12-31 23:59:59.9995", "infinity"],
@@ -104,7 +113,7 @@ def insert_values(database, values, collation=None):
 
 @pytest.mark.parametrize("sql_type", VALUES)
 def test_lookup_finds_every_bson_form_of_a_key(database, open_replica, sql_type):
-    insert_values(database, VALUES[sql_type], CASE_INSENSITIVE)
+    insert_values(database, VALUES[sql_type] + SPELLINGS.get(sql_type, []), CASE_INSENSITIVE)
     database.shipments.create_index("a.b")
     columns = {"value": {"path": "a.b", "type": sql_type}}
     check_lookups(*open_replica(database, columns, max_keys_per_query=3), "value")

@@ -11,12 +11,15 @@ from bson import Binary, Code, DatetimeMS, Decimal128, Int64, MaxKey, MinKey, Ob
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.mongodb.columns import convert_column, convert_keys
 from crossfeed.sources.mongodb.raw_bson import RawValues
 from crossfeed.sources.mongodb.scalars import ConversionError, convert_key, convert_scalar
-from tests.sources.mongodb.helpers import build_replica, get_rows, get_url
+from tests.sources.checksum_checks import count_selected_rows
+from tests.sources.mongodb.helpers import build_replica, build_source, get_rows, get_url
+from tests.sources.replica import Replica
 
 OBJECT_ID = ObjectId("0123456789abcdef01234567")
 UUID = uuid.UUID("00112233-4455-6677-8899-aabbccddeeff")
@@ -58,11 +61,11 @@ CONVERSIONS = [
 LOSSY_VALUES = [
     ("BIGINT", 1.5, "1.5"),
     ("BIGINT", True, "true"),
-    ("BIGINT", "12", '"12"'),
+    ("BIGINT", "012", '"012"'),
     ("BIGINT", 2.0**63, "9.223372036854776e+18"),
     ("BIGINT", [1], "[1]"),
     ("UTINYINT", -1, "-1"),
-    ("DOUBLE", Int64(2**53 + 1), "9007199254740993"),
+    ("DOUBLE", Decimal128("1E400"), "1E+400"),
     ("DECIMAL(4,2)", Decimal128("0.125"), "0.125"),
     ("DECIMAL(4,2)", 100, "100"),
     ("DECIMAL(4,2)", math.nan, "NaN"),
@@ -105,6 +108,51 @@ def test_lossy_value_stops_log_and_backfill(database, sql_type, value, value_tex
     assert str(log_error.value) == str(backfill_error.value)
     for part in ("'shipments'", '_id "s1"', "'box.kg'", value_text, sql_type, "Correct the document"):
         assert part in str(log_error.value)
+
+
+CELLS = [
+    ("BIGINT", "3", 3),
+    ("DOUBLE", Int64(2**53 + 1), 2.0**53),
+    ("DOUBLE", "1e-1", 0.1),
+    ("DECIMAL(4,2)", "+1.500", decimal.Decimal("1.5")),
+    ("TIMESTAMPTZ", "1969-07-20T22:17:40.123+02:00", MOMENT.replace(tzinfo=datetime.UTC)),
+    ("BIGINT", "12 kg", CellError.INVALID_TEXT),
+    ("BIGINT", 1.5, CellError.INEXACT),
+    ("BIGINT", math.inf, CellError.INFINITE),
+    ("BIGINT", [1], CellError.ARRAY),
+    ("TINYINT", "300", CellError.OUT_OF_RANGE),
+    ("DECIMAL(4,2)", math.nan, CellError.NOT_A_NUMBER),
+    ("DATE", "2023-02-29", CellError.INVALID_TEXT),
+    ("VARCHAR", {"a": 1}, CellError.OBJECT),
+    ("BOOLEAN", 1, CellError.WRONG_TYPE),
+]
+
+
+@pytest.mark.parametrize(("sql_type", "value", "result"), CELLS)
+def test_value_of_another_type_is_the_same_cell_on_every_path(database, sql_type, value, result):
+    is_error = isinstance(result, CellError)
+    expected = (None, result) if is_error else (result, None)
+    database.shipments.insert_many([{"_id": "scan", "x": value}, {"_id": "update"}])
+    source = build_source(get_url(database), {"x": sql_type, "y": "BIGINT"})
+    table = source.describe_table(["shipments"]).schema.add_error_columns(["x"])
+    with Replica(source, [table]) as replica:
+        replica.backfill()
+        database.shipments.insert_one({"_id": "insert", "x": value})
+        database.shipments.update_one({"_id": "update"}, {"$set": {"x": value}})
+        database.shipments.update_many({}, {"$set": {"y": 1}})
+        replica.catch_up()
+        assert [row[::2] for row in get_rows(replica).values()] == [expected] * 3
+        keys = pa.table({"y": [1]})
+        rows = replica.session.look_up_rows(table, keys, replica.checkpoint.position)
+        assert [tuple(row.values())[2::2] for row in rows.to_pylist()] == [expected] * 3
+
+        database.shipments.update_many({}, {"$unset": {"x": 1}})
+        replica.catch_up()
+        assert set(get_rows(replica).values()) == {(None, 1, None)}
+        assert count_selected_rows(replica.session.create_checksums(table, replica.checkpoint), rows) == (
+            3,
+            3,
+        )
 
 
 def test_path_through_array_is_not_null(database):
@@ -169,7 +217,7 @@ def test_invalid_utf8_is_reported_for_its_row():
     values = locate_values([{"v": "ok"}, {"v": "??"}])
     data = np.frombuffer(values.data.tobytes().replace(b"??", b"\xff\xfe"), np.uint8)
     array, invalid_indexes = convert_column(RawValues(data, values.types, values.offsets), "VARCHAR")
-    assert (array.to_pylist(), invalid_indexes) == (["ok", None], [1])
+    assert (array.to_pylist(), invalid_indexes) == (["ok", None], {1: CellError.INVALID_UTF8})
 
 
 INTEGERS = st.integers(-300, 300) | st.integers(-(2**63), 2**63 - 1)
@@ -211,7 +259,7 @@ def test_vectorized_readers_agree_with_scalar_conversion(pairs):
                 expected.append(None)
         array, invalid_indexes = convert_column(values, sql_type)
         array.validate(full=True)
-        assert invalid_indexes == [index for index, value in enumerate(expected) if value is None]
+        assert list(invalid_indexes) == [index for index, value in enumerate(expected) if value is None]
         if sql_type == "DOUBLE":
             assert list(map(repr, array.to_pylist())) == list(map(repr, expected))
         else:

@@ -6,10 +6,18 @@ from decimal import Decimal
 import pyarrow as pa
 import pytest
 
+from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
 from crossfeed.model.types import get_arrow_type, normalize_type
-from crossfeed.sources.valkey.conversion import ConversionError, convert_values
-from tests.sources.valkey.support import assert_converges, build_replica, run_commands, start_replica
+from crossfeed.sources.valkey.conversion import convert_values
+from tests.sources.replica import Replica, describe_with_errors
+from tests.sources.valkey.support import (
+    assert_converges,
+    build_replica,
+    build_source,
+    run_commands,
+    start_replica,
+)
 
 UUID = "123e4567-e89b-12d3-a456-426614174000"
 
@@ -63,7 +71,6 @@ def test_exact_text_converts(sql_type, text, expected):
         ("DECIMAL(12,2)", b"1.005"),
         ("DECIMAL(4,2)", b"100"),
         ("DOUBLE", b"1e999"),
-        ("DOUBLE", b"1e-999"),
         ("FLOAT", b"1e60"),
         ("BOOLEAN", b"2"),
         ("DATE", b"2024-01-02 03:04:05"),
@@ -80,9 +87,8 @@ def test_exact_text_converts(sql_type, text, expected):
     ],
 )
 def test_lossy_text_is_rejected(sql_type, value):
-    with pytest.raises(ConversionError) as error:
-        convert_values(pa.array([None, value], pa.large_binary()), normalize_type(sql_type), is_key=False)
-    assert error.value.index == 1
+    cells = convert_values(pa.array([None, value], pa.large_binary()), normalize_type(sql_type), is_key=False)
+    assert (cells.values.null_count, cells.errors.is_valid().to_pylist()) == (2, [False, True])
 
 
 @pytest.mark.parametrize(
@@ -142,3 +148,19 @@ def test_invalid_row_stops_the_log_until_it_is_corrected(server, client, command
         replica.reopen()
         replica.read_batch(0)
         assert_converges(replica, client)
+
+
+def test_value_that_does_not_fit_is_an_error_cell_until_it_is_corrected(server, client):
+    def list_cells():
+        replica.catch_up()
+        return [tuple(row.values())[2:] for _, row in sorted(replica.rows["tiers"].items())]
+
+    run_commands(client, "HSET tier:1 points 12kg")
+    source = build_source(server.url)
+    with Replica(source, [describe_with_errors(source, "tiers")]) as replica:
+        replica.backfill()
+        client.hset("tier:2", "points", b"\xff")
+        assert list_cells() == [(None, CellError.INVALID_TEXT), (None, CellError.INVALID_UTF8)]
+        replica.reopen()
+        run_commands(client, "HSET tier:1 points 12; DEL tier:2")
+        assert list_cells() == [(12, None)]

@@ -26,6 +26,7 @@ class LiveChecksums(TableChecksums):
     def __init__(self, client: Client, table: TableSchema) -> None:
         self._client = client
         self._table = table
+        self._value_names = [column.name for column in table.value_columns]
         self._catalog_table = fetch_catalog_table(client, table.name)
         self._catalog_table.check_columns(table, DataError)
 
@@ -35,14 +36,12 @@ class LiveChecksums(TableChecksums):
         )
 
     def hash_rows(self, rows: pa.Table) -> Hashes:
-        return hash_rows(rows, self._table.arrow_schema.names, self._catalog_table.type_names)
+        return hash_rows(rows, self._value_names, self._catalog_table.type_names)
 
     def fetch_differing_buckets(self, range_index: int, sums: Hashes, add_rows: AddRows) -> Mask:
         queries = TableQueries(self._catalog_table, self._table)
         differs = np.zeros(len(sums), np.bool_)
-        with self._client.spool_result(
-            queries.build_diff_query(sums, self._table.arrow_schema.names)
-        ) as result:
+        with self._client.spool_result(queries.build_diff_query(sums, self._value_names)) as result:
             for batch, rows in read_batches(result):
                 differs[batch[BUCKET].to_numpy()] = True
                 add_rows(queries.decode_rows(rows, self._table))

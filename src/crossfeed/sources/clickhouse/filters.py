@@ -9,11 +9,17 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.sources.predicates import parse_constants
 
 
-def build_condition(table: TableSchema, build_value: Callable[[str], str]) -> str:
-    """`build_value` returns the expression whose result is decoded as a column."""
+def build_condition(
+    table: TableSchema, build_value: Callable[[str], str], build_failure_condition: Callable[[str], str]
+) -> str:
+    """`build_value` returns the expression whose result is decoded as a column. A failing value passes."""
     types = {column.name: column.type for column in table.columns}
     clauses = [
-        " OR ".join(_build_comparison(item, types[item.column], build_value(item.column)) for item in clause)
+        " OR ".join(
+            _build_comparison(item, types[item.column], build_value(item.column))
+            + f" OR {build_failure_condition(item.column)}"
+            for item in clause
+        )
         for clause in table.predicate
         if clause and all(item.column in types for item in clause)
     ]

@@ -13,16 +13,16 @@ an upsert and one that ceases to as a delete, also if it is the predicate that h
 import base64
 from collections.abc import Iterable
 
-import duckdb
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
 from crossfeed.model.errors import DataError
-from crossfeed.model.schema import TableSchema
+from crossfeed.model.schema import Column, TableSchema
 from crossfeed.sources.clickhouse.catalog import CatalogTable
 from crossfeed.sources.clickhouse.client import quote_name
 from crossfeed.sources.clickhouse.filters import build_condition
+from crossfeed.sources.error_cells import build_rows
 
 SLOT_COUNT = 1 << 16
 # An alias would hide a source column of the same name, hence the prefix.
@@ -36,9 +36,9 @@ DIGEST_CHANGE = "_crossfeed_digest_change"
 class TableQueries:
     def __init__(self, catalog_table: CatalogTable, table: TableSchema) -> None:
         self.label = catalog_table.label
-        self._mappings = {column.name: catalog_table.columns[column.name] for column in table.columns}
+        self._mappings = {column.name: catalog_table.columns[column.name] for column in table.value_columns}
         self._aliases = {name: f"_crossfeed_{index}" for index, name in enumerate(self._mappings)}
-        self.condition = build_condition(table, self._build_value)
+        self.condition = build_condition(table, self._build_value, self._build_failure_condition)
         self._source = f"{catalog_table.row_source} AND {self.condition}"
         self._row_hash = self._build_hash(self._mappings)
         self._slot = f"toUInt16({self._build_hash(table.primary_key)} % {SLOT_COUNT})"
@@ -46,6 +46,11 @@ class TableQueries:
     def build_digest_query(self) -> str:
         """Select the sum of all row hashes. Sums of UInt64 wrap around."""
         return f"SELECT sum({self._row_hash}) FROM {self._source}"
+
+    def build_row_size_query(self) -> str:
+        """Select the mean uncompressed bytes of a row."""
+        size = f"byteSize({', '.join(map(self._build_value, self._mappings))})"
+        return f"SELECT assumeNotNull(sum({size}) / (count() + 1)) FROM {self._source}"
 
     def build_diff_query(self, bucket_sums: NDArray[np.uint64], column_names: Iterable[str]) -> str:
         """Select every row of each bucket whose sum of row hashes differs from `bucket_sums`.
@@ -81,16 +86,16 @@ class TableQueries:
 
     def decode_rows(self, result: pa.Table, table: TableSchema) -> pa.Table:
         """Return the columns of `table` from part of a query's result."""
-        columns = []
-        for column in table.columns:
-            try:
-                columns.append(self._mappings[column.name].decode_values(result[self._aliases[column.name]]))
-            except (pa.ArrowException, duckdb.Error) as error:
-                raise DataError(
-                    f"{self.label}: a value of column {column.name!r} does not fit {column.type}: {error}",
-                    "Correct the value, or capture an ALIAS column that converts it, such as hex(column).",
-                ) from None
-        return pa.table(columns, schema=table.arrow_schema)
+
+        def build_error(column: Column, index: int, cause: str) -> DataError:
+            return DataError(
+                f"{self.label}: a value of column {column.name!r} does not fit: {cause}",
+                "Correct the value, or capture an ALIAS column that converts it, such as hex(column).",
+            )
+
+        names = (column.name for column in table.value_columns)
+        cells = {name: self._mappings[name].decode_cells(result[self._aliases[name]]) for name in names}
+        return build_rows(table, cells, build_error)
 
     def _build_row_query(self, column_names: Iterable[str]) -> str:
         columns = ", ".join(f"{self._build_value(name)} AS {self._aliases[name]}" for name in column_names)
@@ -101,6 +106,9 @@ class TableQueries:
 
     def _build_value(self, column_name: str) -> str:
         return self._mappings[column_name].template.format(quote_name(column_name))
+
+    def _build_failure_condition(self, column_name: str) -> str:
+        return (self._mappings[column_name].failure_template or "0").format(self._build_value(column_name))
 
     def _build_hash(self, column_names: Iterable[str]) -> str:
         return (

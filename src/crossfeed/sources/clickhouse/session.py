@@ -22,7 +22,14 @@ from crossfeed.model.changes import Changes
 from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, StateUpdate
+from crossfeed.sources.base import (
+    Chunk,
+    LogBatch,
+    SessionRequest,
+    ShardContext,
+    StateUpdate,
+    limit_chunk_row_count,
+)
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
 from crossfeed.sources.clickhouse.checksums import PollChecksums
 from crossfeed.sources.clickhouse.client import Client
@@ -94,7 +101,8 @@ class ClickHouseSession(PollingSession):
             return (self._generation, self._started_poll_number + 1)
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
-        chunk_count = max(1, math.ceil(self._indexes[table.name].entries.num_rows / self._chunk_row_count))
+        row_count = self._indexes[table.name].entries.num_rows
+        chunk_count = max(1, math.ceil(row_count / self._choose_chunk_row_count(table)))
         width = math.ceil(SLOT_COUNT / chunk_count)
         chunks = (
             _ChunkDescriptor(slot, min(slot + width, SLOT_COUNT)) for slot in range(0, SLOT_COUNT, width)
@@ -109,7 +117,7 @@ class ClickHouseSession(PollingSession):
         if not any((other.name, other.columns) == (table.name, table.columns) for other in self._tables):
             return None  # The index's hashes cover more columns than `table` has.
         index = self._indexes[table.name]
-        width = max(1, SLOT_COUNT * self._chunk_row_count // max(index.entries.num_rows, 1))
+        width = max(1, SLOT_COUNT * self._choose_chunk_row_count(table) // max(index.entries.num_rows, 1))
 
         def read_slots(slots: NDArray[np.int64]) -> Iterator[pa.Table]:
             for first in range(0, len(slots), width):
@@ -120,6 +128,12 @@ class ClickHouseSession(PollingSession):
     def close(self) -> None:
         super().close()
         self._client.close()
+
+    def _choose_chunk_row_count(self, table: TableSchema) -> int:
+        catalog_table = fetch_catalog_table(self._client, table.name)
+        catalog_table.check_columns(table, DataError)
+        result = self._client.fetch_table(TableQueries(catalog_table, table).build_row_size_query())
+        return limit_chunk_row_count(self._chunk_row_count, result[0][0].as_py())
 
     def _read_slots(self, table: TableSchema, slots: NDArray[np.int64]) -> Chunk:
         catalog_table = fetch_catalog_table(self._client, table.name)

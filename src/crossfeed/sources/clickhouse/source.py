@@ -35,7 +35,8 @@ class ClickHouseSource(Source[ClickHouseConfig]):
         key = resolve_primary_key(self.context, name, table.columns, table.unsupported_columns)
         columns = tuple(Column(name, mapping.sql_type) for name, mapping in table.columns.items())
         schema = TableSchema(self.context.source_name, name, columns, key)
-        return TableDescription(schema, row_count, table.unsupported_columns)
+        fallible = frozenset(name for name, mapping in table.columns.items() if mapping.failure_template)
+        return TableDescription(schema, row_count, table.unsupported_columns, fallible_columns=fallible)
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         """There are no lookups, because the server cannot read a table as of an earlier poll."""

@@ -6,6 +6,7 @@ import pyarrow as pa
 from clickhouse_connect.datatypes.registry import parse_name
 
 from crossfeed.model.types import get_arrow_type
+from crossfeed.sources.error_cells import Cells, convert_cells
 from crossfeed.sources.warehouse import format_as_text
 
 _TIMESTAMP_TYPE = "TIMESTAMP WITH TIME ZONE"
@@ -42,21 +43,34 @@ _SCALAR_TYPES = {
 
 @dataclass(frozen=True)
 class TypeMapping:
-    """`template` is an expression over `{}` whose Arrow form can be cast to `arrow_type`."""
+    """How the values of one ClickHouse type are read.
+
+    Attributes:
+        template: An expression over `{}` whose Arrow form can be cast to `arrow_type`.
+        failure_template: Holds for that expression if the value may not fit. None if all values fit.
+    """
 
     sql_type: str
     template: str
     arrow_type: pa.DataType
+    failure_template: str | None = "1"
 
-    def decode_values(self, values: pa.ChunkedArray) -> pa.ChunkedArray:
-        """Return the carried form of `values`. Raises `pyarrow.ArrowInvalid` if that would lose data."""
+    def decode_cells(self, values: pa.ChunkedArray) -> Cells:
+        """Return the carried form of `values`."""
+        if values.type in (pa.binary(), pa.string()):  # Arrow validates UTF-8 only in a cast from binary.
+            values = values.cast(pa.large_binary())
+        return convert_cells(values.combine_chunks(), self._cast_values, get_arrow_type(self.sql_type))
+
+    def _cast_values(self, values: pa.Array) -> pa.Array:
         values = values.cast(self.arrow_type)
-        return format_as_text(values, self.sql_type) if pa.types.is_nested(self.arrow_type) else values
+        is_nested = pa.types.is_nested(self.arrow_type)
+        return format_as_text(values, self.sql_type).combine_chunks() if is_nested else values
 
 
 def map_type(type_name: str) -> TypeMapping | None:
     """Return the mapping of a type from `system.columns`, or None if the type is not supported."""
     base_name, _, definition = parse_name(type_name)
+    failure_template = "NOT isValidUTF8({})" if base_name in ("String", "FixedString", "JSON") else None
     match base_name, definition.values:
         case "SimpleAggregateFunction", (_, value_type):
             return map_type(value_type)
@@ -75,8 +89,9 @@ def map_type(type_name: str) -> TypeMapping | None:
         case "DateTime64", (precision, *_) if precision > 6:
             # Keeps the nanoseconds, so that the cast to microseconds fails if there are any.
             sql_type, template = _TIMESTAMP_TYPE, "toDateTime64({}, 9, 'UTC')"
+            failure_template = "toUnixTimestamp64Nano({}) % 1000 != 0"
         case _ if base_name in _SCALAR_TYPES:
             sql_type, template = _SCALAR_TYPES[base_name]
         case _:
             return None
-    return TypeMapping(sql_type, template, get_arrow_type(sql_type))
+    return TypeMapping(sql_type, template, get_arrow_type(sql_type), failure_template)

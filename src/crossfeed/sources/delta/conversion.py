@@ -1,7 +1,6 @@
 """Conversion of stored values and partition values to the Arrow types that carry their columns."""
 
 from collections.abc import Mapping
-from typing import NamedTuple
 
 import duckdb
 import pyarrow as pa
@@ -10,28 +9,13 @@ import pyarrow.compute as pc
 from crossfeed.model.cell_errors import CellError
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.delta.schema import DeltaColumn
+from crossfeed.sources.error_cells import Cells, convert_cells
 from crossfeed.sources.warehouse import format_as_text, open_cursor
 
 
-class Cells(NamedTuple):
-    """A column and its error column."""
-
-    values: pa.Array
-    errors: pa.Array
-
-
 def convert_values(stored: pa.Array, column: DeltaColumn) -> Cells:
-    """Convert the values of a data file. Bisection finds those that do not fit, which are rare."""
-    try:
-        return Cells(_cast_values(stored, column), pa.nulls(len(stored), pa.uint8()))
-    except (pa.ArrowInvalid, duckdb.DataError) as error:
-        if len(stored) <= 1:
-            cause = CellError.INVALID_UTF8 if "UTF8" in str(error) else CellError.OUT_OF_RANGE
-            return Cells(*(array[: len(stored)] for array in _build_empty_cell(column, cause)))
-    middle = len(stored) // 2
-    # A copy has no offset into its children, whose other values would fail the cast again.
-    halves = [convert_values(pa.concat_arrays([half]), column) for half in (stored[:middle], stored[middle:])]
-    return Cells(*map(pa.concat_arrays, zip(*halves, strict=True)))
+    """Convert the values of a data file."""
+    return convert_cells(stored, lambda part: _cast_values(part, column), get_arrow_type(column.sql_type))
 
 
 def parse_partition_value(text: str | None, column: DeltaColumn) -> Cells:

@@ -10,13 +10,12 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.concurrency import ItemT, map_in_threads
 from crossfeed.model.errors import DataError
 from crossfeed.model.names import match_name
-from crossfeed.model.schema import TableSchema
+from crossfeed.model.schema import Column, TableSchema
 from crossfeed.sources.delta.actions import DataFile, DeletionVector
-from crossfeed.sources.delta.conversion import Cells, convert_values, get_field_id, parse_partition_value
+from crossfeed.sources.delta.conversion import convert_values, get_field_id, parse_partition_value
 from crossfeed.sources.delta.deletion_vectors import (
     RECORD_OVERHEAD,
     decode_inline_vector,
@@ -26,8 +25,11 @@ from crossfeed.sources.delta.deletion_vectors import (
 from crossfeed.sources.delta.directory import READ_THREAD_COUNT, TableDirectory
 from crossfeed.sources.delta.pruning import ColumnStatistics, Conditions, find_possible_matches
 from crossfeed.sources.delta.schema import DeltaColumn
+from crossfeed.sources.delta.split_reader import IndexedRows
+from crossfeed.sources.error_cells import Cells, build_rows
 
 _DECODED_BATCH_BYTE_COUNT = 4 << 20
+_FIRST_BATCH_ROW_COUNT = 32
 _CHANGE_TYPE_COLUMN = "_change_type"
 _CHANGE_TYPES = pa.array(["insert", "update_postimage", "delete", "update_preimage"])
 _CHANGE_WEIGHTS = np.array([1, 1, -1, -1], np.int8)
@@ -50,6 +52,10 @@ def get_row_group_bounds(parquet_file: pq.ParquetFile) -> list[tuple[int, int]]:
     ]
 
 
+def has_unbounded_values(table: TableSchema) -> bool:
+    return not {pa.large_string(), pa.large_binary()}.isdisjoint(table.arrow_schema.types)
+
+
 def read_ahead(reads: Iterable[Iterator[ItemT]]) -> Iterator[ItemT]:
     """Chain lazy reads of files. Their first two batches are read concurrently, to hide latency."""
     started_reads = map_in_threads(lambda read: chain(list(islice(read, 2)), read), reads, READ_THREAD_COUNT)
@@ -68,7 +74,8 @@ class DataFileReader:
     ) -> None:
         self._conditions = conditions
         self._directory = directory
-        self._schema = table.arrow_schema
+        self._table = table
+        self._has_unbounded_values = has_unbounded_values(table)
         self._columns = {column.name: columns[column.name] for column in table.value_columns}
 
     def read_files(self, files: Iterable[DataFile]) -> Iterator[pa.Table]:
@@ -76,14 +83,17 @@ class DataFileReader:
 
     def read_rows(self, file: DataFile, start: int = 0, stop: int | None = None) -> Iterator[pa.Table]:
         """Yield the rows with an index in `[start, stop)` that the file's deletion vector keeps."""
-        for rows, _ in self._read_batches(file, [], start, stop):
-            yield rows
+        return (rows for _, rows in self.read_indexed_rows(file, start, stop))
+
+    def read_indexed_rows(self, file: DataFile, start: int, stop: int | None) -> Iterator[IndexedRows]:
+        """Yield the rows of `read_rows` together with their indexes in the file."""
+        return ((indexes, rows) for rows, _, indexes in self._read_batches(file, [], start, stop))
 
     def read_weighted_rows(
         self, file: DataFile, weight: int | None
     ) -> Iterator[tuple[pa.Table, NDArray[np.int8]]]:
         """Yield rows with their weights, which come from `_change_type` if `weight` is None."""
-        for rows, batch in self._read_batches(file, [] if weight else [_CHANGE_TYPE_COLUMN], 0, None):
+        for rows, batch, _ in self._read_batches(file, [] if weight else [_CHANGE_TYPE_COLUMN], 0, None):
             if weight:
                 yield rows, np.full(rows.num_rows, weight, np.int8)
             else:
@@ -92,7 +102,7 @@ class DataFileReader:
 
     def _read_batches(
         self, file: DataFile, extra_names: list[str], start: int, stop: int | None
-    ) -> Iterator[tuple[pa.Table, pa.RecordBatch]]:
+    ) -> Iterator[tuple[pa.Table, pa.RecordBatch, NDArray[np.int64]]]:
         parquet_file = open_parquet_file(self._directory, file)
         stop = parquet_file.metadata.num_rows if stop is None else stop
         deleted_indexes = self._read_deleted_indexes(file.deletion_vector)
@@ -115,7 +125,11 @@ class DataFileReader:
                 continue
             row_size = parquet_file.metadata.row_group(group_index).total_byte_size / (group_stop - offset)
             batch_size = max(1, min(32_768, int(_DECODED_BATCH_BYTE_COUNT / (row_size + 1))))
-            for batch in parquet_file.iter_batches(batch_size, [group_index], selected_names, False):
+            first_size = _FIRST_BATCH_ROW_COUNT if self._has_unbounded_values else batch_size
+            for batch in parquet_file.iter_batches(first_size, [group_index], selected_names, False):
+                # The row group's size counts a dictionary's values once, so only decoded rows show theirs.
+                fitting_count = _DECODED_BATCH_BYTE_COUNT * batch.num_rows // (batch.nbytes + 1) + 1
+                parquet_file.reader.set_batch_size(min(batch_size, fitting_count, 32 * batch.num_rows))
                 indexes = np.arange(offset, offset + batch.num_rows)
                 first, last = np.searchsorted(deleted_indexes, [offset, offset + batch.num_rows])
                 is_kept = (indexes >= start) & (indexes < stop)
@@ -129,18 +143,15 @@ class DataFileReader:
                     else convert_values(kept[stored_names[name]], column)
                     for name, column in self._columns.items()
                 }
-                yield self._build_rows(file, cells), kept
+                yield self._build_rows(file, cells), kept, indexes[is_kept]
                 if offset >= stop:
                     break
 
     def _build_rows(self, file: DataFile, cells: Mapping[str, Cells]) -> pa.Table:
-        arrays = {}
-        for name, (values, errors) in cells.items():
-            arrays[name], arrays[get_error_column_name(name)] = values, errors
-            if errors.null_count < len(errors) and get_error_column_name(name) not in self._schema.names:
-                cause = CellError(errors.drop_null()[0].as_py()).describe_cause(self._columns[name].sql_type)
-                raise DataError(f"{self._directory.label}: in column {name!r} of {file.path}, {cause}")
-        return pa.table(arrays, schema=self._schema)
+        def build_error(column: Column, index: int, cause: str) -> DataError:
+            return DataError(f"{self._directory.label}: in column {column.name!r} of {file.path}, {cause}")
+
+        return build_rows(self._table, cells, build_error)
 
     def _read_deleted_indexes(self, vector: DeletionVector | None) -> NDArray[np.int64]:
         if vector is None:

@@ -16,7 +16,7 @@ from crossfeed.columnar.arrays import Mask, assign_group_ids, get_array, get_arr
 from crossfeed.model.changes import Operation
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Page
-from crossfeed.sources.delta.backfill import group_ranges, read_ranges
+from crossfeed.sources.delta.backfill import group_ranges
 from crossfeed.sources.delta.consolidation import read_net_changes
 from crossfeed.sources.delta.data_files import DataFileReader
 from crossfeed.sources.delta.pruning import build_conditions
@@ -51,7 +51,7 @@ def read_page(log: TableLog, table: TableSchema, token: bytes, version: int, pag
     start = msgspec.msgpack.decode(token, type=_PageToken) if token else _PageToken(version)
     base, snapshot = log.load_snapshot(start.version), log.load_snapshot(version)
     groups = group_ranges(base, table, page_row_count, (start.path, start.start))
-    rows = read_ranges(log.directory, table, base.columns, next(groups))
+    rows = log.chunk_reader.read_ranges(table, next(groups))
     next_token = None
     if following := next(groups, None):
         next_token = msgspec.msgpack.encode(

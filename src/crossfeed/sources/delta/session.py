@@ -21,7 +21,7 @@ from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Chunk, LogBatch, Page, SessionRequest, ShardContext, check_generation
-from crossfeed.sources.delta.backfill import plan_chunks, read_chunk
+from crossfeed.sources.delta.backfill import plan_chunks
 from crossfeed.sources.delta.directory import TableDirectory
 from crossfeed.sources.delta.lookups import read_page, scan_rows
 from crossfeed.sources.delta.table_log import TableCursor, TableLog
@@ -75,7 +75,7 @@ class DeltaSession(PollingSession):
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         log = self._logs[table.name]
         with log.directory.translate_errors():
-            return read_chunk(log.directory, table, log.columns, descriptor)
+            return log.chunk_reader.read_chunk(table, descriptor)
 
     def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
         """A version stays readable until VACUUM or log cleanup, which a reader cannot delay."""

@@ -10,6 +10,7 @@ import msgspec
 from crossfeed.model.changes import Changes
 from crossfeed.model.errors import LogGapError
 from crossfeed.model.schema import TableSchema
+from crossfeed.sources.delta.backfill import ChunkReader
 from crossfeed.sources.delta.commit_files import CommitFiles
 from crossfeed.sources.delta.consolidation import check_snapshot_keys, read_net_changes
 from crossfeed.sources.delta.directory import TableDirectory
@@ -45,6 +46,7 @@ class TableLog:
         self.columns: dict[str, DeltaColumn] = {}
         self._head = (cursor.version, cursor.fingerprint) if cursor else (-1, None)
         self.commit_files = CommitFiles(directory)
+        self.chunk_reader = ChunkReader(directory, lambda: self.columns)
         self._snapshot: Snapshot | None = None
         self._recent_snapshots: deque[Snapshot] = deque(maxlen=_RECENT_SNAPSHOT_COUNT)
         self.load_snapshot = lru_cache(_RECENT_SNAPSHOT_COUNT)(self._find_snapshot)

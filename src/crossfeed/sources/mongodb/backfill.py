@@ -21,6 +21,7 @@ from crossfeed.sources.mongodb.decoder import decode_documents
 from crossfeed.sources.mongodb.layout import CollectionLayout
 
 _SAMPLES_PER_CHUNK = 32
+_SIZE_SAMPLE_COUNT = 500
 _UNLIMITED_BATCH_SIZE = 2**31 - 1  # The server still ends a reply at 16 MB.
 MIN_BOUND = bson.encode({"_id": bson.MinKey()})
 MAX_BOUND = bson.encode({"_id": bson.MaxKey()})
@@ -38,6 +39,17 @@ class ChunkDescriptor(msgspec.Struct, frozen=True):
 def estimate_document_count(client: Client, collection_name: str) -> int:
     """Return the count in the collection's metadata, which takes no scan."""
     return max(int(client.run_command({"count": collection_name})["n"]), 0)
+
+
+def estimate_decoded_size(client: Client, layout: CollectionLayout) -> float:
+    """Return the mean uncompressed bytes of the needed fields, in a random sample of documents."""
+    pipeline = [
+        {"$sample": {"size": _SIZE_SAMPLE_COUNT}},
+        {"$project": layout.projection},
+        {"$group": {"_id": None, "size": {"$avg": {"$bsonSize": "$$ROOT"}}}},
+    ]
+    command = {"aggregate": layout.table.name, "pipeline": pipeline, "allowDiskUse": True, "cursor": {}}
+    return sum(group["size"] for group in client.read_documents(command))
 
 
 def plan_chunks(client: Client, collection_name: str, start_time: int, chunk_row_count: int) -> list[bytes]:

@@ -22,10 +22,10 @@ from crossfeed.columnar.arrays import Indexes, get_arrays
 from crossfeed.sources.hash_inputs import evaluate_expression, get_lengths, join_bytes, pack_values
 from crossfeed.sources.mongodb import raw_bson
 from crossfeed.sources.mongodb.scalars import MILLISECONDS_PER_DAY, ConversionError, parse_json
+from crossfeed.sources.mongodb.strings import UUID_PATTERN, has_one_spelling
 
 _SCHEMA = pa.schema({"index": pa.int64(), "type": pa.uint8(), "value": pa.large_binary()})
 OBJECT_ID_PATTERN = "^[0-9a-f]{24}$"
-_UUID_PATTERN = "^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$"
 _INTEGER_PATTERN = "^-?[0-9]{1,18}$"
 _OTHER_NUMBER_PATTERN = r"(?i)^-?([0-9]{19,}|[0-9]+\.[0-9]+|[0-9]+(\.[0-9]+)?e[-+][0-9]+|s?nan|inf|infinity)$"
 _JSON_KEY_PATTERN = r"^(\{|true$|false$|null$)"
@@ -36,12 +36,17 @@ def has_candidates(sql_type: str) -> bool:
     return sql_type not in ("BLOB", "JSON")
 
 
-def encode_candidates(values: pa.Array, sql_type: str, is_id: bool = False) -> pa.Table:
+def encode_candidates(
+    values: pa.Array, sql_type: str, is_id: bool = False, includes_spellings: bool = False
+) -> pa.Table:
     """Return the BSON `type` and `value` of each candidate, ordered by the `index` in the non-null `values`.
 
     `is_id` selects the conversion of the `_id` column, which also has texts for values that are no scalars.
+    `includes_spellings` adds the string of each value whose type `has_one_spelling`.
     """
     parts = [_SCHEMA.empty_table(), *_encode_parts(values, sql_type)]
+    if includes_spellings and has_one_spelling(sql_type):
+        parts.append(_encode_strings(values.cast(pa.large_string())))
     if is_id:
         parts.append(_encode_scalars(*_select_matches(values, _JSON_KEY_PATTERN), _list_json_keys))
     return pa.concat_tables(parts).sort_by("index")
@@ -81,9 +86,13 @@ def _encode_parts(values: pa.Array, sql_type: str) -> Iterator[pa.Table]:
         yield _encode_scalars(indexes, values, _list_numbers)
 
 
-def _encode_texts(texts: pa.Array) -> Iterator[pa.Table]:
+def _encode_strings(texts: pa.Array) -> pa.Table:
     lengths = pack_values((get_lengths(texts) + 1).astype("<i4"))
-    yield _build_part(np.arange(len(texts)), raw_bson.STRING, join_bytes([lengths, texts, b"\0"]))
+    return _build_part(np.arange(len(texts)), raw_bson.STRING, join_bytes([lengths, texts, b"\0"]))
+
+
+def _encode_texts(texts: pa.Array) -> Iterator[pa.Table]:
+    yield _encode_strings(texts)
     indexes, digits = _select_matches(texts, OBJECT_ID_PATTERN)
     yield _build_part(indexes, raw_bson.OBJECT_ID, _decode_hex(digits))
     yield _encode_uuids(texts)
@@ -92,7 +101,7 @@ def _encode_texts(texts: pa.Array) -> Iterator[pa.Table]:
 
 
 def _encode_uuids(texts: pa.Array) -> pa.Table:
-    indexes, uuids = _select_matches(texts, _UUID_PATTERN)
+    indexes, uuids = _select_matches(texts, f"^{UUID_PATTERN}$")
     header = (16).to_bytes(4, "little") + bytes([UUID_SUBTYPE])
     octets = _decode_hex(pc.replace_substring(uuids, "-", ""))
     return _build_part(indexes, raw_bson.BINARY, join_bytes([header, octets]))

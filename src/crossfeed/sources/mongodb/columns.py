@@ -13,6 +13,7 @@ from bson.binary import OLD_BINARY_SUBTYPE, UUID_SUBTYPE
 from bson.errors import InvalidBSON
 from numpy.typing import NDArray
 
+from crossfeed.model.cell_errors import CellError
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.mongodb import raw_bson
 from crossfeed.sources.mongodb.raw_bson import RawValues
@@ -33,22 +34,22 @@ _POWERS_OF_TEN = 10 ** np.arange(19, dtype=np.int64)
 _DECIMAL128_EXPONENT_BIAS = 6176
 
 
-def convert_column(values: RawValues, sql_type: str) -> tuple[pa.Array, list[int]]:
-    """Return `values` as a column of `sql_type`, and the indexes of those that do not fit, which are NULL."""
+def convert_column(values: RawValues, sql_type: str) -> tuple[pa.Array, dict[int, CellError]]:
+    """Return `values` as a column of `sql_type`, and by index the errors of those that are NULL instead."""
     parts = list(_read_common_values(values, sql_type))
     is_null = (values.types == raw_bson.MISSING) | (values.types == raw_bson.NULL)
     is_null |= (values.types == raw_bson.UNDEFINED) | (values.types == raw_bson.INSIDE_ARRAY)
-    invalid_indexes = values.find_type(raw_bson.INSIDE_ARRAY).tolist()
+    causes = dict.fromkeys(values.find_type(raw_bson.INSIDE_ARRAY).tolist(), CellError.ARRAY)
     remaining = _find_remaining(parts, ~is_null)
     scalars = []
     for index in remaining.tolist():
         try:
             scalars.append(convert_scalar(values.get_python(index), sql_type))
-        except (ConversionError, InvalidBSON):
+        except (ConversionError, InvalidBSON) as error:
             scalars.append(None)
-            invalid_indexes.append(index)
+            causes[index] = error.cause if isinstance(error, ConversionError) else CellError.INVALID_UTF8
     parts.append((remaining, pa.array(scalars, get_arrow_type(sql_type))))
-    return _merge_parts(parts, len(values)), invalid_indexes
+    return _merge_parts(parts, len(values)), causes
 
 
 def convert_keys(values: RawValues) -> tuple[pa.Array, pa.Array]:

@@ -10,9 +10,11 @@ import pyarrow.compute as pc
 from bson.errors import InvalidBSON
 from numpy.typing import NDArray
 
+from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError
 from crossfeed.model.schema import Column
+from crossfeed.sources.error_cells import Cells
 from crossfeed.sources.mongodb import raw_bson
 from crossfeed.sources.mongodb.columns import convert_column, convert_keys, convert_shard_keys
 from crossfeed.sources.mongodb.layout import KEY_COLUMNS, SHARD_KEY_COLUMN, CollectionLayout, PathNode
@@ -31,7 +33,7 @@ class RowEvents:
         cluster_times: When each change was logged, which is later for a cross-shard transaction.
         moved_keys: The encoded `_id` of each `MOVE` that has unchanged columns.
         undetermined_keys: The encoded `_id` of each change whose event does not give the new values.
-        invalid_keys: The encoded `_id` of each change with a value that does not fit, and is NULL instead.
+        invalid_keys: The encoded `_id` of each change with a value that does not fit and has no error column.
     """
 
     changes: Changes
@@ -51,7 +53,7 @@ class DdlEvent:
 
 
 def decode_documents(layout: CollectionLayout, documents: RawValues) -> pa.Table:
-    """Return a row for each of `documents`. Raises `DataError` for a value that does not fit its column."""
+    """Return a row for each of `documents`. Raises `DataError` for an error that has no error column."""
     (keys,) = documents.find_fields(["_id"])
     fields = dict(_find_columns(documents, layout.root))
     shard_keys = [_find_path(documents, path) for path in layout.shard_key_paths]
@@ -151,17 +153,20 @@ def _build_rows(
     shard_keys: Sequence[RawValues],
     fields: dict[Column, RawValues],
 ) -> tuple[pa.Table, dict[Column, list[int]]]:
+    """Also return the indexes of the values that do not fit, and that no error column reports."""
     try:
-        arrays = dict(zip(KEY_COLUMNS, convert_keys(keys), strict=True))
+        arrays = dict(zip((column.name for column in KEY_COLUMNS), convert_keys(keys), strict=True))
         if SHARD_KEY_COLUMN in layout.table.columns:
-            arrays[SHARD_KEY_COLUMN] = convert_shard_keys(shard_keys, len(keys))
+            arrays[SHARD_KEY_COLUMN.name] = convert_shard_keys(shard_keys, len(keys))
     except InvalidBSON as error:
         raise DataError(f"{layout.label}: an _id or shard key cannot be converted to text: {error}") from None
-    invalid_indexes = {}
+    invalid_indexes, schema = {}, layout.table.arrow_schema
     for column, values in fields.items():
-        arrays[column], invalid_indexes[column] = convert_column(values, column.type)
-    rows = pa.table([arrays[column] for column in layout.table.columns], schema=layout.table.arrow_schema)
-    return rows, invalid_indexes
+        array, causes = convert_column(values, column.type)
+        arrays[column.name], invalid_indexes[column] = array, list(causes)
+        if (error_name := get_error_column_name(column.name)) in schema.names:
+            arrays[error_name], invalid_indexes[column] = Cells.from_causes(array, causes).errors, []
+    return pa.table(arrays, schema=schema), invalid_indexes
 
 
 def _build_value_error(

@@ -74,8 +74,10 @@ class Expressions:
         arrow_type = get_arrow_type(sql_type)
         if sql_type == "JSON":
             return _build_json(_MAX_JSON_DEPTH)
-        if pa.types.is_integer(arrow_type) or pa.types.is_decimal(arrow_type):
-            return _build_scaled_integer(getattr(arrow_type, "scale", 0))
+        if pa.types.is_integer(arrow_type):
+            return {"$cond": [{"$eq": [{"$type": _VALUE}, "string"]}, _VALUE, _build_scaled_integer(0)]}
+        if pa.types.is_decimal(arrow_type):
+            return _build_scaled_integer(arrow_type.scale)
         if pa.types.is_temporal(arrow_type):
             ticks = {"$multiply": [{"$toLong": _VALUE}, 1 if sql_type == "DATE" else 1000]}
             return _build_type_switch({("date",): {"$toString": ticks}})

@@ -26,7 +26,7 @@ from crossfeed.sources.mongodb.raw_bson import is_array_index
 
 _MAX_CHECKPOINT_COUNT = 1_000
 # A comparison matches only values of its operand's type, and all numbers count as one type.
-_MIN_NUMBERS, _MIN_TEXTS = (float("-inf"),), ("", ObjectId(bytes(12)))
+_MIN_NUMBERS, _MIN_TEXTS = (float("-inf"), ""), ("", ObjectId(bytes(12)))
 
 
 @dataclass
@@ -82,7 +82,10 @@ class KeyBounds:
         return _find_maximum(maximum, logged_maxima[cluster_time]) if is_known else None
 
     def _fetch_maximum(self, layout: CollectionLayout, name: str, cluster_time: int) -> Any:
-        """Return None if there is no value, or if the index ends in one that is invalid or in an array."""
+        """Return None if there is no value, or if the index ends in one that is invalid or in an array.
+
+        Likewise if an integer column has a string, because strings do not sort by their numbers.
+        """
         query_field = layout.query_fields[name]
         options = {
             "sort": {query_field.path: -1},
@@ -92,12 +95,16 @@ class KeyBounds:
         if not layout.collation:  # The collection may have been replaced by one that has a collation.
             options["collation"] = {"locale": "simple"}
         values = []
-        for minimum in _MIN_TEXTS if query_field.column.type == "VARCHAR" else _MIN_NUMBERS:
+        is_text = query_field.column.type == "VARCHAR"
+        for minimum in _MIN_TEXTS if is_text else _MIN_NUMBERS:
             query = options | {"filter": {query_field.path: {"$gte": minimum}}}
             try:
-                values += find_rows(self._client, layout, query)[name].to_pylist()
+                found = find_rows(self._client, layout, query)[name].to_pylist()
             except DataError:
                 return None
+            if found and minimum == "" and not is_text:
+                return None
+            values += found
         return None if None in values else _find_maximum(*values)
 
 

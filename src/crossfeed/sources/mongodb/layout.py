@@ -85,7 +85,7 @@ class CollectionLayout:
             )
         self.root = PathNode("")
         declared = context.config.tables[table.name].columns
-        for column in table.columns:
+        for column in table.value_columns:
             if column.name not in table.primary_key:
                 node = self.root
                 for name in (declared[column.name].path or column.name).split("."):

@@ -31,6 +31,7 @@ from crossfeed.sources.mongodb.client import (
     format_cluster_time,
 )
 from crossfeed.sources.mongodb.layout import CollectionLayout
+from crossfeed.sources.mongodb.strings import has_many_spellings
 
 _LOOKUP_THREAD_COUNT = 4
 _ELEMENT_HEADER_BYTES = 7
@@ -116,7 +117,9 @@ def _build_queries(layout: CollectionLayout, keys: pa.Table, config: MongoConfig
     if fields:
         keys = keys.sort_by([(pc.field(field.column.name), "ascending") for field in fields.values()])
     candidates = {
-        path: encode_candidates(get_array(keys, field.column.name), field.column.type, field.is_id)
+        path: encode_candidates(
+            get_array(keys, field.column.name), field.column.type, field.is_id, includes_spellings=True
+        )
         for path, field in fields.items()
     }
     key_indexes = {path: table["index"].to_numpy() for path, table in candidates.items()}
@@ -125,10 +128,15 @@ def _build_queries(layout: CollectionLayout, keys: pa.Table, config: MongoConfig
         value_counts += np.bincount(indexes, minlength=keys.num_rows)
         byte_counts += np.bincount(indexes, get_lengths(get_array(candidates[path], "value")), keys.num_rows)
     for key_range in split_requests(value_counts, byte_counts, config):
-        yield {
+        query: dict[str, Any] = {
             path: build_in_condition(candidates[path][slice(*np.searchsorted(indexes, key_range))])
             for path, indexes in key_indexes.items()
         }
+        for path, field in fields.items():
+            if has_many_spellings(field.column.type):
+                alternatives = [{path: query.pop(path)}, {path: {"$type": "string"}}]
+                query.setdefault("$and", []).append({"$or": alternatives})
+        yield query
 
 
 @contextmanager

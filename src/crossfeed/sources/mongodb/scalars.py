@@ -1,7 +1,7 @@
 """The conversion of one BSON value to a column's type. This module defines what "without loss" means.
 
 A double and a decimal are the same number if the decimal is the double's shortest round-trip text, so 19.99
-fits `DECIMAL(12,2)` and `NumberDecimal("0.1")` fits `DOUBLE`.
+fits `DECIMAL(12,2)`. A `DOUBLE` column takes the nearest value of any number in its range.
 """
 
 import math
@@ -15,7 +15,9 @@ from bson import Binary, Code, DatetimeConversion, DatetimeMS, Decimal128, Objec
 from bson.binary import UUID_SUBTYPE
 from bson.errors import BSONError
 
+from crossfeed.model.cell_errors import CellError
 from crossfeed.model.types import get_arrow_type
+from crossfeed.sources.mongodb.strings import parse_string
 
 MILLISECONDS_PER_DAY = 86_400_000
 MAX_DATE_MILLISECONDS = 9 * 10**15
@@ -40,6 +42,10 @@ class KeyType(IntEnum):
 
 class ConversionError(Exception):
     """The value has no lossless form in the column's type."""
+
+    def __init__(self, cause: CellError = CellError.WRONG_TYPE) -> None:
+        super().__init__(cause)
+        self.cause = cause
 
 
 def is_supported_type(sql_type: str) -> bool:
@@ -127,10 +133,21 @@ def convert_scalar(value: Any, sql_type: str) -> Any:
             return int(value) // MILLISECONDS_PER_DAY
     if _is_number(value):
         return _convert_number(value, sql_type)
+    if _is_string(value):
+        try:
+            parsed = parse_string(value, sql_type)
+        except ValueError:
+            raise ConversionError(CellError.INVALID_TEXT) from None
+        return _convert_number(parsed, sql_type) if isinstance(parsed, Decimal) else parsed
+    if isinstance(value, DatetimeMS) and pa.types.is_temporal(arrow_type):
+        is_in_range = abs(int(value)) <= MAX_DATE_MILLISECONDS
+        raise ConversionError(CellError.INEXACT if is_in_range else CellError.OUT_OF_RANGE)
+    if isinstance(value, dict | list):
+        raise ConversionError(CellError.OBJECT if isinstance(value, dict) else CellError.ARRAY)
     raise ConversionError
 
 
-def _convert_number(value: int | float | Decimal128, sql_type: str) -> Any:
+def _convert_number(value: int | float | Decimal | Decimal128, sql_type: str) -> Any:
     arrow_type = get_arrow_type(sql_type)
     number = _to_decimal(value)
     if sql_type == "VARCHAR":
@@ -138,20 +155,28 @@ def _convert_number(value: int | float | Decimal128, sql_type: str) -> Any:
     if sql_type == "DOUBLE":
         if number.is_nan():
             return math.nan
-        if _to_decimal(float(number)) == number:
-            return float(number)
-    elif number.is_finite() and pa.types.is_integer(arrow_type):
+        if math.isinf(float(number)) and number.is_finite():
+            raise ConversionError(CellError.OUT_OF_RANGE)
+        return float(number)
+    if pa.types.is_integer(arrow_type):
         limits = np.iinfo(arrow_type.to_pandas_dtype())
-        if limits.min <= number <= limits.max and number == int(number):
-            return int(number)
-    elif number.is_finite() and pa.types.is_decimal(arrow_type):
-        unscaled = number.scaleb(arrow_type.scale, _DECIMAL_CONTEXT)
-        if unscaled.copy_abs() < 10**arrow_type.precision and unscaled == int(unscaled):
-            return Decimal(int(unscaled)).scaleb(-arrow_type.scale, _DECIMAL_CONTEXT)
-    raise ConversionError
+        scale, minimum, maximum = 0, limits.min, limits.max
+    elif pa.types.is_decimal(arrow_type):
+        scale, minimum, maximum = arrow_type.scale, 1 - 10**arrow_type.precision, 10**arrow_type.precision - 1
+    else:
+        raise ConversionError
+    if not number.is_finite():
+        raise ConversionError(CellError.NOT_A_NUMBER if number.is_nan() else CellError.INFINITE)
+    unscaled = number.scaleb(scale, _DECIMAL_CONTEXT)
+    if not minimum <= unscaled <= maximum:
+        raise ConversionError(CellError.OUT_OF_RANGE)
+    if unscaled != int(unscaled):
+        raise ConversionError(CellError.INEXACT)
+    is_integer = pa.types.is_integer(arrow_type)
+    return int(unscaled) if is_integer else Decimal(int(unscaled)).scaleb(-scale, _DECIMAL_CONTEXT)
 
 
-def _to_decimal(value: int | float | Decimal128) -> Decimal:
+def _to_decimal(value: int | float | Decimal | Decimal128) -> Decimal:
     if isinstance(value, Decimal128):
         return value.to_decimal()
     # The shortest text of a large integral double, such as 2**62, is another integer.

@@ -1,5 +1,6 @@
 """The MongoDB connector's entry points and prerequisites."""
 
+import functools
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any
@@ -21,8 +22,14 @@ from crossfeed.sources.base import (
     Source,
     SourceSession,
     check_generation,
+    limit_chunk_row_count,
 )
-from crossfeed.sources.mongodb.backfill import estimate_document_count, plan_chunks, read_chunk_rows
+from crossfeed.sources.mongodb.backfill import (
+    estimate_decoded_size,
+    estimate_document_count,
+    plan_chunks,
+    read_chunk_rows,
+)
 from crossfeed.sources.mongodb.checksums import MongoChecksums
 from crossfeed.sources.mongodb.client import Client, Cursor
 from crossfeed.sources.mongodb.history import History
@@ -50,7 +57,8 @@ class MongoSource(Source[MongoConfig]):
             _check_server(client)
             schema = build_schema(self.context, name, client.is_sharded)
             _check_collection(client, name)
-            return TableDescription(schema, estimate_document_count(client, name))
+            fallible = frozenset(schema.arrow_schema.names).difference(schema.primary_key)
+            return TableDescription(schema, estimate_document_count(client, name), fallible_columns=fallible)
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         with Client(self.context) as client:
@@ -113,6 +121,7 @@ class MongoSession(SourceSession):
         self._context = context
         self._client = client
         self._chunk_row_count = request.chunk_row_count
+        self._get_chunk_row_count = functools.cache(self._choose_chunk_row_count)
         checkpoint = request.checkpoint
         self._opened_at = client.fetch_head()
         self._history_seconds = 0
@@ -152,7 +161,7 @@ class MongoSession(SourceSession):
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         # The log omits a new table's events from before this session, so its chunks must include them.
         start_time = max(start.position.offset, self._opened_at)
-        return plan_chunks(self._client, table.name, start_time, self._chunk_row_count)
+        return plan_chunks(self._client, table.name, start_time, self._get_chunk_row_count(table))
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         rows = read_chunk_rows(self._client, self._build_layout(table), descriptor)
@@ -175,7 +184,9 @@ class MongoSession(SourceSession):
 
     def read_page(self, table: TableSchema, token: bytes, position: Position) -> Page:
         cluster_time = self._get_cluster_time(table, position)
-        return read_page(self._client, self._build_layout(table), token, cluster_time, self._chunk_row_count)
+        return read_page(
+            self._client, self._build_layout(table), token, cluster_time, self._get_chunk_row_count(table)
+        )
 
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> MongoChecksums:
         return MongoChecksums(self._client, self._build_layout(table), self._chunk_row_count)
@@ -187,6 +198,10 @@ class MongoSession(SourceSession):
     def close(self) -> None:
         self._log.close()
         self._client.close()
+
+    def _choose_chunk_row_count(self, table: TableSchema) -> int:
+        row_size = estimate_decoded_size(self._client, self._build_layout(table))
+        return limit_chunk_row_count(self._chunk_row_count, row_size)
 
     def _build_layout(self, table: TableSchema) -> CollectionLayout:
         """`table` may have fewer columns than the session captures, and another predicate."""

@@ -13,8 +13,10 @@ import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.model.cell_errors import CellError
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.types import get_arrow_type, get_carried_type
+from crossfeed.sources.error_cells import Cells, convert_cells
 
 _EXACT_NUMBER_TYPE = re.compile(r"U?(?:TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)|DECIMAL\(\d+,(\d+)\)")
 _DATE = r"\d{4,}[-/]\d\d?[-/]\d\d?"
@@ -31,26 +33,18 @@ _EXACT_FORMS = {
 }
 
 
-class ConversionError(ValueError):
-    """The value at `index` does not convert."""
-
-    def __init__(self, index: int) -> None:
-        super().__init__(index)
-        self.index = index
-
-
-def convert_values(values: pa.Array, sql_type: str, *, is_key: bool) -> pa.Array:
+def convert_values(values: pa.Array, sql_type: str, *, is_key: bool) -> Cells:
     """Convert the binary array `values` to the Arrow type that carries `sql_type`.
 
     If `is_key`, only the canonical text of each value is accepted, so that distinct keys stay distinct.
     """
     if sql_type == "BLOB":
-        return values
-    texts = _decode_utf8(values)
+        return Cells.from_causes(values, {})
+    texts, errors = convert_cells(values, lambda part: part.cast(pa.large_string()), pa.large_string())
     if sql_type == "VARCHAR":
-        return texts
+        return Cells(texts, errors)
     if (integers := _parse_canonical_integers(texts, get_arrow_type(sql_type))) is not None:
-        return integers
+        return Cells(integers, errors)
     condition = "text = value::VARCHAR" if is_key else _build_exactness_condition(sql_type)
     with _get_database().cursor() as cursor:
         cursor.register("texts", pa.table({"text": texts}))
@@ -61,10 +55,12 @@ def convert_values(values: pa.Array, sql_type: str, *, is_key: bool) -> pa.Array
         ).to_arrow_table()
     converted = result["value"].cast(get_arrow_type(sql_type)).combine_chunks()
     may_have_exponent = not is_key and _EXACT_NUMBER_TYPE.fullmatch(sql_type)
+    causes = {}
     for index in pc.indices_nonzero(pc.invert(result["is_exact"])).to_pylist():
         if not (may_have_exponent and _is_same_number(texts[index].as_py(), converted[index].as_py())):
-            raise ConversionError(index)
-    return converted
+            causes[index] = CellError.INVALID_TEXT
+    cells = Cells.from_causes(converted, causes)
+    return Cells(cells.values, pc.coalesce(errors, cells.errors))
 
 
 def _parse_canonical_integers(texts: pa.Array, arrow_type: pa.DataType) -> pa.Array | None:
@@ -85,9 +81,7 @@ def _build_exactness_condition(sql_type: str) -> str:
     if match := _EXACT_NUMBER_TYPE.fullmatch(sql_type):
         return rf"regexp_full_match(text, '[+-]?\d+(\.\d{{0,{match[1] or 0}}}0*)?')"
     if sql_type in ("FLOAT", "DOUBLE"):
-        overflows = "isinf(value) AND text NOT ILIKE '%inf%'"
-        underflows = "value = 0 AND regexp_matches(text, '^[^eE]*[1-9]')"
-        return f"NOT ({overflows}) AND NOT ({underflows})"
+        return "NOT isinf(value) OR text ILIKE '%inf%'"
     if sql_type in _EXACT_FORMS:
         return rf"regexp_full_match(text, '(?is)\s*({_EXACT_FORMS[sql_type]})\s*')"
     without_quoting = """regexp_replace({}, '[\\s"'']', '', 'g')"""
@@ -99,15 +93,3 @@ def _is_same_number(text: str, value: int | Decimal | str | None) -> bool:
         return value is not None and Decimal(text) == Decimal(value)
     except InvalidOperation:
         return False
-
-
-def _decode_utf8(values: pa.Array) -> pa.Array:
-    try:
-        return values.cast(pa.large_string())
-    except pa.ArrowInvalid:
-        for index, value in enumerate(values.to_pylist()):
-            try:
-                (value or b"").decode()
-            except UnicodeDecodeError:
-                raise ConversionError(index) from None
-        raise

@@ -8,6 +8,7 @@ changes back between checkpoints is in no difference, so nothing would correct a
 """
 
 import contextlib
+import itertools
 import math
 import threading
 import zlib
@@ -22,7 +23,14 @@ from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.base import Chunk, LogBatch, SessionRequest, ShardContext, SourceSession
+from crossfeed.sources.base import (
+    Chunk,
+    LogBatch,
+    SessionRequest,
+    ShardContext,
+    SourceSession,
+    limit_chunk_row_count,
+)
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.follower import Follower
@@ -85,7 +93,12 @@ class ValkeySession(SourceSession):
         return (self._generation, self._follower.fetch_head_offset())
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
-        chunk_count = max(1, math.ceil(len(self._tables[table.name].committed) / self._chunk_row_count))
+        with self._lock:
+            values = self._tables[table.name].committed.values()
+            row_count, byte_count = max(len(values), 1), sum(map(len, values))
+        chunk_count = math.ceil(
+            row_count / limit_chunk_row_count(self._chunk_row_count, byte_count / row_count)
+        )
         return _encode_descriptors(chunk_count, start.position.log_offset)
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
@@ -155,10 +168,10 @@ def _build_changes(table: TableCopy, difference: Difference, truncates: bool) ->
     if not difference:
         return
     keys, values = list(difference), list(difference.values())
-    size = sum(map(len, filter(None, values))) + _ROW_OVERHEAD_BYTES * len(keys)
-    row_count = max(1, len(keys) * _MAX_BATCH_BYTES // size)
-    for start in range(0, len(keys), row_count):
-        part = values[start : start + row_count]
+    sizes = np.fromiter((len(value or b"") for value in values), np.int64, len(values)) + _ROW_OVERHEAD_BYTES
+    _, starts = np.unique(sizes.cumsum() // _MAX_BATCH_BYTES, return_index=True)
+    for start, stop in itertools.pairwise([*starts, len(keys)]):
+        part = values[start:stop]
         is_deleted = [value is None for value in part]
         operations = np.where(is_deleted, Operation.DELETE, Operation.UPSERT).astype(np.uint8)
-        yield Changes(table.layout.build_rows(keys[start : start + row_count], part), operations)
+        yield Changes(table.layout.build_rows(keys[start:stop], part), operations)

@@ -12,7 +12,8 @@ from crossfeed.config.sources import ValkeyConfig
 from crossfeed.model.errors import ConfigError, DataError
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.sources.base import ShardContext
-from crossfeed.sources.valkey.conversion import ConversionError, convert_values
+from crossfeed.sources.error_cells import build_rows
+from crossfeed.sources.valkey.conversion import convert_values
 from crossfeed.sources.valkey.key_pattern import KeyPattern
 from crossfeed.sources.valkey.packed_values import unpack_columns
 
@@ -55,7 +56,9 @@ class TableLayout:
         columns = columns or [Column(*item) for item in config.columns.items()]
         self.schema = TableSchema(context.source_name, name, tuple(columns), primary_key)
         self.is_hash = config.value_column is None
-        self.fields = tuple(column.name.encode() for column in columns if column.name not in primary_key)
+        self.fields = tuple(
+            column.name.encode() for column in self.schema.value_columns if column.name not in primary_key
+        )
 
     def build_rows(self, keys: Sequence[bytes], packed_values: Sequence[bytes | None]) -> pa.Table:
         """Return one row per key. A packed value of None gives NULL in every non-key column."""
@@ -63,15 +66,19 @@ class TableLayout:
         packed = pa.array(packed_values, pa.large_binary())
         fields = unpack_columns(packed, len(self.fields)) if self.is_hash else [packed] * len(self.fields)
         raw_columns.update(zip(map(bytes.decode, self.fields), fields, strict=True))
-        arrays = []
-        for column in self.schema.columns:
-            raw_values = raw_columns[column.name]
-            is_key = column.name in self.schema.primary_key
-            try:
-                arrays.append(convert_values(raw_values, column.type, is_key=is_key))
-            except ConversionError as error:
-                raise self._build_error(column, keys[error.index], raw_values[error.index].as_py()) from None
-        return pa.Table.from_arrays(arrays, schema=self.schema.arrow_schema)
+        cells = {
+            column.name: convert_values(
+                raw_columns[column.name], column.type, is_key=column.name in self.schema.primary_key
+            )
+            for column in self.schema.value_columns
+        }
+        return build_rows(
+            self.schema,
+            cells,
+            lambda column, index, _: self._build_error(
+                column, keys[index], raw_columns[column.name][index].as_py()
+            ),
+        )
 
     def _build_error(self, column: Column, key: bytes, value: bytes) -> DataError:
         fallback_type = "VARCHAR" if value.decode(errors="ignore").encode() == value else "BLOB"
