@@ -6,6 +6,7 @@ from collections import defaultdict
 import pyarrow as pa
 
 from crossfeed.model.changes import Operation
+from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.sources.base import SessionRequest
 
 
@@ -55,6 +56,10 @@ class Replica:
     def read_batch(self, duration=0.05):
         """Read one batch. Return whether it ended at a checkpoint."""
         batch = self.session.read_log(duration)
+        # These stop only the table's views, and this consumer is one view of all tables.
+        for error_type, causes in ((LogGapError, batch.table_gaps), (DataError, batch.table_errors)):
+            if causes:
+                raise error_type(*next(iter(causes.values())).split("\nHint: "))
         self._uncommitted.extend(batch.changes.items())
         if batch.checkpoint is None:
             assert batch.state_update is None

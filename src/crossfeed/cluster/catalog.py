@@ -13,6 +13,7 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.cell_errors import get_value_column_name
 from crossfeed.model.errors import ConfigError, CrossfeedError
+from crossfeed.model.names import match_name
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.planner.access import add_reductions, choose_first_paths
@@ -59,11 +60,13 @@ def compute_column_digests(config: Config, table: TableSchema) -> dict[str, str]
     source = config.sources.get(table.source)
     section = getattr(source, "tables", {}).get(table.name)
     settings = section.model_dump(exclude_defaults=True) if section else {}
+    is_declared = section is not None and settings.keys() != {"null_on_error"}
     columns = settings.pop("columns", {})
-    shared = [source.type, len(source.urls), section is not None, settings] if source else None
-    return {
-        column.name: _compute_digest([shared, columns.get(column.name)]) for column in table.value_columns
-    }
+    for name in settings.pop("null_on_error", ()):
+        name = match_name(name, table.arrow_schema.names)
+        columns[name] = [columns.get(name), "null_on_error"]
+    shared = [source.type, len(source.urls), is_declared, settings] if source else None
+    return {column.name: _compute_digest([shared, columns.get(column.name)]) for column in table.value_columns}
 
 
 def compute_table_digests(config: Config, plan: Plan) -> tuple[dict[str, str], ...]:

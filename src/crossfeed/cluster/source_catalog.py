@@ -1,12 +1,13 @@
 """The tables that views need of each source, and what the sources say about them."""
 
 import statistics
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from crossfeed.config.pipeline import Config
+from crossfeed.config.sources import TableConfig
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import ConfigError
@@ -76,6 +77,7 @@ class SourceCatalog:
             for shard, description in enumerate(shards):
                 _check_same_schema(shards[0].schema, description.schema, shard)
             row_count = sum(description.estimated_row_count for description in shards)
+            shards[0] = _add_null_on_error(shards[0], self._config.sources[source_name].tables)
             self._descriptions[key] = replace(
                 shards[0], estimated_row_count=row_count, shard_count=len(shards)
             )
@@ -108,6 +110,22 @@ class SourceCatalog:
         shards = range(len(self._config.sources[source_name].urls))
         sources = [self.create_source(ShardId(source_name, shard)) for shard in shards]
         return list(map_in_threads(query, sources, _THREAD_COUNT))
+
+
+def _add_null_on_error(
+    description: TableDescription, sections: Mapping[str, TableConfig]
+) -> TableDescription:
+    table, names = description.schema, []
+    section_name = match_name(table.name, sections)
+    choices = [column.name for column in table.columns if column.name not in table.primary_key]
+    for typed_name in sections[section_name].null_on_error if section_name else ():
+        if (name := match_name(typed_name, choices)) is None:
+            raise ConfigError(
+                f"null_on_error of table {table.label} names {typed_name!r}, which is not a non-key column",
+                f"Use any of: {', '.join(choices)}.",
+            )
+        names.append(name)
+    return replace(description, schema=replace(table, null_on_error=tuple(sorted(set(names)))))
 
 
 def _check_same_schema(first: TableSchema, other: TableSchema, shard: int) -> None:

@@ -41,7 +41,13 @@ class BaseSourceConfig(Section):
     max_log_delay: float = Field(default=900.0, gt=0)
 
 
-class PostgresTableConfig(Section):
+class TableConfig(Section):
+    """In the columns `null_on_error`, views read a value that does not fit as NULL, instead of waiting."""
+
+    null_on_error: list[str] = []
+
+
+class PostgresTableConfig(TableConfig):
     """`columns` has the DECIMAL type of each `numeric` column whose values do not fit the default one."""
 
     columns: dict[str, SqlType] = {}
@@ -74,7 +80,7 @@ class MongoColumnConfig(Section):
         return {"type": value} if isinstance(value, str) else value
 
 
-class MongoTableConfig(Section):
+class MongoTableConfig(TableConfig):
     columns: dict[str, MongoColumnConfig] = {}
 
 
@@ -85,7 +91,7 @@ class MongoConfig(BaseSourceConfig):
     max_key_bytes_per_query: ByteSize = Field(default=ByteSize(500_000), gt=0, le=15_000_000)
 
 
-class ValkeyTableConfig(Section):
+class ValkeyTableConfig(TableConfig):
     key_pattern: str
     columns: dict[str, SqlType]
     value_column: str | None = None
@@ -96,7 +102,7 @@ class ValkeyConfig(BaseSourceConfig):
     tables: dict[str, ValkeyTableConfig] = {}
 
 
-class WarehouseTableConfig(Section):
+class WarehouseTableConfig(TableConfig):
     primary_key: list[str] = Field(min_length=1)
 
 

@@ -32,6 +32,10 @@ class DataError(CrossfeedError):
     """A change cannot be applied exactly, for example because a value does not fit its column's type."""
 
 
+class InvalidKeyError(DataError):
+    """A table has a primary key that is NULL, is not unique, or does not fit its type."""
+
+
 class LogGapError(DataError):
     """A source's log does not continue from the stored checkpoint, or omits the effect of DDL."""
 

@@ -88,11 +88,17 @@ class LogBatch:
             batch ends inside a transaction. Such batches are discarded if the session ends before the
             next checkpoint, so a connector ends a batch at its last transaction boundary when it has one.
         state_update: Stored atomically with `checkpoint`, which must then be set.
+        table_gaps: By table name, why the log omits some of its changes before the next checkpoint, whose
+            offset must rise. The log goes on, and only these tables are repaired.
+        table_errors: By table name, why it has no valid contents at `checkpoint`. Only its views wait. Its
+            changes are complete again at the first checkpoint without an error, so it needs no repair.
     """
 
     changes: dict[str, Changes]
     checkpoint: Checkpoint | None
     state_update: StateUpdate | None = None
+    table_gaps: dict[str, str] = field(default_factory=dict)
+    table_errors: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -13,7 +13,7 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.model.changes import Changes, Operation, concatenate_changes
-from crossfeed.model.errors import ConfigError, CrossfeedError, DataError
+from crossfeed.model.errors import ConfigError, CrossfeedError, InvalidKeyError
 from crossfeed.model.names import match_name
 from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.schema import TableSchema
@@ -91,7 +91,7 @@ def join_identifiers(names: Iterable[str]) -> str:
 def check_unique_keys(
     connection: duckdb.DuckDBPyConnection, relation_name: str, table: TableSchema, label: str
 ) -> None:
-    """Raise `DataError` if a primary key in the relation is NULL or occurs twice. `label` names the table."""
+    """Raise `InvalidKeyError` if a primary key in the relation is NULL or occurs twice in the table `label`."""
     key_columns = [quote_identifier(name) for name in table.primary_key]
     has_null = " OR ".join(f"{column} IS NULL" for column in key_columns)
     key_texts = ", ".join(f"coalesce({column}::VARCHAR, 'NULL')" for column in key_columns)
@@ -104,7 +104,7 @@ def check_unique_keys(
     is_null, row_count, *values = violation
     key = ", ".join(f"{name} = {value}" for name, value in zip(table.primary_key, values, strict=True))
     problem = "a row with a NULL in its primary key" if is_null else f"{row_count} rows with the primary key"
-    raise DataError(
+    raise InvalidKeyError(
         f"{label} has {problem} ({key})",
         "Remove the offending rows, and capture continues. If they are valid, set primary_key to columns "
         "that are unique and never NULL.",

@@ -262,6 +262,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
         repair_counts: By `ShardId.key`, the number of the last repair that was requested.
         repair_causes: By `ShardId.key`, for the repairs that are pending. While there is one, `manifest`
             stays as it is.
+        repair_tables: By `ShardId.key`, the tables of the last repair, unless it covers all of them.
         partial_mirrors: By mirror name. The other mirrors are full.
         mirror_sizes: By mirror name.
         path_reasons: By mirror name, why it has left its first access path.
@@ -284,6 +285,7 @@ class ViewRecord(msgspec.Struct, frozen=True):
     previewed_sequences: dict[str, int] = {}
     repair_counts: dict[str, int] = {}
     repair_causes: dict[str, str] = {}
+    repair_tables: dict[str, frozenset[str]] = {}
     partial_mirrors: dict[str, PartialMirror] = {}
     mirror_sizes: dict[str, MirrorSize] = {}
     path_reasons: dict[str, str] = {}
@@ -306,6 +308,10 @@ class ViewRecord(msgspec.Struct, frozen=True):
         if latest.errors.blocking.count == 0 or latest.version is None:
             return latest
         return msgspec.structs.replace(self, epoch=latest.epoch, errors=NO_ERRORS, unpublished=latest)
+
+    def is_in_repair(self, shard_id: ShardId, table_name: str) -> bool:
+        names = self.repair_tables.get(shard_id.key)
+        return shard_id.key in self.repair_causes and (names is None or table_name in names)
 
     def get_access_path(self, mirror: Mirror) -> AccessPath:
         return self.partial_mirrors[mirror.name].path if mirror.name in self.partial_mirrors else "mirror"
@@ -359,6 +365,13 @@ class Backfill(msgspec.Struct, frozen=True):
         return build in self.builds and (self.table.name, self.repair_number) == (table_name, repair_number)
 
 
+class TableGap(msgspec.Struct, frozen=True):
+    """The log has all changes to a table only from `offset` on."""
+
+    offset: LogOffset
+    cause: str
+
+
 class CaptureRecord(msgspec.Struct, frozen=True):
     """The durable state of one shard's capture. The source is acknowledged only up to `checkpoint`.
 
@@ -369,6 +382,9 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         first_generation: The log is continuous from here. It does not continue any earlier generation.
         gap_cause: Why the log before `first_generation` was abandoned.
         source_type: The connector that wrote `checkpoint` and `state`.
+        table_gaps: By table name, its last gap.
+        table_errors: By table name, why it has no valid contents at `checkpoint`.
+        corrected_offsets: By table name, where its last error ended. A version must not stop before that.
     """
 
     writer: int
@@ -380,6 +396,9 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     first_generation: int = 1
     gap_cause: str = ""
     source_type: str = ""
+    table_gaps: dict[str, TableGap] = {}
+    table_errors: dict[str, str] = {}
+    corrected_offsets: dict[str, LogOffset] = {}
 
     def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
         return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)

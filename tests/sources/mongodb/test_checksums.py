@@ -146,11 +146,11 @@ def test_document_that_the_server_cannot_format_is_fetched(database):
     ("sql_type", "source_value", "stored_value"),
     [
         ("BIGINT", {"kg": 5.000000000000001}, 5),
-        ("BIGINT", {"kg": "5"}, 5),
+        ("BIGINT", {"kg": "05"}, 5),
         ("BIGINT", [{"kg": 5}], None),
         ("BIGINT", [], None),
         ("DECIMAL(12,2)", {"kg": 0.1 + 0.2}, Decimal("0.3")),
-        ("DOUBLE", {"kg": Int64(2**53 + 1)}, 2.0**53),
+        ("DOUBLE", {"kg": Decimal128("1E400")}, math.inf),
         ("DATE", {"kg": MOMENT}, MOMENT.date()),
         ("VARCHAR", {"kg": b"a"}, "YQ=="),
     ],

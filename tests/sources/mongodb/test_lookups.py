@@ -240,7 +240,7 @@ def test_predicate_reaches_the_change_stream_and_the_checksums(database):
         assert count_selected_rows(reader, rows[:0]) == (0, 10)
 
 
-@pytest.mark.parametrize("document", [{"a": {"b": "12"}}, {"a": {"b": [1]}}, {"a": [{"b": 1}]}])
+@pytest.mark.parametrize("document", [{"a": {"b": "12 kg"}}, {"a": {"b": [1]}}, {"a": [{"b": 1}]}])
 def test_predicate_does_not_hide_a_value_of_another_type(database, document):
     database.shipments.insert_one(document)
     with build_replica(get_url(database), {"value": {"path": "a.b", "type": "BIGINT"}}) as replica:

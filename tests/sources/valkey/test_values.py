@@ -55,7 +55,7 @@ UUID = "123e4567-e89b-12d3-a456-426614174000"
 )
 def test_exact_text_converts(sql_type, text, expected):
     sql_type = normalize_type(sql_type)
-    converted = convert_values(pa.array([None, text.encode()], pa.large_binary()), sql_type, is_key=False)
+    converted, _ = convert_values(pa.array([None, text.encode()], pa.large_binary()), sql_type, is_key=False)
     assert converted.type == get_arrow_type(sql_type)
     assert converted.to_pylist() == [None, expected]
 

@@ -1,13 +1,14 @@
 """What a shard's capture must start, keep and may delete. Pure functions of records."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from crossfeed.cluster.source_catalog import merge_columns
+from crossfeed.model.positions import Checkpoint
 from crossfeed.model.schema import TableSchema
-from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
+from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, TableGap, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Stream, parse_stream_name
 
 
@@ -39,7 +40,7 @@ def list_backfill_requests(views: ViewSnapshot, shard_id: ShardId) -> list[Backf
         build, record = definition.build, views.records.get(definition.build)
         repair_number = record.repair_counts.get(shard_id.key, 0) if record else 0
         for mirror in () if definition.is_frozen else definition.get_captured_mirrors(shard_id):
-            if record and shard_id.key in record.repair_causes:
+            if record and record.is_in_repair(shard_id, mirror.table.name):
                 # Workers repair a mirror on the lookup path, by looking up its keys again.
                 path = record.get_access_path(mirror)
                 table = replace(mirror.table, predicate=() if path == "mirror" else mirror.predicate)
@@ -103,6 +104,20 @@ def assign_next_writer(record: CaptureRecord) -> CaptureRecord:
     )
 
 
+def register_table_events(
+    record: CaptureRecord, checkpoint: Checkpoint, gaps: Mapping[str, str], errors: dict[str, str]
+) -> CaptureRecord:
+    """Add the `LogBatch.table_gaps` before the new `checkpoint`, and the `LogBatch.table_errors` at it."""
+    offset = checkpoint.position.log_offset
+    return replace(
+        record,
+        table_gaps=record.table_gaps | {name: TableGap(offset, cause) for name, cause in gaps.items()},
+        table_errors=errors,
+        corrected_offsets=record.corrected_offsets
+        | dict.fromkeys(record.table_errors.keys() - errors, offset),
+    )
+
+
 def abandon_log(record: CaptureRecord, cause: str) -> CaptureRecord:
     """Return the record from which the next session starts a new log, in a higher generation.
 
@@ -125,6 +140,9 @@ def abandon_log(record: CaptureRecord, cause: str) -> CaptureRecord:
         ),
         first_generation=record.checkpoint.position.generation + 1,
         gap_cause=cause,
+        table_gaps={},
+        table_errors={},
+        corrected_offsets={},
     )
 
 

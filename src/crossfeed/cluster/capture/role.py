@@ -179,7 +179,7 @@ class _ActiveCapture:
             self._send_report(None)
             time.sleep(_TRANSIENT_RETRY_DELAY * self._config.polling_scale)
             return
-        requests = self._suspensions.select_runnable(list_backfill_requests(views, self._shard_id))
+        requests = self._list_runnable_requests(views)
         interval = self._config.cluster.version_interval_seconds
         with self._open_session(tables, requests, views) as session:
             while True:
@@ -192,10 +192,13 @@ class _ActiveCapture:
                     views = self._views
                     if self._follow_config(views):
                         return
-                    requests = list_backfill_requests(views, self._shard_id)
-                    runnable = self._suspensions.select_runnable(requests)
+                    runnable = self._list_runnable_requests(views)
                     if self._get_tables(views) != tables or not set(runnable) <= set(session.requests):
                         return
+
+    def _list_runnable_requests(self, views: ViewSnapshot) -> list[BackfillRequest]:
+        requests = self._suspensions.select_runnable(list_backfill_requests(views, self._shard_id))
+        return [item for item in requests if item.table.name not in self._record.value.table_errors]
 
     @contextmanager
     def _open_session(

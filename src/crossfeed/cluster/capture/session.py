@@ -30,6 +30,7 @@ from crossfeed.cluster.capture.retention import (
     assign_next_writer,
     is_requested,
     list_tables_being_copied,
+    register_table_events,
     release_consumed,
 )
 from crossfeed.model.concurrency import map_in_threads
@@ -89,6 +90,7 @@ class CaptureSession:
         self._store = MeteredObjectStore(store, totals.meter)
         self._record = record
         self._has_checkpoint = False
+        self._pending_gaps: dict[str, str] = {}
         self._is_closed = threading.Event()
         self._background_error: Exception | None = None
         self._head_probes: deque[tuple[float, LogOffset]] = deque(maxlen=10_000)
@@ -141,7 +143,10 @@ class CaptureSession:
         if batch.changes or ends_transaction:
             segment_name = record.log.get_name(self._next_sequence)
             self._next_sequence += 1
+        self._pending_gaps |= batch.table_gaps
         if batch.checkpoint:
+            record = register_table_events(record, batch.checkpoint, self._pending_gaps, batch.table_errors)
+            self._pending_gaps = {}
             log = replace(record.log, next_sequence=self._next_sequence)
             record = self._advance_record(replace(record, log=log, checkpoint=batch.checkpoint), views)
         is_first_checkpoint = batch.checkpoint is not None and not self._has_checkpoint
@@ -179,6 +184,7 @@ class CaptureSession:
         while self._head_probes and self._head_probes[0][1] <= offset:
             self._complete_at = self._head_probes.popleft()[0]
         if not self._has_checkpoint:
+            self.requests = [item for item in self.requests if item.table.name not in record.table_errors]
             record = add_backfills(record, self._shard_id, self.requests)
         return self._advance_backfills(release_consumed(record, views, self._shard_id), offset, views)
 

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.changes import Changes
-from crossfeed.model.errors import DataError, LogGapError
+from crossfeed.model.errors import DataError, InvalidKeyError, LogGapError, TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import (
@@ -59,6 +59,7 @@ class ClickHouseSession(PollingSession):
         self._chunk_row_count = request.chunk_row_count
         self._poll_interval = context.config.poll_interval_seconds
         self._next_poll_time = 0.0
+        self._table_errors: dict[str, str] = {}
         self._checkpoint = request.checkpoint or Checkpoint(Position(request.first_generation, 0))
         self._generation, self._started_poll_number = self._checkpoint.position.log_offset
         stored_indexes = _restore_indexes(context.label, request)
@@ -79,14 +80,17 @@ class ClickHouseSession(PollingSession):
         delay = self._next_poll_time - time.monotonic()
         time.sleep(max(0.0, min(delay, duration)))
         if delay > duration:
-            yield LogBatch({}, self._checkpoint)
+            yield LogBatch({}, self._checkpoint, table_errors=self._table_errors)
             return
         with self._lock:
             self._started_poll_number += 1
             stale_hashes, self._stale_hashes = self._stale_hashes, {}
         diffs: dict[str, TableDiff] = {}
-        changes = yield from group_changes(self._read_changes(stale_hashes, diffs))
-        indexes = {name: diff.index for name, diff in diffs.items()}
+        errors: dict[str, str] = {}
+        changes = yield from group_changes(self._read_changes(stale_hashes, diffs, errors))
+        indexes = self._indexes | {name: diff.index for name, diff in diffs.items()}
+        if indexes.keys() != self._indexes.keys():
+            self._state_sizes = []
         digests = {name: index.digest for name, index in indexes.items()}
         text = f"{self._started_poll_number}:{sum(digests.values()) % 2**64:016x}"
         position = Position(self._generation, self._started_poll_number, text)
@@ -94,7 +98,8 @@ class ClickHouseSession(PollingSession):
             self._indexes = indexes
             self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(_ResumeToken(digests)))
         self._next_poll_time = time.monotonic() + self._poll_interval
-        yield LogBatch(changes, self._checkpoint, self._build_state_update(diffs))
+        self._table_errors = errors
+        yield LogBatch(changes, self._checkpoint, self._build_state_update(diffs), table_errors=errors)
 
     def fetch_head(self) -> LogOffset:
         with self._lock:
@@ -155,14 +160,20 @@ class ClickHouseSession(PollingSession):
         return Chunk(queries.decode_rows(rows, table), high_offset)
 
     def _read_changes(
-        self, stale_hashes: dict[str, NDArray[np.uint64]], diffs: dict[str, TableDiff]
+        self, stale_hashes: dict[str, NDArray[np.uint64]], diffs: dict[str, TableDiff], errors: dict[str, str]
     ) -> Iterator[tuple[str, Changes]]:
-        """Yield the changes of every table, and add its `TableDiff` to `diffs`."""
+        """Yield the changes of every table, and add its `TableDiff` to `diffs` or its error to `errors`."""
         for table in self._tables:
             stale = stale_hashes.get(table.name, np.empty(0, np.uint64))
-            diffs[table.name] = TableDiff(self._client, table, self._indexes.get(table.name), stale)
-            for changes in diffs[table.name].read_changes():
-                yield table.name, changes
+            diff = TableDiff(self._client, table, self._indexes.get(table.name), stale)
+            try:
+                for changes in diff.read_changes():
+                    yield table.name, changes
+                diffs[table.name] = diff
+            except InvalidKeyError as error:  # It precedes the table's first change.
+                if len(stale):  # A chunk waits for this poll to report its keys.
+                    raise TransientError(error.message, error.hint) from None
+                errors[table.name] = str(error)
 
     def _build_state_update(self, diffs: dict[str, TableDiff]) -> StateUpdate | None:
         if self._state_sizes:

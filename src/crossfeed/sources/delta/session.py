@@ -61,7 +61,8 @@ class DeltaSession(PollingSession):
         )
         if not changes:
             time.sleep(max(0.0, deadline - time.monotonic()))
-        yield LogBatch(changes, self._build_checkpoint(log_offset))
+        errors = {name: log.key_error for name, log in self._logs.items() if log.key_error}
+        yield LogBatch(changes, self._build_checkpoint(log_offset), table_errors=errors)
 
     def fetch_head(self) -> LogOffset:
         return self._refresh_heads()[1]

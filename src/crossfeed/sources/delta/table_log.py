@@ -8,7 +8,7 @@ from functools import lru_cache
 import msgspec
 
 from crossfeed.model.changes import Changes
-from crossfeed.model.errors import LogGapError
+from crossfeed.model.errors import InvalidKeyError, LogGapError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.backfill import ChunkReader
 from crossfeed.sources.delta.commit_files import CommitFiles
@@ -47,6 +47,8 @@ class TableLog:
         self._head = (cursor.version, cursor.fingerprint) if cursor else (-1, None)
         self.commit_files = CommitFiles(directory)
         self.chunk_reader = ChunkReader(directory, lambda: self.columns)
+        self.key_error: str | None = None
+        self._read_version: int | None = None
         self._snapshot: Snapshot | None = None
         self._recent_snapshots: deque[Snapshot] = deque(maxlen=_RECENT_SNAPSHOT_COUNT)
         self.load_snapshot = lru_cache(_RECENT_SNAPSHOT_COUNT)(self._find_snapshot)
@@ -66,9 +68,19 @@ class TableLog:
         return self._head
 
     def read_changes(self, version: int, fingerprint: str | None) -> Iterator[Changes]:
-        """Yield the net changes up to a result of `refresh_head`, then move `cursor` there."""
-        if self._snapshot and self._snapshot.version == version:
-            return
+        """Yield the net changes up to a result of `refresh_head`, then move `cursor` there.
+
+        If that version's keys are invalid, only set `key_error`. They are checked before the first change.
+        """
+        if version != self._read_version:
+            self.key_error = None
+            try:
+                yield from self._advance_cursor(version, fingerprint)
+            except InvalidKeyError as error:
+                self.key_error = str(error)
+            self._read_version = version
+
+    def _advance_cursor(self, version: int, fingerprint: str | None) -> Iterator[Changes]:
         with self.directory.translate_errors():
             if self.cursor is None or self.cursor.primary_key != self.table.primary_key:
                 snapshot = self._find_snapshot(version)

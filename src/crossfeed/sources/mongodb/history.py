@@ -53,6 +53,7 @@ class History:
 
     Attributes:
         replay_time: If set, the log must be read from this time, and have no event up to the checkpoint.
+        table_gaps: The `LogBatch.table_gaps` of the events that were applied. The log clears it.
     """
 
     def __init__(
@@ -79,6 +80,7 @@ class History:
             name: state.uuid for name, state in self.collections.items() if state.uuid != uuids[name]
         }
         self._explanation_deadline = client.fetch_head() if self._unexplained else 0
+        self.table_gaps: dict[str, str] = {}
         self.replay_time: int | None = None
         if request.checkpoint:
             self._check_server(stored, head)
@@ -107,12 +109,18 @@ class History:
         """Return the name of the table that `event` empties, if any."""
         operation = event.description["operation"]
         if name := self._get_captured_name(event.description.get("target"), event.time):
-            raise LogGapError(
+            gap = LogGapError(
                 f"{self._client.label}: collection {event.description['namespace']['coll']!r} was renamed "
                 f"to {name!r} at {format_cluster_time(event.time)}, and its documents are not in the log",
                 "To avoid a repair, replace a collection's contents with writes or $merge, "
                 "instead of renameCollection or $out.",
             )
+            if self._client.is_sharded:
+                raise gap
+            self.table_gaps[name] = str(gap)
+            self.record_event(event.time)
+            self.collections[name] = CollectionState(bytes(event.description["uuid"]), event.time)
+            self._unexplained.pop(name, None)
         name = self._get_captured_name(event.description["namespace"], event.time)
         if name is None:
             return None

@@ -48,6 +48,8 @@ class KeyBounds:
 
     def add_batch(self, batch: LogBatch) -> None:
         for (table_name, name), bound in self._bounds.copy().items():
+            if table_name in batch.table_gaps:
+                del self._bounds[table_name, name]
             if changes := batch.changes.get(table_name):
                 bound.logged_maximum = _find_maximum(bound.logged_maximum, pc.max(changes.rows[name]).as_py())
             if batch.checkpoint:

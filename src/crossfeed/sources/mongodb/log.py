@@ -14,7 +14,7 @@ time keeps their order valid.
 import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -102,7 +102,9 @@ class LogReader:
             has_backlog = self._fetch_events(deadline - time.monotonic() if self._is_idle else 0.0)
             remaining = deadline - time.monotonic()
             if remaining <= _DEADLINE_TOLERANCE_SECONDS or self._buffered_bytes >= MAX_BATCH_BYTES:
-                return self._build_batch()
+                batch = replace(self._build_batch(), table_gaps=dict(self._history.table_gaps))
+                self._history.table_gaps.clear()
+                return batch
             if not has_backlog and not self._is_idle:
                 time.sleep(min(remaining, _POLL_INTERVAL_SECONDS))
 

@@ -13,7 +13,7 @@ import math
 import threading
 import zlib
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 import msgspec
 import numpy as np
@@ -52,7 +52,7 @@ class ValkeySession(SourceSession):
         self._tables = {t.name: TableCopy(TableLayout(context, t.name, t.columns)) for t in request.tables}
         self._batches: deque[LogBatch] = deque()
         self._has_skipped_to_head = False
-        # Guards `_committed_offset`, `_chunks` and the tables' committed values.
+        # Guards `_committed_offset`, `_chunks`, `_invalid_keys` and the tables' committed values.
         self._lock = threading.Lock()
         self._committed_offset = 0
         self._chunks: dict[tuple[str, bytes], tuple[np.ndarray, np.ndarray, LogOffset]] = {}
@@ -65,6 +65,9 @@ class ValkeySession(SourceSession):
             client = connections.enter_context(contextlib.closing(Client(context)))
             self._state_log = StateLog(tables, client.connection.endpoint.database)
             self._new_tables, self._redefined_tables = self._state_log.restore(request.state)
+            self._invalid_keys = {
+                table: table.layout.find_invalid_keys(list(table.committed)) for table in tables
+            }
             resume = (token.replication_id, position.offset, token.selected_database) if token else ()
             start = open_stream(
                 lambda: connections.enter_context(contextlib.closing(Connection(context))), client, *resume
@@ -115,7 +118,8 @@ class ValkeySession(SourceSession):
 
     def _partition_keys(self, table: TableCopy, descriptor: ChunkDescriptor) -> None:
         """Assign the committed keys and values to all chunks of a plan. The log has any later change."""
-        committed, high_offset = table.committed, (self._generation, self._committed_offset)
+        committed = _remove_keys(table.committed, self._invalid_keys[table])
+        high_offset = (self._generation, self._committed_offset)
         keys = np.fromiter(committed, object, len(committed))
         values = np.fromiter(committed.values(), object, len(committed))
         chunk_indexes = np.fromiter(map(zlib.crc32, committed), np.uint32) % descriptor.chunk_count
@@ -130,9 +134,13 @@ class ValkeySession(SourceSession):
         """Queue the batches that lead to the stream's offset, at which the copies are exact."""
         differences = {table: table.compute_difference() for table in self._tables.values()}
         batches: list[dict[str, Changes]] = [{}]
+        invalid_keys = {
+            table: table.layout.find_invalid_keys(list(differences[table])) for table in differences
+        }
         for name, table in self._tables.items():
+            difference = _remove_keys(differences[table], invalid_keys[table])
             # Converting a new table's rows keeps values that are not valid rows out of the copy.
-            for changes in _build_changes(table, differences[table], table in self._redefined_tables):
+            for changes in _build_changes(table, difference, table in self._redefined_tables):
                 if table not in self._new_tables:
                     if name in batches[-1]:
                         batches.append({})
@@ -140,18 +148,33 @@ class ValkeySession(SourceSession):
         with self._lock:
             for table, difference in differences.items():
                 table.commit(difference)
+                known_keys = self._invalid_keys[table] | invalid_keys[table]
+                self._invalid_keys[table] = {
+                    key: known_keys[key] for key in known_keys if key in table.committed
+                }
             self._committed_offset = self._stream.offset
         self._new_tables.clear()
         self._redefined_tables.clear()
         self._batches += [LogBatch(changes, None) for changes in batches[:-1]]
         state_update = self._state_log.build_update(differences)
-        self._batches.append(LogBatch(batches[-1], self._build_checkpoint(), state_update))
+        errors = {
+            table.layout.schema.name: table.layout.describe_invalid_key(*next(iter(keys.items())))
+            for table, keys in self._invalid_keys.items()
+            if keys
+        }
+        self._batches.append(
+            LogBatch(batches[-1], self._build_checkpoint(), state_update, table_errors=errors)
+        )
 
     def _build_checkpoint(self) -> Checkpoint:
         replication_id, offset = self._stream.replication_id, self._stream.offset
         token = ResumeToken(replication_id, self._follower.interpreter.selected_database)
         position = Position(self._generation, offset, f"{replication_id}:{offset}")
         return Checkpoint(position, msgspec.msgpack.encode(token))
+
+
+def _remove_keys(values: dict, keys: Collection[bytes]) -> dict:
+    return {key: value for key, value in values.items() if key not in keys} if keys else values
 
 
 def _encode_descriptors(chunk_count: int, start_offset: LogOffset) -> list[bytes]:
