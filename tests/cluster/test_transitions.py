@@ -4,6 +4,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from crossfeed.cluster.coordinator.gaps import Gap
 from crossfeed.cluster.coordinator.transitions import BuildState, has_changed, publish_build, request_repairs
 from crossfeed.engine.layout import build_stored_view
 from crossfeed.model.positions import Position
@@ -33,7 +34,7 @@ def test_time_alone_makes_no_version():
     record = create_record({0: (1, 5)})
     assert not has_changed(create_record({0: (1, 5)}, complete_at=9.0), record)
     assert has_changed(create_record({0: (1, 6)}), record)
-    assert has_changed(request_repairs(record, {ShardId("erp", 0): "a gap"}), record)
+    assert has_changed(request_repairs(record, {ShardId("erp", 0): Gap("a gap")}), record)
 
 
 def test_every_failure_releases_the_predecessor():

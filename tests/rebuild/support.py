@@ -62,6 +62,13 @@ class ObservedPipeline(Pipeline):
     def read_views(self):
         return read_view_snapshot(open_storage(load_config(self.config_path)).metadata)
 
+    def has_served_repair(self, view_name, source):
+        """Return whether readers have the result of exactly one repair of the source's first shard."""
+        record = next(item for item in self.read_views().records.values() if item.name == view_name)
+        sql = "SELECT 1 FROM crossfeed.views WHERE view_name = %s AND version >= %s"
+        is_repaired = record.repair_counts.get(ShardId(source, 0).key) == 1 and not record.repair_causes
+        return is_repaired and self.wait_for(lambda: self.query(sql, view_name, record.version))
+
     def read_capture(self, source, shard=0):
         metadata = open_storage(load_config(self.config_path)).metadata
         return read_record(metadata, ShardId(source, shard).key, CaptureRecord)

@@ -103,7 +103,7 @@ def test_gaps_are_repaired(environment, pipeline):
     with environment.create_load():
         for view_name in LOOKUP_VIEWS:
             pipeline.wait_for(lambda name=view_name: pipeline.read_generations(name, "erp") == [1, 2])
-            pipeline.wait_for(lambda name=view_name: pipeline.read_generations(name, "tms") == [2])
+            pipeline.wait_for(lambda name=view_name: pipeline.has_served_repair(name, "tms"))
         read_new_versions(log)
     log.check_all()
 

@@ -111,8 +111,8 @@ def test_collection_is_replaced_and_delta_feed_is_lost(environment, pipeline):
         with environment.create_load(LoadRates(rates=10), duration_seconds=1) as load:
             load.wait_until_finished()
         shutil.rmtree(f"{lake}/rates/_change_data")
-    for source in ("tms", "warehouse"):
-        pipeline.wait_for(lambda source=source: pipeline.read_generations("freight", source) == [2])
+    pipeline.wait_for(lambda: pipeline.has_served_repair("freight", "tms"))
+    pipeline.wait_for(lambda: pipeline.read_generations("freight", "warehouse") == [2])
     SampleLog(environment, pipeline).check_all()
 
 
@@ -120,8 +120,7 @@ def test_document_that_does_not_fit_stops_the_view_until_it_is_deleted(environme
     with pymongo.MongoClient(environment.dataset.urls["tms"][0]) as client:
         shipments = client.get_default_database().shipments
         shipments.insert_one({"_id": "unfit", "order_id": "not a number"})
-        pipeline.wait_for(lambda: "scan of tms.shipments is suspended" in pipeline.log_path.read_text())
-        pipeline.wait_for_status("freight", "stale", "not a number")
+        pipeline.wait_for_status("freight", "stale", "_id = unfit")
         shipments.delete_one({"_id": "unfit"})
     pipeline.wait_for_status("freight", "fresh")
     SampleLog(environment, pipeline).check_all()

@@ -71,10 +71,13 @@ def test_throttled_requests_are_repeated(store):
         replica.backfill()
         descriptors = replica.session.plan_backfill(replica.table, replica.checkpoint)
         store.proxy.set_limits(QueryLimits(50, max_concurrent_requests=1, latency_seconds=0.01))
+
+        def read_chunk(descriptor):
+            replica.session.fetch_head()  # The chunks of one row group share their requests.
+            return replica.session.read_chunk(replica.table, descriptor)
+
         with ThreadPoolExecutor(3) as executor:
-            chunks = list(
-                executor.map(lambda item: replica.session.read_chunk(replica.table, item), descriptors * 3)
-            )
+            chunks = list(executor.map(read_chunk, descriptors * 3))
         assert store.proxy.get_request_counts().refusal_counts
         rows = [row for chunk in chunks[-len(descriptors) :] for row in chunk.rows.to_pylist()]
         assert get_state(rows) == store.writer.states[-1]

@@ -66,7 +66,9 @@ def compute_column_digests(config: Config, table: TableSchema) -> dict[str, str]
         name = match_name(name, table.arrow_schema.names)
         columns[name] = [columns.get(name), "null_on_error"]
     shared = [source.type, len(source.urls), is_declared, settings] if source else None
-    return {column.name: _compute_digest([shared, columns.get(column.name)]) for column in table.value_columns}
+    return {
+        column.name: _compute_digest([shared, columns.get(column.name)]) for column in table.value_columns
+    }
 
 
 def compute_table_digests(config: Config, plan: Plan) -> tuple[dict[str, str], ...]:

@@ -117,6 +117,7 @@ def _select_shard(record: ViewRecord, shard_id: ShardId) -> ViewRecord:
         },
         repair_counts=select_entry(record.repair_counts),
         repair_causes=select_entry(record.repair_causes),
+        repair_tables=select_entry(record.repair_tables),
         lookup_positions=select_entry(record.lookup_positions),
         partial_mirrors={
             name: replace(item, page_tokens={}) for name, item in record.partial_mirrors.items()

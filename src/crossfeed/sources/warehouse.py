@@ -91,7 +91,7 @@ def join_identifiers(names: Iterable[str]) -> str:
 def check_unique_keys(
     connection: duckdb.DuckDBPyConnection, relation_name: str, table: TableSchema, label: str
 ) -> None:
-    """Raise `InvalidKeyError` if a primary key in the relation is NULL or occurs twice in the table `label`."""
+    """Raise `InvalidKeyError` if a key in the relation is NULL or occurs twice. `label` names the table."""
     key_columns = [quote_identifier(name) for name in table.primary_key]
     has_null = " OR ".join(f"{column} IS NULL" for column in key_columns)
     key_texts = ", ".join(f"coalesce({column}::VARCHAR, 'NULL')" for column in key_columns)

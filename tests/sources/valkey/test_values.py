@@ -1,5 +1,6 @@
 """Key patterns and type conversion."""
 
+from contextlib import suppress
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
 
@@ -10,6 +11,7 @@ from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
 from crossfeed.model.types import get_arrow_type, normalize_type
 from crossfeed.sources.valkey.conversion import convert_values
+from tests.pipeline.checks import wait_until
 from tests.sources.replica import Replica, describe_with_errors
 from tests.sources.valkey.support import (
     assert_converges,
@@ -126,6 +128,12 @@ def test_one_key_can_be_a_row_of_two_tables(server, client):
         assert replica.rows == {"a": {(1,): {"id": 1, "a": 1}}, "b": {(1,): {"id": 1, "b": 2}}}
 
 
+def try_catch_up(replica):
+    with suppress(DataError):  # Checkpoints before the correction report the key.
+        replica.catch_up()
+        return True
+
+
 @pytest.mark.parametrize(
     ("command", "correction", "message"),
     [
@@ -146,14 +154,14 @@ def test_invalid_row_stops_the_log_until_it_is_corrected(server, client, command
         client.set("padding", bytes(1_000_000))
         run_commands(client, correction)
         replica.reopen()
-        replica.read_batch(0)
+        wait_until(lambda: try_catch_up(replica))
         assert_converges(replica, client)
 
 
 def test_value_that_does_not_fit_is_an_error_cell_until_it_is_corrected(server, client):
     def list_cells():
         replica.catch_up()
-        return [tuple(row.values())[2:] for _, row in sorted(replica.rows["tiers"].items())]
+        return [tuple(row.values())[2::2] for _, row in sorted(replica.rows["tiers"].items())]
 
     run_commands(client, "HSET tier:1 points 12kg")
     source = build_source(server.url)

@@ -158,7 +158,9 @@ def release_consumed(record: CaptureRecord, views: ViewSnapshot, shard_id: Shard
     for definition in find_readers(views, shard_id):
         if views.list_uncopied_mirrors(definition):
             needed_sequences.append(0)
-        elif (view := views.records.get(definition.build)) and shard_id.key not in view.repair_causes:
+        elif (view := views.records.get(definition.build)) and (
+            shard_id.key not in view.repair_causes or shard_id.key in view.repair_tables
+        ):
             seed_cursors = [cursor for seed in view.seeds.values() for cursor in seed.cursors]
             cursors = view.cursors or seed_cursors
             needed_sequences += [cursor.sequence for cursor in cursors if cursor.shard_id == shard_id]

@@ -14,6 +14,7 @@ from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator import transitions
 from crossfeed.cluster.coordinator.access import AccessController, StepAccess
 from crossfeed.cluster.coordinator.attempts import VersionAttempt
+from crossfeed.cluster.coordinator.gaps import Gap
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.pacing import VersionPacer
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
@@ -206,7 +207,7 @@ class ViewMaintainer:
             unfinished = scheduler.find_unfinished_logs(schedule.record)
             if self._latest.cursors and unfinished and self._state.is_repair_due(now):
                 self._set_state(self._state.postpone_next_repair(now))
-                await self._request_repairs(dict.fromkeys(unfinished, str(error)))
+                await self._request_repairs(dict.fromkeys(unfinished, Gap(str(error))))
             raise
 
     async def _prepare_scheduler(self) -> Scheduler | None:
@@ -219,6 +220,9 @@ class ViewMaintainer:
         captures = {key: self._membership.captures[key].record for key in self._shard_ids}
         history_starts = {key: self._membership.captures[key].history_start for key in self._shard_ids}
         scheduler = Scheduler(self.definition, captures, self._builds.segments, history_starts)
+        if cause := scheduler.find_table_error():
+            self._set_state(self._state.record_stop(cause))
+            return None
         if gaps := scheduler.find_gaps(self._latest):
             await self._request_repairs(gaps)
         if not scheduler.is_repair_ready(self._latest):
@@ -247,8 +251,8 @@ class ViewMaintainer:
         is_stopped = donor._state.error is not None or donor._is_superseded()
         return DonorState(donor.definition, donor.store, donor.store.record, is_stopped)
 
-    async def _request_repairs(self, causes: dict[ShardId, str]) -> None:
-        await self.store.commit_record(transitions.request_repairs(self._latest, causes))
+    async def _request_repairs(self, gaps: dict[ShardId, Gap]) -> None:
+        await self.store.commit_record(transitions.request_repairs(self._latest, gaps))
         self._latest = self.store.record
         self._set_state(self._state.end_netting())
 

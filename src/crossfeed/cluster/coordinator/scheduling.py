@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.coordinator.gaps import Gap, find_gap
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.engine.routing import Channel
 from crossfeed.model.plan import Mirror
@@ -129,16 +130,23 @@ class Scheduler:
         schedule = self._schedule_chunks(record, step_size // 2)
         return self._preview_logs(schedule) if is_netted and schedule.steps else schedule
 
-    def find_gaps(self, record: ViewRecord) -> dict[ShardId, str]:
-        """Return the cause for each shard whose log does not continue its cursor and has no repair yet."""
+    def find_gaps(self, record: ViewRecord) -> dict[ShardId, Gap]:
+        """Return the gap of each shard whose log does not continue its cursor and has no repair yet."""
         return {
-            cursor.shard_id: capture.gap_cause
-            if cursor.position.generation
-            else "the rows were copied from a view that had stopped"
+            cursor.shard_id: gap
             for cursor in record.cursors
-            if cursor.position.generation < (capture := self.captures[cursor.shard_id]).first_generation
-            and cursor.shard_id.key not in record.repair_causes
+            if (gap := find_gap(self._definition, record, cursor, self.captures[cursor.shard_id]))
         }
+
+    def find_table_error(self) -> str | None:
+        """Return why one of the build's tables has no valid contents at the end of its log."""
+        errors = (
+            capture.table_errors.get(mirror.table.name)
+            for shard_id, capture in self.captures.items()
+            if capture.table_errors
+            for mirror in self._definition.get_captured_mirrors(shard_id)
+        )
+        return next(filter(None, errors), None)
 
     def find_unfinished_logs(self, record: ViewRecord) -> list[ShardId]:
         """Return the shards that have segments after the cursors of `record`."""
@@ -214,6 +222,11 @@ class Scheduler:
         for mirror in self._definition.get_captured_mirrors(shard_id):
             if not is_repaired and (seed := record.seeds.get(mirror.name)) and seed.cursors:
                 cursor = seed.cursors[shard_id.shard]
+                starts[mirror.name] = _ReplayStart(
+                    cursor.sequence, cursor.position, cursor.position.log_offset
+                )
+            elif is_repaired and not record.is_in_repair(shard_id, mirror.table.name):
+                cursor = record.get_cursor(shard_id)
                 starts[mirror.name] = _ReplayStart(
                     cursor.sequence, cursor.position, cursor.position.log_offset
                 )
@@ -358,6 +371,8 @@ class Scheduler:
     def _read_repair(self, record: ViewRecord, cursor: Cursor, limits: _Limits) -> tuple[list[Read], Cursor]:
         shard_id, differences = cursor.shard_id, []
         for mirror in self._definition.get_captured_mirrors(shard_id):
+            if not record.is_in_repair(shard_id, mirror.table.name):
+                continue
             backfill = self.find_backfill(record, mirror, shard_id)
             assert backfill is not None
             parts = (
@@ -384,6 +399,8 @@ class Scheduler:
             (mirror, starts[mirror.name].sequence if mirror.name in starts else 0)
             for mirror in self._definition.get_captured_mirrors(shard_id)
         ]
+        corrections = (capture.corrected_offsets.get(mirror.table.name) for mirror, _ in first_sequences)
+        minimum_offset = max(filter(None, [minimum_offset, *corrections]), default=None)
         reads: list[Read] = []
         size = 0
         for sequence in range(cursor.sequence, capture.log.next_sequence):

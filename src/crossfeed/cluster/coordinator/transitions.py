@@ -19,6 +19,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.access import abandon_moves
+from crossfeed.cluster.coordinator.gaps import Gap
 from crossfeed.cluster.messages import StepDone
 from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.row_errors import merge_errors
@@ -95,13 +96,15 @@ def describe_repair(record: ViewRecord) -> str | None:
     return cause and f"repairing the view by comparing it with the source, because: {cause}"
 
 
-def request_repairs(record: ViewRecord, causes: Mapping[ShardId, str]) -> ViewRecord:
+def request_repairs(record: ViewRecord, gaps: Mapping[ShardId, Gap]) -> ViewRecord:
     """Return the record that asks each shard's capture for its differences from the build's mirrors."""
-    counts = {key.key: record.repair_counts.get(key.key, 0) + 1 for key in causes}
+    counts = {key.key: record.repair_counts.get(key.key, 0) + 1 for key in gaps}
+    tables = {**record.repair_tables, **{key.key: gap.table_names for key, gap in gaps.items()}}
     return replace(
         abandon_moves(record),
         repair_counts=record.repair_counts | counts,
-        repair_causes=record.repair_causes | {key.key: cause for key, cause in causes.items()},
+        repair_causes=record.repair_causes | {key.key: gap.cause for key, gap in gaps.items()},
+        repair_tables={key: names for key, names in tables.items() if names},
     )
 
 

@@ -71,6 +71,10 @@ class LogCopy:
 
     def read_changes(self, cursor: Cursor, table_name: str) -> Iterator[Changes]:
         """Yield the copied changes to a table after `cursor`."""
+        if (
+            gap := self._fetch_record().table_gaps.get(table_name)
+        ) and cursor.position.log_offset < gap.offset:
+            raise IncompleteLogError(gap.cause)
         for sequence in range(cursor.sequence, self._next_sequence):
             if sequence not in self._names:
                 raise IncompleteLogError(f"a segment of {self._label} was deleted before it could be read")

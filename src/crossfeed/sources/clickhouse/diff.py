@@ -80,7 +80,7 @@ class TableDiff:
         old_buckets = self.index.slots & np.uint16(self._bucket_count - 1)
         bucket_sums = np.zeros(self._bucket_count, np.uint64)
         np.add.at(bucket_sums, old_buckets, self._old_hashes)
-        column_names = (self._key_table if self._is_new else self._table).arrow_schema.names
+        column_names = [c.name for c in (self._key_table if self._is_new else self._table).value_columns]
         with self._client.spool_result(self._queries.build_diff_query(bucket_sums, column_names)) as result:
             if fetch_catalog_table(self._client, self._table.name) != self._catalog_table:
                 raise TransientError(f"{self._queries.label} was altered during a poll")

@@ -1,6 +1,6 @@
 """Conversion of stored values and partition values to the Arrow types that carry their columns."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import duckdb
 import pyarrow as pa
@@ -53,16 +53,26 @@ def _cast_values(values: pa.Array, column: DeltaColumn) -> pa.Array:
     return format_as_text(values.view(column.logical_type), column.sql_type).combine_chunks()
 
 
+def remove_view_types(stored_type: pa.DataType) -> pa.DataType:
+    replacements = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+    return replacements.get(stored_type) or _map_fields(
+        stored_type, lambda field: field.with_type(remove_view_types(field.type))
+    )
+
+
 def _rename_fields(stored_type: pa.DataType, names: Mapping[int | None, str]) -> pa.DataType:
     """Return `stored_type` with the `names` of its nested fields' ids."""
 
-    def rename(field: pa.Field) -> pa.Field:
-        return field.with_name(names.get(get_field_id(field), field.name)).with_type(
-            _rename_fields(field.type, names)
-        )
+    def rename_field(field: pa.Field) -> pa.Field:
+        renamed = field.with_name(names.get(get_field_id(field), field.name))
+        return renamed.with_type(_rename_fields(field.type, names))
 
+    return _map_fields(stored_type, rename_field)
+
+
+def _map_fields(stored_type: pa.DataType, map_field: Callable[[pa.Field], pa.Field]) -> pa.DataType:
     if pa.types.is_struct(stored_type):
-        return pa.struct(map(rename, stored_type))
+        return pa.struct(map(map_field, stored_type))
     if pa.types.is_map(stored_type):
-        return pa.map_(rename(stored_type.key_field), rename(stored_type.item_field))
-    return pa.list_(rename(stored_type.value_field)) if pa.types.is_list(stored_type) else stored_type
+        return pa.map_(map_field(stored_type.key_field), map_field(stored_type.item_field))
+    return pa.list_(map_field(stored_type.value_field)) if pa.types.is_list(stored_type) else stored_type

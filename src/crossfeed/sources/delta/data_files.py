@@ -15,7 +15,12 @@ from crossfeed.model.errors import DataError
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.sources.delta.actions import DataFile, DeletionVector
-from crossfeed.sources.delta.conversion import convert_values, get_field_id, parse_partition_value
+from crossfeed.sources.delta.conversion import (
+    convert_values,
+    get_field_id,
+    parse_partition_value,
+    remove_view_types,
+)
 from crossfeed.sources.delta.deletion_vectors import (
     RECORD_OVERHEAD,
     decode_inline_vector,
@@ -135,7 +140,7 @@ class DataFileReader:
                 is_kept = (indexes >= start) & (indexes < stop)
                 is_kept[deleted_indexes[first:last] - offset] = False
                 offset += batch.num_rows
-                kept = batch if is_kept.all() else batch.filter(is_kept)
+                kept = batch if is_kept.all() else _remove_view_types(batch).filter(is_kept)
                 repetitions = np.zeros(int(is_kept.sum()), np.int32)
                 cells = {
                     name: Cells(*(array.take(repetitions) for array in constants[name]))
@@ -166,6 +171,11 @@ class DataFileReader:
         if indexes is None:
             raise DataError(f"{self._directory.label} has a corrupt deletion vector: {location}")
         return np.frombuffer(indexes.to_array(), np.int64)
+
+
+def _remove_view_types(batch: pa.RecordBatch) -> pa.RecordBatch:
+    """deltalake's merges store string views, which Arrow cannot filter."""
+    return batch.cast(pa.schema(field.with_type(remove_view_types(field.type)) for field in batch.schema))
 
 
 def _list_statistics(parquet_file: pq.ParquetFile, stored_name: str | None) -> list[ColumnStatistics]:

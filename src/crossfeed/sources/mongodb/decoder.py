@@ -121,6 +121,8 @@ def _decode_row_events(
         )
     is_move = operations == Operation.MOVE
     unchanged = {name: mask for name, mask in unchanged.items() if mask.any()}
+    error_masks = {get_error_column_name(name): mask for name, mask in unchanged.items()}
+    unchanged |= {name: mask for name, mask in error_masks.items() if name in rows.column_names}
     return RowEvents(
         Changes(rows, operations, unchanged, old_keys if is_move.any() else None),
         times,

@@ -30,7 +30,12 @@ class ValkeySource(Source[ValkeyConfig]):
             sample = _sample_keys(client)
             key_count = client.execute("DBSIZE")
         match_count = sum(1 for key in sample if layout.pattern.match(key))
-        return TableDescription(layout.schema, key_count * match_count // max(len(sample), 1))
+        fallible = {column.name for column in layout.schema.columns if column.type != "BLOB"}
+        return TableDescription(
+            layout.schema,
+            key_count * match_count // max(len(sample), 1),
+            fallible_columns=frozenset(fallible).difference(layout.schema.primary_key),
+        )
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         layouts = [TableLayout(self.context, self._resolve_table_name(t.name), t.columns) for t in tables]
