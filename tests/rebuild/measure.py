@@ -95,9 +95,15 @@ def check_view(environment, pipeline, view_name):
 
 
 def wait_for_repair(pipeline, view_name, source):
-    """Return the seconds until the view is served in generation 2."""
+    """Return the seconds until the view is served with its repair."""
     started_at = time.monotonic()
-    wait_until(lambda: pipeline.read_generations(view_name, source) == [2], TIMEOUT_SECONDS)
+    wait_until(
+        lambda: (
+            pipeline.read_generations(view_name, source) == [2]
+            or pipeline.has_served_repair(view_name, source)
+        ),
+        TIMEOUT_SECONDS,
+    )
     return time.monotonic() - started_at
 
 

@@ -82,6 +82,8 @@ def test_missing_value_column_is_rejected(server, client):
         ("valkey://:secret@127.0.0.1:{port}", "has no password configured"),
         ("valkey://nobody:secret@127.0.0.1:{port}", "rejected the password of user 'nobody'"),
         ("valkey://127.0.0.1:{port}/99", "has no database 99"),
+        ("valkey://127.0.0.1:{port},127.0.0.1:{port}", "not in cluster mode"),
+        ("valkey://:secret@127.0.0.1:{port}?sentinel_service=main", "rejected SENTINEL MASTER main"),
     ],
 )
 def test_url_error_does_not_reveal_the_password(server, url, message):
@@ -138,15 +140,6 @@ def test_disabled_psync_is_rejected(tmp_path):
     with (
         build_server_with_renamed_command(tmp_path, "PSYNC", "") as server,
         pytest.raises(ConfigError, match="Enable PSYNC"),
-    ):
-        check_source(server.url)
-
-
-def test_cluster_mode_is_rejected(tmp_path):
-    bus = PortReservation()
-    with (
-        build_server(tmp_path, {"cluster-enabled": "yes", "cluster-port": bus.port}) as server,
-        pytest.raises(ConfigError, match="cluster mode"),
     ):
         check_source(server.url)
 

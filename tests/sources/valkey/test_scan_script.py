@@ -4,8 +4,9 @@ import contextlib
 
 import pytest
 
-from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.table_layout import TableLayout
+from crossfeed.sources.valkey.topology import connect_client
+from crossfeed.sources.valkey.urls import parse_url
 from tests.sources.valkey.support import (
     build_source,
     fetch_expected_rows,
@@ -26,7 +27,7 @@ def write_keys(client, commands):
 def read_first_page(server, table_name):
     """Return the page, and the number of bytes that the server sent."""
     context = build_source(server.url).context
-    with contextlib.closing(Client(context)) as client:
+    with contextlib.closing(connect_client(context, parse_url(context.url, "crm"))) as client:
         page, _ = client.read_scan_page(TableLayout(context, table_name), b"0")
     return page, sum(total.source_byte_count for total in context.meter.get_totals())
 
@@ -71,7 +72,7 @@ def test_page_is_never_older_than_an_earlier_read(server, client):
     write_keys(client, [("SET", f"note:{key}", "old") for key in range(3000)])
     context = build_source(server.url).context
     layout = TableLayout(context, "notes")
-    with contextlib.closing(Client(context)) as reader:
+    with contextlib.closing(connect_client(context, parse_url(context.url, "crm"))) as reader:
         first_page, _ = reader.read_scan_page(layout, b"0")
         write_keys(client, [("SET", f"note:{key}", "new") for key in range(3000)])
         read = reader.read_keys({layout: [b"note:1"]}, checks_existence=False)

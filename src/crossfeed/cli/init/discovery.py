@@ -122,9 +122,10 @@ def _infer_mongo_type(values: Sequence[Any]) -> str:
 
 
 def _discover_valkey(context: ShardContext[Any]) -> Iterator[DiscoveredTable]:
-    from crossfeed.sources.valkey.client import Client
+    from crossfeed.sources.valkey.topology import connect_to_primaries
 
-    with closing(Client(context)) as client:
+    with connect_to_primaries(context) as clients:
+        client = max(clients, key=lambda item: item.execute("DBSIZE"))
         cursor, keys = b"0", set()
         for _ in range(_SCAN_CALL_COUNT):
             cursor, page = client.execute("SCAN", cursor, "COUNT", _SCAN_SIZE)

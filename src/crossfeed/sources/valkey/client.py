@@ -3,19 +3,34 @@
 import threading
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from itertools import islice, repeat
+from itertools import chain, islice, repeat
 from typing import Any
 
 import hiredis
 
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.connection import Connection, Request
 from crossfeed.sources.valkey.packed_values import pack_fields
 from crossfeed.sources.valkey.scan_script import ScanPage, build_scan_request, decode_scan_reply
 from crossfeed.sources.valkey.table_copy import UNKNOWN, Value
 from crossfeed.sources.valkey.table_layout import TableLayout
+from crossfeed.sources.valkey.urls import Login
 
 _REPLICATION_INFO_REQUEST = ("INFO", "replication")
+# A cluster node refuses a transaction over several slots, but not a script that declares no keys.
+_KEY_SCRIPT = """
+local replies, index = {}, 1
+while index <= #ARGV do
+  local reply = redis.pcall(unpack(ARGV, index + 1, index + ARGV[index]))
+  if type(reply) == 'table' and reply.err and string.find(reply.err, 'non local key', 1, true) then
+    reply = redis.error_reply('WRONGTYPE the key is not on this node')
+  end
+  replies[#replies + 1], index = reply, index + ARGV[index] + 1
+end
+return replies
+"""
 
 
 @dataclass(frozen=True)
@@ -37,12 +52,17 @@ class KeyRead:
 class Client:
     """Read-only queries on one connection. Thread-safe."""
 
-    def __init__(self, context: ShardContext) -> None:
-        self.connection = Connection(context)
+    def __init__(self, context: ShardContext, address: Address, login: Login) -> None:
+        self.connection = Connection(context, address, login)
         self._lock = threading.Lock()
         self._prefetched_requests: Sequence[Request] = ()
         # Both are optional. NO-TOUCH keeps scans out of the server's LRU and LFU statistics.
         self.connection.execute_pipeline([("CLIENT", "SETNAME", "crossfeed"), ("CLIENT", "NO-TOUCH", "ON")])
+        try:
+            self.is_cluster_node = self._check_server() == "cluster"
+        except CrossfeedError:
+            self.close()
+            raise
 
     def close(self) -> None:
         self.connection.close()
@@ -78,7 +98,7 @@ class Client:
         (reply,), info, later_info = self._run_transaction([build_scan_request(layout, cursor)])
         next_cursor, *_, unread_keys = reply
         if next_cursor != b"0" and not unread_keys:
-            requests = _build_transaction([build_scan_request(layout, next_cursor)])
+            requests = self._build_transaction([build_scan_request(layout, next_cursor)])
             with self._lock:
                 self._finish_prefetch()
                 self.connection.start_pipeline(requests)
@@ -95,18 +115,25 @@ class Client:
         requests: list[Request] = []
         for layout, table_keys in keys.items():
             if not layout.is_hash:
-                requests.append(("MGET", *table_keys))
+                groups = [[key] for key in table_keys] if self.is_cluster_node else [table_keys]
+                requests += [("MGET", *group) for group in groups]
                 continue
             if layout.fields:
                 requests += zip(repeat("HMGET"), table_keys, *map(repeat, layout.fields), strict=False)
             if checks_existence or not layout.fields:
                 requests += [("HLEN", key) for key in table_keys]
-        results, info, later_info = self._run_transaction(requests)
+        if self.is_cluster_node:
+            (results,), info, later_info = self._run_transaction([_build_key_script(requests)])
+            self._check_replies(requests, results)
+        else:
+            results, info, later_info = self._run_transaction(requests)
         remaining = iter(results)
         values: dict[TableLayout, dict[bytes, Value]] = {}
         for layout, table_keys in keys.items():
             if not layout.is_hash:
-                values[layout] = dict(zip(table_keys, next(remaining), strict=True))
+                replies = islice(remaining, len(table_keys) if self.is_cluster_node else 1)
+                strings = chain.from_iterable(item if isinstance(item, list) else [None] for item in replies)
+                values[layout] = dict(zip(table_keys, strings, strict=True))
                 continue
             rows: list = list(islice(remaining if layout.fields else repeat([]), len(table_keys)))
             if checks_existence or not layout.fields:
@@ -118,9 +145,26 @@ class Client:
             values[layout] = dict(zip(table_keys, packed, strict=True))
         return KeyRead(values, info, later_info)
 
+    def _check_server(self) -> str | None:
+        """Return the server's mode."""
+        label, info = self.connection.label, self.fetch_info("server")
+        mode, version = info.get("server_mode") or info.get("redis_mode"), info.get("redis_version", "0")
+        if mode == "sentinel":
+            raise ConfigError(f"{label} is a Sentinel.", "Add ?sentinel_service=NAME to the URL.")
+        if int(version.partition(".")[0]) < 7:
+            raise ConfigError(
+                f"{label} has version {version}.", "Upgrade to Valkey, or to Redis 7.0 or later."
+            )
+        return mode
+
+    def _build_transaction(self, requests: Sequence[Request]) -> list[Request]:
+        """ASKING gives access to the keys of a slot that the node is importing."""
+        start: list[Request] = [("ASKING",), ("MULTI",)] if self.is_cluster_node else [("MULTI",)]
+        return [*start, *requests, _REPLICATION_INFO_REQUEST, ("EXEC",), _REPLICATION_INFO_REQUEST]
+
     def _run_transaction(self, requests: Sequence[Request]) -> tuple[list, dict[str, str], dict[str, str]]:
         """Return the replies to `requests`, and `INFO replication` inside and after their transaction."""
-        *_, results, later_info = self.execute_pipeline(_build_transaction(requests))
+        *_, results, later_info = self.execute_pipeline(self._build_transaction(requests))
         self._check_replies([*requests, _REPLICATION_INFO_REQUEST], results)
         return results[:-1], _parse_info(results[-1]), _parse_info(later_info)
 
@@ -134,8 +178,9 @@ class Client:
         return self.connection.finish_pipeline(requests)
 
 
-def _build_transaction(requests: Sequence[Request]) -> list[Request]:
-    return [("MULTI",), *requests, _REPLICATION_INFO_REQUEST, ("EXEC",), _REPLICATION_INFO_REQUEST]
+def _build_key_script(requests: Sequence[Request]) -> Request:
+    """Return one request whose reply is those to `requests`."""
+    return ("EVAL_RO", _KEY_SCRIPT, 0, *chain.from_iterable((len(request), *request) for request in requests))
 
 
 def _list_errors(requests: Sequence[Request], replies: Sequence[Any]) -> list[tuple[Request, str]]:

@@ -7,95 +7,46 @@ import contextlib
 import socket
 import ssl
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
 from typing import Any
-from urllib.parse import parse_qsl, unquote, urlsplit
 
 import hiredis
 
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.base import ShardContext
+from crossfeed.sources.valkey.urls import URL_HINT, Login
 
 _TIMEOUT_SECONDS = 10.0
 _ACL_COMMANDS = (
     "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hget +hmget +hlen +mget +eval_ro "
-    "+command|info"
+    "+command|info +cluster|nodes +asking"
 )
 
 # hiredis moves its unread buffer after every kilobyte that it parses, so large reads are slower.
 _RECEIVE_SIZE = 16384
-_URL_HINT = (
-    "Write valkey://[USER:PASSWORD@]HOST[:PORT][/DATABASE], or valkeys:// for TLS, and percent-encode "
-    "the characters / ? # [ ] in the password."
-)
-_TLS_PARAMETERS = ("ssl_ca_certs", "ssl_certfile", "ssl_keyfile")
 
 Request = tuple[bytes | str | int, ...]
 
 encode_command: Callable[[Any], bytes] = hiredis.pack_command
 
 
-@dataclass(frozen=True)
-class Endpoint:
-    """The parts of a source URL."""
-
-    host: str
-    port: int
-    database: int
-    username: str
-    password: str = field(repr=False)
-    tls_context: ssl.SSLContext | None
-
-
-def parse_url(url: str, label: str) -> Endpoint:
-    """Parse `url`. Errors quote no part of it, because a malformed URL has its password in any part."""
-    try:
-        parts = urlsplit(url.strip())
-        parameters = dict(parse_qsl(parts.query))
-        database = int(parameters.pop("db", None) or parts.path.strip("/") or 0)
-        port = parts.port or 6379
-    except ValueError:
-        raise ConfigError(f"{label}: the URL has an invalid port or database number.", _URL_HINT) from None
-    if parts.scheme not in ("valkey", "valkeys", "redis", "rediss") or not parts.hostname or parts.fragment:
-        raise ConfigError(f"{label}: the URL is not a Valkey URL.", _URL_HINT)
-    uses_tls = parts.scheme in ("valkeys", "rediss")
-    if not set(parameters) <= set(_TLS_PARAMETERS if uses_tls else ()):
-        raise ConfigError(
-            f"{label}: the URL has an unsupported query parameter.",
-            f"Supported are db and, with valkeys:// or rediss://, {', '.join(_TLS_PARAMETERS)}.",
-        )
-    tls_context = _create_tls_context(parameters, label) if uses_tls else None
-    username, password = unquote(parts.username or ""), unquote(parts.password or "")
-    if parts.password is None:  # valkey-cli reads a lone user-info component as the password.
-        username, password = "", username
-    return Endpoint(parts.hostname, port, database, username, password, tls_context)
-
-
-def _create_tls_context(parameters: dict[str, str], label: str) -> ssl.SSLContext:
-    try:
-        context = ssl.create_default_context(cafile=parameters.get("ssl_ca_certs"))
-        if "ssl_certfile" in parameters:
-            context.load_cert_chain(parameters["ssl_certfile"], parameters.get("ssl_keyfile"))
-    except OSError as error:
-        raise ConfigError(
-            f"{label}: cannot load the TLS files {parameters}: {error}.", "Each must be a readable PEM file."
-        ) from None
-    return context
-
-
 class Connection:
     """An authenticated connection to the URL's database. Only `close` may be called concurrently."""
 
-    def __init__(self, context: ShardContext) -> None:
-        self.endpoint = endpoint = parse_url(context.url, context.label)
-        self.label = f"{context.label} ({endpoint.host}:{endpoint.port})"
+    def __init__(
+        self, context: ShardContext, address: Address, login: Login, timeout: float = _TIMEOUT_SECONDS
+    ) -> None:
+        self.address = address
+        self.login = login
+        self.label = f"{context.label} ({address})"
+        self._timeout = timeout
         self._context = context
         self._reader = hiredis.Reader()
         with self._translate_errors():
-            self._socket = socket.create_connection((endpoint.host, endpoint.port), _TIMEOUT_SECONDS)
+            self._socket = socket.create_connection(address, self._timeout)
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            if endpoint.tls_context:
-                self._socket = endpoint.tls_context.wrap_socket(self._socket, server_hostname=endpoint.host)
+            if login.tls_context:
+                self._socket = login.tls_context.wrap_socket(self._socket, server_hostname=address.host)
         try:
             self._authenticate()
             self._select_database()
@@ -133,8 +84,8 @@ class Connection:
         replies: list[Any] = []
         try:
             while len(replies) < len(requests):
-                if not (data := self.poll(_TIMEOUT_SECONDS)):
-                    raise TransientError(f"{self.label} has not replied for {_TIMEOUT_SECONDS:g} seconds.")
+                if not (data := self.poll(self._timeout)):
+                    raise TransientError(f"{self.label} has not replied for {self._timeout:g} seconds.")
                 replies += self.parse(data)
         except CrossfeedError:
             # A late reply must not be taken for the reply to another thread's request.
@@ -146,7 +97,7 @@ class Connection:
 
     def send(self, requests: Sequence[Request]) -> None:
         with self._translate_errors():
-            self._socket.settimeout(_TIMEOUT_SECONDS)
+            self._socket.settimeout(self._timeout)
             self._socket.sendall(b"".join(map(encode_command, requests)))
 
     def poll(self, timeout: float) -> bytes:
@@ -180,9 +131,9 @@ class Connection:
         code = reply.partition(" ")[0]
         message = f"{self.label} rejected {command_name}: {reply}"
         if code == "NOAUTH":
-            return ConfigError(f"{self.label} requires a password.", _URL_HINT)
+            return ConfigError(f"{self.label} requires a password.", URL_HINT)
         if code == "NOPERM":
-            user = self.endpoint.username or "default"
+            user = self.login.username or "default"
             rules = _ACL_COMMANDS if "to run" in reply else "%R~*"
             return ConfigError(message, f"Run: ACL SETUSER {user} {rules}")
         if reply.startswith("ERR unknown command"):
@@ -196,7 +147,7 @@ class Connection:
         return TransientError(message)
 
     def _authenticate(self) -> None:
-        username, password = self.endpoint.username, self.endpoint.password
+        username, password = self.login.username, self.login.password
         if not (username or password):
             return
         (reply,) = self.execute_pipeline([("AUTH", username, password) if username else ("AUTH", password)])
@@ -211,11 +162,11 @@ class Connection:
             )
         raise ConfigError(
             f"{self.label} rejected the password of user {username or 'default'!r}.",
-            f"Correct the user name and password in the URL. {_URL_HINT}",
+            f"Correct the user name and password in the URL. {URL_HINT}",
         )
 
     def _select_database(self) -> None:
-        database = self.endpoint.database
+        database = self.login.database
         if database == 0:
             return
         (reply,) = self.execute_pipeline([("SELECT", database)])

@@ -60,10 +60,12 @@ class Follower:
 
     def __init__(self, client: Client, start: StreamStart, tables: Sequence[TableCopy]) -> None:
         self._client = client
-        self._stream = start.stream
+        self.stream = start.stream
         self._probe = start.probe
         self._tables = tables
-        database = client.connection.endpoint.database
+        for table in () if start.is_continued else tables:
+            table.start_scan()
+        database = client.connection.login.database
         self.interpreter = Interpreter(tables, database, start.selected_database, client.declares_keys)
         self._repeated_keys: dict[TableCopy, set[bytes]] = {table: set() for table in tables}
         self._reads: deque[_PendingRead] = deque()
@@ -75,9 +77,19 @@ class Follower:
         """Work for about `duration` seconds. Return whether the copies are exact."""
         self._resolve_database()
         for table in self._tables:
-            table.may_hide_expired = self._is_replica or self._stream.offset < self._promotion_offset - 1
+            table.may_hide_expired = self._is_replica or self.stream.offset < self._promotion_offset - 1
         if self._is_exact():
             self._apply_stream(duration)
+        return self.resolve(duration)
+
+    def buffer_stream(self) -> None:
+        """Receive what has arrived, so that the server does not drop a stream whose offset stays."""
+        deadline = time.monotonic() + _MIN_RESOLVE_SECONDS
+        while self.stream.receive(0) and time.monotonic() < deadline:
+            pass
+
+    def resolve(self, duration: float) -> bool:
+        """Like `advance`, but go only as far in the stream as the copies need to be exact."""
         deadline = time.monotonic() + max(duration, _MIN_RESOLVE_SECONDS)
         while not self._is_exact():
             if time.monotonic() >= deadline:
@@ -85,7 +97,7 @@ class Follower:
             if scanned_tables := [table for table in self._tables if table.scan and table.scan.cursor]:
                 self._read_scan_chunk(scanned_tables[0])
             elif self._reads:
-                self._stream.receive(deadline - time.monotonic())
+                self.stream.receive(deadline - time.monotonic())
             elif self.interpreter.is_in_transaction:
                 self._finish_transaction(deadline - time.monotonic())
             else:
@@ -119,14 +131,14 @@ class Follower:
             self._probe = None
         elif (
             (selection := self._probe.poll_selection())
-            and selection.replication_id == self._stream.replication_id
-            and selection.offset <= self._stream.offset
+            and selection.replication_id == self.stream.replication_id
+            and selection.offset <= self.stream.offset
         ):
             self.interpreter.selected_database = selection.database
 
     def _get_offset(self, info: Mapping[str, str]) -> int:
         label = self._client.connection.label
-        if info["master_replid"] != self._stream.replication_id:
+        if info["master_replid"] != self.stream.replication_id:
             raise TransientError(f"{label} has changed its replication ID, as in a failover.")
         if info.get("master_link_status", "up") != "up":
             raise TransientError(f"{label} is a replica that has lost the connection to its primary.")
@@ -136,23 +148,23 @@ class Follower:
         is_incomplete = any(table.scan or table.unknown_keys for table in self._tables)
         return not (is_incomplete or self._reads or self.interpreter.is_in_transaction)
 
-    def _apply_until(self, offset: int) -> None:
-        self.interpreter.apply(self._stream.consume(offset))
+    def apply_until(self, offset: int) -> None:
+        self.interpreter.apply(self.stream.consume(offset))
 
     def _apply_stream(self, duration: float) -> None:
         deadline = time.monotonic() + duration
         while True:
-            self._stream.receive(deadline - time.monotonic())
-            self._apply_until(self._stream.received_offset)
+            self.stream.receive(deadline - time.monotonic())
+            self.apply_until(self.stream.received_offset)
             if time.monotonic() >= deadline:
                 return
 
     def _finish_transaction(self, timeout: float) -> None:
-        if self._stream.offset == self._stream.received_offset:
-            self._stream.receive(timeout)
-        commands = self._stream.peek(self._stream.offset, self._stream.received_offset)
+        if self.stream.offset == self.stream.received_offset:
+            self.stream.receive(timeout)
+        commands = self.stream.peek(self.stream.offset, self.stream.received_offset)
         ends = (end_offset for command, end_offset in commands if command[0].upper() == b"EXEC")
-        self._apply_until(next(ends, self._stream.received_offset))
+        self.apply_until(next(ends, self.stream.received_offset))
 
     def _read_scan_chunk(self, table: TableCopy) -> None:
         scan = table.scan
@@ -179,7 +191,7 @@ class Follower:
     ) -> None:
         layout_keys = {table.layout: table_keys for table, table_keys in keys.items() if table_keys}
         read = self._client.read_keys(layout_keys, checks_existence=is_reread)
-        if self._get_offset(read.info) < self._stream.received_offset:
+        if self._get_offset(read.info) < self.stream.received_offset:
             raise TransientError(
                 f"{self._client.connection.label} is behind its own replication stream.",
                 "The URL must lead to one server, not to a load balancer over several.",
@@ -195,11 +207,11 @@ class Follower:
         """Store the reads whose offsets the stream reaches without waiting."""
         while self._reads:
             read = self._reads[0]
-            if read.later_offset - self._stream.offset > _MAX_LOOKAHEAD_BYTES:
-                self._apply_until(read.offset)
-            if self._stream.received_offset >= read.later_offset:
+            if read.later_offset - self.stream.offset > _MAX_LOOKAHEAD_BYTES:
+                self.apply_until(read.offset)
+            if self.stream.received_offset >= read.later_offset:
                 self._store_read(self._reads.popleft())
-            elif not self._stream.receive(0) or time.monotonic() >= deadline:
+            elif not self.stream.receive(0) or time.monotonic() >= deadline:
                 return
 
     def _store_read(self, read: _PendingRead) -> None:
@@ -209,8 +221,8 @@ class Follower:
                 for key in table.unknown_keys & values.keys():
                     table.set(key, values[key])
             return
-        self._apply_until(offset)
-        if self._stream.offset != offset:
+        self.apply_until(offset)
+        if self.stream.offset != offset:
             raise TransientError(f"{self._client.connection.label}: no command ends at offset {offset}.")
         for table, values in read.values.items():
             table.update(values)
@@ -220,7 +232,7 @@ class Follower:
     def _are_unknown_keys_unchanged(self, offset: int) -> bool:
         """Return whether the unknown keys have the same values now as at the later `offset`."""
         keys = set().union(*(table.unknown_keys for table in self._tables))
-        commands = self._stream.peek(self._stream.offset, offset)
+        commands = self.stream.peek(self.stream.offset, offset)
         return not any(self.interpreter.may_change(command, keys) for command, _ in commands)
 
     def _skip_lazy_expiry(self, read: _PendingRead) -> int:
@@ -230,7 +242,7 @@ class Follower:
         """
         offset = read.offset
         is_in_transaction = False
-        for command, end_offset in self._stream.peek(read.offset, read.later_offset):
+        for command, end_offset in self.stream.peek(read.offset, read.later_offset):
             name = command[0].upper()
             if name in (b"MULTI", b"EXEC"):
                 is_in_transaction = name == b"MULTI"

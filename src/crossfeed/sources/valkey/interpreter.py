@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from typing import Any
 
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_fields
+from crossfeed.sources.valkey.slot_imports import ImportedRanges, is_import_end, update_imports
 from crossfeed.sources.valkey.stream import Command
 from crossfeed.sources.valkey.table_copy import UNKNOWN, TableCopy, Value
 
@@ -33,6 +34,7 @@ class Interpreter:
     Attributes:
         selected_database: The stream's current database. While it is None, every write marks its keys.
         is_in_transaction: Whether the last command is between MULTI and EXEC.
+        imports: The slots that a cluster node is importing atomically.
     """
 
     def __init__(
@@ -44,6 +46,7 @@ class Interpreter:
     ) -> None:
         self.selected_database = selected_database
         self.is_in_transaction = False
+        self.imports: ImportedRanges = {}
         self._tables = tables
         self._hash_tables = [table for table in tables if table.layout.is_hash]
         self._string_tables = [table for table in tables if not table.layout.is_hash]
@@ -54,6 +57,7 @@ class Interpreter:
             b"SELECT": self._select_database,
             b"MULTI EXEC": self._track_transaction,
             b"FLUSHDB FLUSHALL": self._flush_database,
+            b"CLUSTER": self._track_import,
             b"SWAPDB": self._swap_databases,
             b"EVAL EVALSHA FCALL": self._scan_tables,
             b"DEL UNLINK": lambda command: self._delete_keys(command[1:]),
@@ -86,7 +90,7 @@ class Interpreter:
 
     def may_change(self, command: Command, keys: Set[bytes]) -> bool:
         """Return false only if `command` changes none of `keys`."""
-        keyless_handlers = (self._flush_database, self._swap_databases, self._scan_tables)
+        keyless_handlers = (self._flush_database, self._swap_databases, self._scan_tables, self._track_import)
         return not keys.isdisjoint(command) or self._find_handler(command[0]) in keyless_handlers
 
     def _find_handler(self, name: bytes) -> Handler:
@@ -97,7 +101,13 @@ class Interpreter:
 
     def _weaken_handler(self, handler: Handler) -> Handler:
         """Return a handler that is right in whichever database the command ran."""
-        if handler in (_ignore_command, self._select_database, self._track_transaction, self._swap_databases):
+        if handler in (
+            _ignore_command,
+            self._select_database,
+            self._track_transaction,
+            self._swap_databases,
+            self._track_import,
+        ):
             return handler
         is_keyless = handler in (self._flush_database, self._scan_tables)
         return self._scan_tables if is_keyless else self._mark_arguments
@@ -123,6 +133,13 @@ class Interpreter:
 
     def _track_transaction(self, command: Command) -> None:
         self.is_in_transaction = command[0].upper() == b"MULTI"
+
+    def _track_import(self, command: Command) -> None:
+        is_migration_step = command[1:2] == [b"SYNCSLOTS"] and len(command) > 2
+        if is_migration_step:
+            self.imports = update_imports(self.imports, command)
+        if is_import_end(command) or not is_migration_step:  # Until now, reads did not see the slots' keys.
+            self._scan_tables(command)
 
     def _flush_database(self, command: Command) -> None:
         if self.selected_database == self._database or command[0].upper() == b"FLUSHALL":

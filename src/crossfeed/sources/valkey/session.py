@@ -13,7 +13,7 @@ import math
 import threading
 import zlib
 from collections import deque
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -31,13 +31,13 @@ from crossfeed.sources.base import (
     SourceSession,
     limit_chunk_row_count,
 )
-from crossfeed.sources.valkey.client import Client
-from crossfeed.sources.valkey.connection import Connection
-from crossfeed.sources.valkey.follower import Follower
+from crossfeed.sources.valkey.cluster import Cluster
+from crossfeed.sources.valkey.server_group import SingleServer
 from crossfeed.sources.valkey.state import ChunkDescriptor, ResumeToken, StateLog, decode_record
-from crossfeed.sources.valkey.stream import open_stream
-from crossfeed.sources.valkey.table_copy import Difference, TableCopy
+from crossfeed.sources.valkey.table_copy import Difference
 from crossfeed.sources.valkey.table_layout import TableLayout
+from crossfeed.sources.valkey.topology import connect_client
+from crossfeed.sources.valkey.urls import parse_url
 
 _MAX_BATCH_BYTES = 64 << 20
 _ROW_OVERHEAD_BYTES = 256
@@ -49,37 +49,35 @@ class ValkeySession(SourceSession):
             raise LogGapError(f"{context.label}: the stored checkpoint has no stored copy of the keys.")
         self._waits = context.waits
         self._chunk_row_count = request.chunk_row_count
-        self._tables = {t.name: TableCopy(TableLayout(context, t.name, t.columns)) for t in request.tables}
+        self._layouts = {t.name: TableLayout(context, t.name, t.columns) for t in request.tables}
         self._batches: deque[LogBatch] = deque()
         self._has_skipped_to_head = False
         # Guards `_committed_offset`, `_chunks`, `_invalid_keys` and the tables' committed values.
         self._lock = threading.Lock()
-        self._committed_offset = 0
+        self._committed_offset: LogOffset = (0, 0)
         self._chunks: dict[tuple[str, bytes], tuple[np.ndarray, np.ndarray, LogOffset]] = {}
-        tables = list(self._tables.values())
         position = (
             request.checkpoint.position if request.checkpoint else Position(request.first_generation - 1, 0)
         )
         token = decode_record(request.checkpoint.resume_token, ResumeToken) if request.checkpoint else None
-        with contextlib.ExitStack() as connections:
-            client = connections.enter_context(contextlib.closing(Client(context)))
-            self._state_log = StateLog(tables, client.connection.endpoint.database)
-            self._new_tables, self._redefined_tables = self._state_log.restore(request.state)
-            self._invalid_keys = {
-                table: table.layout.find_invalid_keys(list(table.committed)) for table in tables
-            }
-            resume = (token.replication_id, position.offset, token.selected_database) if token else ()
-            start = open_stream(
-                lambda: connections.enter_context(contextlib.closing(Connection(context))), client, *resume
-            )
-            self._stream, self._generation = start.stream, position.generation + (not start.is_continued)
-            for table in () if start.is_continued else tables:
-                table.start_scan()
-            self._follower = Follower(client, start, tables)
-            self._connections = connections.pop_all()
+        url = parse_url(context.url, context.label)
+        known_nodes = token.nodes if token and token.url_addresses == url.addresses else []
+        self._connections = contextlib.ExitStack()
+        with contextlib.ExitStack() as on_error:
+            on_error.enter_context(self._connections)
+            client = connect_client(context, url, [node.address for node in known_nodes])
+            self._connections.callback(client.close)
+            if token and bool(token.nodes) != client.is_cluster_node:
+                raise LogGapError(f"{context.label} has entered or left cluster mode.")
+            group_type = Cluster if client.is_cluster_node else SingleServer
+            self._servers = group_type(context, url, position, self._connections)
+            self._servers.create_copies(client, list(self._layouts.values()), token)
+            self._restore_copies(request.state, url.login.database)
+            self._servers.open_streams()
+            on_error.pop_all()
 
     def read_log(self, duration: float) -> LogBatch:
-        if not self._batches and self._follower.advance(duration):
+        if not self._batches and self._servers.advance(duration):
             try:
                 self._commit()
                 self._has_skipped_to_head = False
@@ -88,16 +86,16 @@ class ValkeySession(SourceSession):
                 if self._has_skipped_to_head:
                     raise
                 self._has_skipped_to_head = True
-                self._follower.require_head()
-        self._waits.set_wait("valkey", self._follower.describe_wait())
+                self._servers.require_head()
+        self._waits.set_wait("valkey", self._servers.describe_wait())
         return self._batches.popleft() if self._batches else LogBatch({}, None)
 
     def fetch_head(self) -> LogOffset:
-        return (self._generation, self._follower.fetch_head_offset())
+        return self._servers.fetch_head()
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         with self._lock:
-            values = self._tables[table.name].committed.values()
+            values = self._servers.get_committed_values(table.name).values()
             row_count, byte_count = max(len(values), 1), sum(map(len, values))
         chunk_count = math.ceil(
             row_count / limit_chunk_row_count(self._chunk_row_count, byte_count / row_count)
@@ -105,21 +103,19 @@ class ValkeySession(SourceSession):
         return _encode_descriptors(chunk_count, start.position.log_offset)
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
-        table_copy = self._tables[table.name]
         with self._lock:
             if (table.name, descriptor) not in self._chunks:
-                self._partition_keys(table_copy, decode_record(descriptor, ChunkDescriptor))
+                self._partition_keys(table.name, decode_record(descriptor, ChunkDescriptor))
             keys, values, high_offset = self._chunks.pop((table.name, descriptor))
-        rows = table_copy.layout.build_rows(keys.tolist(), values.tolist())
+        rows = self._layouts[table.name].build_rows(keys.tolist(), values.tolist())
         return Chunk(rows.select(table.arrow_schema.names), high_offset)
 
     def close(self) -> None:
         self._connections.close()
 
-    def _partition_keys(self, table: TableCopy, descriptor: ChunkDescriptor) -> None:
+    def _partition_keys(self, name: str, descriptor: ChunkDescriptor) -> None:
         """Assign the committed keys and values to all chunks of a plan. The log has any later change."""
-        committed = _remove_keys(table.committed, self._invalid_keys[table])
-        high_offset = (self._generation, self._committed_offset)
+        committed = _remove_keys(self._servers.get_committed_values(name), self._invalid_keys[name])
         keys = np.fromiter(committed, object, len(committed))
         values = np.fromiter(committed.values(), object, len(committed))
         chunk_indexes = np.fromiter(map(zlib.crc32, committed), np.uint32) % descriptor.chunk_count
@@ -128,49 +124,56 @@ class ValkeySession(SourceSession):
         ends = np.bincount(chunk_indexes, minlength=descriptor.chunk_count).cumsum()
         descriptors = _encode_descriptors(descriptor.chunk_count, descriptor.start_offset)
         for data, indexes in zip(descriptors, np.split(order, ends[:-1]), strict=True):
-            self._chunks[table.layout.schema.name, data] = (keys[indexes], values[indexes], high_offset)
+            self._chunks[name, data] = (keys[indexes], values[indexes], self._committed_offset)
+
+    def _restore_copies(self, state: Sequence[bytes], database: int) -> None:
+        copies = self._servers.copies
+        self._state_log = StateLog(copies, database)
+        new_copies, redefined_copies = self._state_log.restore(state)
+        stored_names = {copy.layout.schema.name for copy in copies.values() if copy not in new_copies}
+        self._new_names = self._layouts.keys() - stored_names
+        self._redefined_names = {copy.layout.schema.name for copy in redefined_copies}
+        self._invalid_keys = {
+            name: layout.find_invalid_keys(list(self._servers.get_committed_values(name)))
+            for name, layout in self._layouts.items()
+        }
 
     def _commit(self) -> None:
-        """Queue the batches that lead to the stream's offset, at which the copies are exact."""
-        differences = {table: table.compute_difference() for table in self._tables.values()}
+        """Queue the batches that lead to the streams' offsets, at which the copies are exact."""
+        differences = {copy: copy.compute_difference() for copy in self._servers.copies.values()}
         batches: list[dict[str, Changes]] = [{}]
-        invalid_keys = {
-            table: table.layout.find_invalid_keys(list(differences[table])) for table in differences
-        }
-        for name, table in self._tables.items():
-            difference = _remove_keys(differences[table], invalid_keys[table])
+        invalid_keys = {}
+        for name, layout in self._layouts.items():
+            difference = self._servers.merge_differences(name, differences)
+            written = layout.find_invalid_keys(list(difference))
+            invalid_keys[name] = {
+                key: column
+                for key, column in (self._invalid_keys[name] | written).items()
+                if difference.get(key, b"") is not None
+            }
             # Converting a new table's rows keeps values that are not valid rows out of the copy.
-            for changes in _build_changes(table, difference, table in self._redefined_tables):
-                if table not in self._new_tables:
+            for changes in _build_changes(
+                layout, _remove_keys(difference, written), name in self._redefined_names
+            ):
+                if name not in self._new_names:
                     if name in batches[-1]:
                         batches.append({})
                     batches[-1][name] = changes
         with self._lock:
-            for table, difference in differences.items():
-                table.commit(difference)
-                known_keys = self._invalid_keys[table] | invalid_keys[table]
-                self._invalid_keys[table] = {
-                    key: known_keys[key] for key in known_keys if key in table.committed
-                }
-            self._committed_offset = self._stream.offset
-        self._new_tables.clear()
-        self._redefined_tables.clear()
+            for copy, difference in differences.items():
+                copy.commit(difference)
+            checkpoint = self._servers.commit_position()
+            self._committed_offset, self._invalid_keys = checkpoint.position.log_offset, invalid_keys
+        self._new_names.clear()
+        self._redefined_names.clear()
         self._batches += [LogBatch(changes, None) for changes in batches[:-1]]
         state_update = self._state_log.build_update(differences)
         errors = {
-            table.layout.schema.name: table.layout.describe_invalid_key(*next(iter(keys.items())))
-            for table, keys in self._invalid_keys.items()
+            name: self._layouts[name].describe_invalid_key(*next(iter(keys.items())))
+            for name, keys in invalid_keys.items()
             if keys
         }
-        self._batches.append(
-            LogBatch(batches[-1], self._build_checkpoint(), state_update, table_errors=errors)
-        )
-
-    def _build_checkpoint(self) -> Checkpoint:
-        replication_id, offset = self._stream.replication_id, self._stream.offset
-        token = ResumeToken(replication_id, self._follower.interpreter.selected_database)
-        position = Position(self._generation, offset, f"{replication_id}:{offset}")
-        return Checkpoint(position, msgspec.msgpack.encode(token))
+        self._batches.append(LogBatch(batches[-1], checkpoint, state_update, table_errors=errors))
 
 
 def _remove_keys(values: dict, keys: Collection[bytes]) -> dict:
@@ -184,10 +187,10 @@ def _encode_descriptors(chunk_count: int, start_offset: LogOffset) -> list[bytes
     ]
 
 
-def _build_changes(table: TableCopy, difference: Difference, truncates: bool) -> Iterator[Changes]:
+def _build_changes(layout: TableLayout, difference: Difference, truncates: bool) -> Iterator[Changes]:
     """Return `difference` in parts of about `_MAX_BATCH_BYTES`."""
     if truncates:
-        yield Changes(table.layout.schema.arrow_schema.empty_table(), np.empty(0, np.uint8), truncate=True)
+        yield Changes(layout.schema.arrow_schema.empty_table(), np.empty(0, np.uint8), truncate=True)
     if not difference:
         return
     keys, values = list(difference), list(difference.values())
@@ -197,4 +200,4 @@ def _build_changes(table: TableCopy, difference: Difference, truncates: bool) ->
         part = values[start:stop]
         is_deleted = [value is None for value in part]
         operations = np.where(is_deleted, Operation.DELETE, Operation.UPSERT).astype(np.uint8)
-        yield Changes(table.layout.build_rows(keys[start:stop], part), operations)
+        yield Changes(layout.build_rows(keys[start:stop], part), operations)

@@ -18,6 +18,7 @@ from crossfeed.sources.valkey.packed_values import pack_fields, unpack_columns
 from crossfeed.sources.valkey.session import ValkeySession
 from crossfeed.sources.valkey.stream import HANDSHAKE_REQUEST
 from crossfeed.sources.valkey.table_layout import TableLayout
+from crossfeed.sources.valkey.topology import connect_to_primaries
 
 _SAMPLE_KEY_COUNT = 1000
 
@@ -25,10 +26,9 @@ _SAMPLE_KEY_COUNT = 1000
 class ValkeySource(Source[ValkeyConfig]):
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         layout = TableLayout(self.context, self._resolve_table_name(".".join(name_parts)))
-        with contextlib.closing(Client(self.context)) as client:
-            _check_server(client)
-            sample = _sample_keys(client)
-            key_count = client.execute("DBSIZE")
+        with connect_to_primaries(self.context) as clients:
+            sample = [key for client in clients for key in _sample_keys(client)]
+            key_count = sum(client.execute("DBSIZE") for client in clients)
         match_count = sum(1 for key in sample if layout.pattern.match(key))
         fallible = {column.name for column in layout.schema.columns if column.type != "BLOB"}
         return TableDescription(
@@ -39,33 +39,40 @@ class ValkeySource(Source[ValkeyConfig]):
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         layouts = [TableLayout(self.context, self._resolve_table_name(t.name), t.columns) for t in tables]
-        with contextlib.closing(Client(self.context)) as client:
-            _check_server(client)
-            problems = ProblemList()
-            with problems.collect():
-                _check_replication(client)
-            with problems.collect():
-                client.declares_keys(b"GET")
-            with problems.collect():
-                sample = _sample_keys(client)
-                for layout in layouts:
-                    with problems.collect():
-                        _check_table(client, layout, list(filter(layout.pattern.match, sample)))
-            problems.raise_errors()
+        problems = ProblemList()
+        with connect_to_primaries(self.context) as clients:
+            for client in clients:
+                with problems.collect():
+                    _check_replication(client)
+                with problems.collect():
+                    client.declares_keys(b"GET")
+                with problems.collect():
+                    sample = _sample_keys(client)
+                    for layout in layouts:
+                        with problems.collect():
+                            _check_table(client, layout, list(filter(layout.pattern.match, sample)))
+        problems.raise_errors()
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return ValkeySession(self.context, request)
 
     @contextlib.contextmanager
     def open_table_reader(self, table: TableSchema) -> Iterator[Iterator[pa.Table]]:
-        with contextlib.closing(Client(self.context)) as client:
-            yield _scan_rows(client, TableLayout(self.context, table.name, table.columns))
+        layout = TableLayout(self.context, table.name, table.columns)
+        with connect_to_primaries(self.context) as clients:
+            yield (rows for client in clients for rows in _scan_rows(client, layout))
 
     def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
-        with contextlib.closing(Client(self.context)) as client:
-            info = client.fetch_info("replication")
-        prefix, head = f"{info['master_replid']}:", int(info["master_repl_offset"])
-        return lambda later: later.text.startswith(prefix) and later.offset >= head
+        with connect_to_primaries(self.context) as clients:
+            infos = [client.fetch_info("replication") for client in clients]
+
+        def includes_heads(later: Position) -> bool:
+            offsets = dict(part.split(":") for part in later.text.split(","))
+            return all(
+                int(offsets.get(i["master_replid"], -1)) >= int(i["master_repl_offset"]) for i in infos
+            )
+
+        return includes_heads
 
     def compile_kernels(self) -> None:
         unpack_columns(pa.array([pack_fields([None])], pa.large_binary()), 1)
@@ -103,25 +110,6 @@ def _sample_keys(client: Client) -> list[bytes]:
     return client.execute("SCAN", 0, "COUNT", _SAMPLE_KEY_COUNT)[1]
 
 
-def _check_server(client: Client) -> None:
-    label = client.connection.label
-    info = client.fetch_info("server")
-    mode = info.get("server_mode") or info.get("redis_mode")
-    if mode == "cluster":
-        raise ConfigError(
-            f"{label} runs in cluster mode, which is not supported.",
-            "Use servers with cluster-enabled no, and list one URL per shard in urls.",
-        )
-    if mode == "sentinel":
-        raise ConfigError(
-            f"{label} is a Sentinel, which holds no data.",
-            "Use the address that SENTINEL GET-MASTER-ADDR-BY-NAME returns, or a name that follows it.",
-        )
-    version = info.get("redis_version", "0")
-    if int(version.partition(".")[0]) < 7:
-        raise ConfigError(f"{label} has version {version}.", "Upgrade to Valkey, or to Redis 7.0 or later.")
-
-
 def _check_replication(client: Client) -> None:
     client.execute(*HANDSHAKE_REQUEST)
     # The server checks that PSYNC exists and is permitted, then rejects the offset and starts nothing.
@@ -133,7 +121,7 @@ def _check_replication(client: Client) -> None:
 def _check_table(client: Client, layout: TableLayout, sample: Sequence[bytes]) -> None:
     example_key = layout.pattern.text.format_map(dict.fromkeys(layout.pattern.column_names, 0)).encode()
     client.read_keys({layout: [example_key]}, checks_existence=True)
-    if layout.is_hash:
+    if layout.is_hash and not client.is_cluster_node:
         client.execute("HGET", example_key, "")
     client.read_scan_page(layout, b"0")
     type_counts = Counter(client.execute_pipeline([("TYPE", key) for key in sample]))

@@ -6,9 +6,11 @@ from typing import TypeVar
 import msgspec
 import pyarrow as pa
 
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError
 from crossfeed.sources.base import StateUpdate
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_fields
+from crossfeed.sources.valkey.slot_imports import ImportedRanges
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
 
@@ -22,9 +24,29 @@ class Record(msgspec.Struct, kw_only=True):
     format_version: int = _FORMAT_VERSION
 
 
+class NodeToken(msgspec.Struct, frozen=True, array_like=True):
+    """Where the stream of a cluster's primary continues. `number` is in the names of its stored copies."""
+
+    number: int
+    address: Address
+    replication_id: str | None = None
+    offset: int = 0
+    selected_database: int | None = None
+    imports: ImportedRanges = {}
+
+
 class ResumeToken(Record):
-    replication_id: str
+    """The first two fields are for a single server, and the others for a cluster.
+
+    Attributes:
+        url_addresses: The addresses of `nodes` are tried only while the URL still has these.
+    """
+
+    replication_id: str | None
     selected_database: int | None
+    nodes: list[NodeToken] = []
+    next_node_number: int = 0
+    url_addresses: list[Address] = []
 
 
 class ChunkDescriptor(Record):
@@ -76,8 +98,9 @@ def decode_record(data: bytes, record_type: type[RecordT]) -> RecordT:
 class StateLog:
     """Restores the table copies from state updates, and produces the next updates."""
 
-    def __init__(self, tables: Sequence[TableCopy], database: int) -> None:
-        self._tables = tables
+    def __init__(self, tables: Mapping[str, TableCopy], database: int) -> None:
+        self._tables = list(tables.values())
+        self._names = {table: name for name, table in tables.items()}
         self._database = database
         self._remaining_bytes = 0
 
@@ -95,7 +118,7 @@ class StateLog:
         is_unchanged = len(states) == len(self._tables)
         for table in self._tables:
             layout = table.layout
-            state = states.pop(layout.schema.name, None)
+            state = states.pop(self._names[table], None)
             if state is None or state.definition != self._build_definition(layout):
                 (new_tables if state is None else redefined_tables).add(table)
                 table.start_scan()
@@ -131,7 +154,7 @@ class StateLog:
 
     def _encode_tables(self, values: Mapping[TableCopy, dict]) -> bytes:
         states = {
-            table.layout.schema.name: TableState(
+            self._names[table]: TableState(
                 self._build_definition(table.layout), table.layout.fields, table_values
             )
             for table, table_values in values.items()

@@ -1,5 +1,6 @@
 """The session's copy of one table's keys."""
 
+from collections.abc import Set
 from dataclasses import dataclass
 from enum import Enum
 from itertools import compress, repeat
@@ -54,11 +55,18 @@ class TableCopy:
     def get(self, key: bytes) -> Value:
         if key in self.unknown_keys:
             return UNKNOWN
-        is_overlaid = self._is_cleared or key in self._overlay
-        value = (self._overlay if is_overlaid else self.committed).get(key)
+        value = self.get_exact(key)
         if value is None and (self.scan or self.may_hide_expired):
             return UNKNOWN
         return value
+
+    def get_exact(self, key: bytes) -> bytes | None:
+        """Return the current value in a copy that is exact."""
+        return (self._overlay if self._is_cleared or key in self._overlay else self.committed).get(key)
+
+    def list_written_keys(self) -> Set[bytes]:
+        """Return the keys that have been written or deleted since the last checkpoint."""
+        return self._overlay.keys() | self.committed.keys() if self._is_cleared else self._overlay.keys()
 
     def set(self, key: bytes, value: Value) -> None:
         if value is UNKNOWN:

@@ -1,0 +1,240 @@
+"""The primaries of a cluster as one log.
+
+Each primary has its own stream and copies. A transaction stays within one slot, so any *cut*, which is one
+exact offset for each node, holds whole transactions. Only a migration involves two nodes: the target gains a
+key, and then the source deletes it. So a cut is used only if it passes two tests.
+
+1. No key is in transit. If a node has deleted a key that no node has, every stream is received up to its
+   node's current head. That includes the key's arrival if the delete was a migration, and the target is then
+   advanced past it.
+2. Nodes that have the same key agree on its value. Otherwise the source is behind, and is advanced past its
+   delete.
+
+A table is then the union of the copies, and a migration changes no row. A primary continues the stored copy
+whose replication ID it has inherited, so a failover costs no scan.
+
+Sums of offsets cannot order cuts. So each `fetch_head` numbers its vector of offsets, and the high bits of a
+position's offset are the number of the last one that its cut includes.
+"""
+
+import contextlib
+import itertools
+import threading
+import time
+from collections import deque
+from collections.abc import Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass, field
+
+import msgspec
+
+from crossfeed.model.errors import TransientError
+from crossfeed.model.positions import Checkpoint, LogOffset, Position
+from crossfeed.sources.valkey.client import Client
+from crossfeed.sources.valkey.follower import Follower
+from crossfeed.sources.valkey.server_group import ServerGroup
+from crossfeed.sources.valkey.slot_imports import is_being_imported, is_import_end
+from crossfeed.sources.valkey.state import NodeToken, ResumeToken
+from crossfeed.sources.valkey.table_copy import Difference, TableCopy
+from crossfeed.sources.valkey.table_layout import TableLayout
+from crossfeed.sources.valkey.topology import list_primaries
+
+_HEAD_NUMBER_SHIFT = 24
+_MAX_PENDING_HEAD_COUNT = 10_000
+_MIN_SETTLE_SECONDS = 0.5
+
+
+@dataclass(eq=False)
+class _Node:
+    """A primary, or without a `client` a former one. `token` describes it at the last checkpoint."""
+
+    token: NodeToken
+    copies: dict[str, TableCopy]
+    client: Client | None = None
+    follower: Follower = field(init=False)
+
+    def get_value(self, table_name: str, key: bytes) -> bytes | None:
+        value = self.copies[table_name].get_exact(key)
+        return None if value is None or is_being_imported(self.follower.interpreter.imports, key) else value
+
+    def get_committed_value(self, table_name: str, key: bytes) -> bytes | None:
+        value = self.copies[table_name].committed.get(key)
+        return None if value is None or is_being_imported(self.token.imports, key) else value
+
+    def list_written_keys(self, table_name: str) -> Set[bytes]:
+        """Return at least the keys whose two values differ, and those that have come and gone."""
+        copy = self.copies[table_name]
+        has_same_imports = self.client and self.follower.interpreter.imports == self.token.imports
+        return (
+            copy.list_written_keys() if has_same_imports else copy.list_written_keys() | copy.committed.keys()
+        )
+
+
+class Cluster(ServerGroup):
+    """Any change of the primaries ends the session."""
+
+    def create_copies(
+        self, client: Client, layouts: Sequence[TableLayout], token: ResumeToken | None
+    ) -> None:
+        def create_node(node_token: NodeToken) -> _Node:
+            return _Node(node_token, {layout.schema.name: TableCopy(layout) for layout in layouts})
+
+        self._primaries = list_primaries(client)
+        self._nodes = list(map(create_node, token.nodes if token else ()))
+        numbers = itertools.count(token.next_node_number if token else 0)
+        for primary in self._primaries:
+            own_client = Client(self._context, primary.address, self._url.login)
+            self._resources.enter_context(contextlib.closing(own_client))
+            self._check_primaries(own_client)
+            info = own_client.fetch_info("replication")
+            inherited_ids = (info["master_replid"], info["master_replid2"])
+            node = next(
+                (n for n in self._nodes if n.token.replication_id in inherited_ids and not n.client), None
+            )
+            if node is None:
+                self._nodes.append(node := create_node(NodeToken(next(numbers), primary.address)))
+            node.client = own_client
+        self._next_node_number = next(numbers)
+        self._live_nodes = [node for node in self._nodes if node.client]
+        self.copies = {
+            f"{node.token.number}/{name}": copy for node in self._nodes for name, copy in node.copies.items()
+        }
+
+    def open_streams(self) -> None:
+        is_continued = self._live_nodes == self._nodes
+        for node in self._nodes:
+            if node.client is None:
+                for copy in node.copies.values():
+                    copy.clear()
+                continue
+            token = node.token
+            start = self._open_stream(
+                node.client, token.replication_id, token.offset, token.selected_database
+            )
+            node.follower = Follower(node.client, start, list(node.copies.values()))
+            node.follower.interpreter.imports = token.imports if start.is_continued else {}
+            is_continued &= start.is_continued
+        self._generation += not is_continued
+        if not is_continued:
+            self.require_head()  # A key's delete may be lost with its stream, so test 1 would not find it.
+        self._head_number = self._offset >> _HEAD_NUMBER_SHIFT
+        self._heads: deque[tuple[int, list[int]]] = deque(maxlen=_MAX_PENDING_HEAD_COUNT)
+        self._head_lock = threading.Lock()
+        self._is_settling = False
+        self._is_consistent = True
+
+    def advance(self, duration: float) -> bool:
+        followers = [node.follower for node in self._live_nodes]
+        deadline = time.monotonic() + max(duration, _MIN_SETTLE_SECONDS)
+        if not self._is_settling:
+            for follower in followers:
+                follower.advance(duration / len(followers))
+        self._is_settling = True  # A node that is exact now waits for the others.
+        while sum(follower.resolve(duration / len(followers)) for follower in followers) == len(followers):
+            if (offsets := self._find_required_offsets()) is None or not offsets:
+                self._is_settling, self._is_consistent = False, offsets is None
+                return self._is_consistent
+            for node, offset in offsets.items():
+                node.follower.apply_until(offset)
+            if time.monotonic() >= deadline:
+                break
+        for follower in followers:
+            follower.buffer_stream()
+        return False
+
+    def describe_wait(self) -> str | None:
+        if not self._is_consistent:
+            return "two nodes to stop holding different values of one key"
+        return next(filter(None, (node.follower.describe_wait() for node in self._live_nodes)), None)
+
+    def require_head(self) -> None:
+        for node in self._live_nodes:
+            node.follower.require_head()
+
+    def fetch_head(self) -> LogOffset:
+        with self._head_lock:
+            offsets = [node.follower.fetch_head_offset() for node in self._live_nodes]
+            self._check_primaries(self._live_nodes[self._head_number % len(offsets)].client)
+            self._head_number += 1
+            self._heads.append((self._head_number, offsets))
+            return (self._generation, self._head_number << _HEAD_NUMBER_SHIFT)
+
+    def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
+        merged = {}
+        for key in set().union(*(node.list_written_keys(table_name) for node in self._nodes)):
+            value = _find_value(node.get_value(table_name, key) for node in self._live_nodes)
+            if value != _find_value(node.get_committed_value(table_name, key) for node in self._nodes):
+                merged[key] = value
+        return merged
+
+    def get_committed_values(self, table_name: str) -> dict[bytes, bytes]:
+        return {
+            key: value
+            for node in self._nodes
+            for key, value in node.copies[table_name].committed.items()
+            if not is_being_imported(node.token.imports, key)
+        }
+
+    def commit_position(self) -> Checkpoint:
+        old_tokens = [node.token for node in self._live_nodes]
+        for node in self._live_nodes:
+            assert node.client
+            stream, interpreter = node.follower.stream, node.follower.interpreter
+            identity = (node.token.number, node.client.connection.address, stream.replication_id)
+            node.token = NodeToken(
+                *identity, stream.offset, interpreter.selected_database, interpreter.imports
+            )
+        tokens = [node.token for node in self._live_nodes]
+        self._offset += tokens != old_tokens
+        while self._heads and all(
+            t.offset >= head for t, head in zip(tokens, self._heads[0][1], strict=True)
+        ):
+            self._offset = max(self._offset, self._heads.popleft()[0] << _HEAD_NUMBER_SHIFT)
+        text = ",".join(f"{token.replication_id}:{token.offset}" for token in tokens)
+        token = ResumeToken(None, None, tokens, self._next_node_number, self._url.addresses)
+        return Checkpoint(Position(self._generation, self._offset, text), msgspec.msgpack.encode(token))
+
+    def _check_primaries(self, client: Client | None) -> None:
+        assert client
+        if [primary.node_id for primary in list_primaries(client)] != [p.node_id for p in self._primaries]:
+            raise TransientError(f"{self._context.label}: the cluster's primaries are changing.")
+
+    def _find_required_offsets(self) -> dict[_Node, int] | None:
+        """Return None if the cut passes both tests, or else the known offsets that a better one needs."""
+        absent_keys, conflicting_keys, deleting_nodes = set(), set(), set()
+        for node in self._live_nodes:
+            for name in node.copies:
+                for key in node.list_written_keys(name):
+                    values = {other.get_value(name, key) for other in self._live_nodes} - {None}
+                    if not values:
+                        absent_keys.add(key)
+                        deleting_nodes.add(node)
+                    elif len(values) > 1:
+                        conflicting_keys.add(key)
+        if not absent_keys and not conflicting_keys:
+            return None
+        for node in deleting_nodes:  # A node knows the target of its migration, which may be a new primary.
+            self._check_primaries(node.client)
+        self._receive_heads()
+        offsets = {}
+        for node in self._live_nodes:
+            stream = node.follower.stream
+            for command, end_offset in stream.peek(stream.offset, stream.received_offset):
+                command_name = command[0].upper()
+                if (
+                    (command_name == b"RESTORE-ASKING" and command[1] in absent_keys)
+                    or (absent_keys and is_import_end(command))
+                    or (command_name in (b"DEL", b"UNLINK") and not conflicting_keys.isdisjoint(command))
+                ):
+                    offsets[node] = end_offset
+        return offsets if offsets or conflicting_keys else None
+
+    def _receive_heads(self) -> None:
+        heads = {node.follower.stream: node.follower.fetch_head_offset() for node in self._live_nodes}
+        with self._context.waits.track("every node's stream to show whether deleted keys have migrated"):
+            while any(stream.received_offset < head for stream, head in heads.items()):
+                for stream in heads:
+                    stream.receive(0)
+
+
+def _find_value(values: Iterator[bytes | None]) -> bytes | None:
+    return next((value for value in values if value is not None), None)

@@ -1,0 +1,145 @@
+"""The servers of one URL, as a session sees them: one log, with one copy of each table."""
+
+import contextlib
+from abc import ABC, abstractmethod
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import msgspec
+
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
+from crossfeed.model.positions import Checkpoint, LogOffset, Position
+from crossfeed.sources.base import ShardContext
+from crossfeed.sources.valkey.client import Client
+from crossfeed.sources.valkey.connection import Connection
+from crossfeed.sources.valkey.follower import Follower
+from crossfeed.sources.valkey.state import ResumeToken
+from crossfeed.sources.valkey.stream import StreamStart, open_stream
+from crossfeed.sources.valkey.table_copy import Difference, TableCopy
+from crossfeed.sources.valkey.table_layout import TableLayout
+from crossfeed.sources.valkey.topology import find_sentinel_primary
+from crossfeed.sources.valkey.urls import SourceUrl
+
+
+class ServerGroup(ABC):
+    """Continues from `position` and `token`. Only `fetch_head` may be called by other threads.
+
+    Attributes:
+        copies: Each server's copy of each table, by the name of its stored state.
+    """
+
+    copies: dict[str, TableCopy]
+
+    def __init__(
+        self, context: ShardContext, url: SourceUrl, position: Position, resources: contextlib.ExitStack
+    ) -> None:
+        self._context = context
+        self._url = url
+        self._generation, self._offset = position.log_offset
+        self._resources = resources
+
+    @abstractmethod
+    def create_copies(
+        self, client: Client, layouts: Sequence[TableLayout], token: ResumeToken | None
+    ) -> None:
+        """Find the servers through `client`, and fill `copies` with empty ones."""
+
+    @abstractmethod
+    def open_streams(self) -> None:
+        """Start following the servers, once the copies are restored."""
+
+    @abstractmethod
+    def advance(self, duration: float) -> bool:
+        """Work for about `duration` seconds. Return whether the copies together are exact."""
+
+    @abstractmethod
+    def describe_wait(self) -> str | None:
+        """Return what the copies lack to be exact, if anything."""
+
+    @abstractmethod
+    def require_head(self) -> None:
+        """Make the next exact state include every server's current offset."""
+
+    @abstractmethod
+    def fetch_head(self) -> LogOffset:
+        """Implements `SourceSession.fetch_head`."""
+
+    @abstractmethod
+    def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
+        """Return a table's changes, given the uncommitted `differences` of all copies."""
+
+    @abstractmethod
+    def get_committed_values(self, table_name: str) -> dict[bytes, bytes]:
+        """Return a table's keys and values at the last checkpoint."""
+
+    @abstractmethod
+    def commit_position(self) -> Checkpoint:
+        """Return the checkpoint of the exact state, whose differences the copies have just committed."""
+
+    def _open_stream(
+        self, client: Client, replication_id: str | None, offset: int, selected_database: int | None
+    ) -> StreamStart:
+        def connect() -> Connection:
+            connection = Connection(self._context, client.connection.address, self._url.login)
+            return self._resources.enter_context(contextlib.closing(connection))
+
+        return open_stream(connect, client, replication_id, offset, selected_database)
+
+
+class SingleServer(ServerGroup):
+    """A standalone server, or the current primary of a Sentinel service."""
+
+    def create_copies(
+        self, client: Client, layouts: Sequence[TableLayout], token: ResumeToken | None
+    ) -> None:
+        self.copies = {layout.schema.name: TableCopy(layout) for layout in layouts}
+        self._client = client
+        self._token = token or ResumeToken(None, None)
+        self._sentinel_executor = ThreadPoolExecutor(1, "sentinel")
+        self._sentinel_answer: Future[Address] | None = None
+        self._resources.callback(self._sentinel_executor.shutdown, wait=False)
+
+    def open_streams(self) -> None:
+        start = self._open_stream(
+            self._client, self._token.replication_id, self._offset, self._token.selected_database
+        )
+        self._generation += not start.is_continued
+        self._follower = Follower(self._client, start, list(self.copies.values()))
+
+    def advance(self, duration: float) -> bool:
+        return self._follower.advance(duration)
+
+    def describe_wait(self) -> str | None:
+        return self._follower.describe_wait()
+
+    def require_head(self) -> None:
+        self._follower.require_head()
+
+    def fetch_head(self) -> LogOffset:
+        offset = self._follower.fetch_head_offset()
+        if self._url.sentinel_service:
+            self._check_primary()
+        return (self._generation, offset)
+
+    def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
+        return differences[self.copies[table_name]]
+
+    def get_committed_values(self, table_name: str) -> dict[bytes, bytes]:
+        return self.copies[table_name].committed
+
+    def commit_position(self) -> Checkpoint:
+        stream = self._follower.stream
+        token = ResumeToken(stream.replication_id, self._follower.interpreter.selected_database)
+        position = Position(self._generation, stream.offset, f"{stream.replication_id}:{stream.offset}")
+        return Checkpoint(position, msgspec.msgpack.encode(token))
+
+    def _check_primary(self) -> None:
+        """A replaced primary may not know it. Sentinels that do not answer stop or delay nothing."""
+        if (answer := self._sentinel_answer) and not answer.done():
+            return
+        if answer and not answer.exception() and answer.result() != self._client.connection.address:
+            raise TransientError(f"{self._client.connection.label}: Sentinel has promoted {answer.result()}.")
+        self._sentinel_answer = self._sentinel_executor.submit(
+            find_sentinel_primary, self._context, self._url
+        )

@@ -1,0 +1,35 @@
+"""The atomic slot migrations into one cluster node.
+
+Its stream has the imported keys from the start, but their owner is the exporting node until the end.
+"""
+
+import binascii
+import itertools
+
+ImportedRanges = dict[bytes, list[tuple[int, int]]]
+"""By the name of a migration, the first and last slot of each of its ranges. Never changed in place."""
+
+_SLOT_COUNT = 16384
+
+
+def update_imports(imports: ImportedRanges, command: list[bytes]) -> ImportedRanges:
+    """Return the imports after a CLUSTER SYNCSLOTS `command`."""
+    if command[2] not in (b"ESTABLISH", b"FINISH") or b"NAME" not in command:
+        return imports
+    name = command[command.index(b"NAME") + 1]
+    if command[2] == b"FINISH":
+        return {other: ranges for other, ranges in imports.items() if other != name}
+    slots = list(map(int, itertools.takewhile(bytes.isdigit, command[command.index(b"SLOTSRANGE") + 1 :])))
+    return imports | {name: list(zip(slots[::2], slots[1::2], strict=True))}
+
+
+def is_import_end(command: list[bytes]) -> bool:
+    return command[:3] == [b"CLUSTER", b"SYNCSLOTS", b"FINISH"]
+
+
+def is_being_imported(imports: ImportedRanges, key: bytes) -> bool:
+    if not imports:
+        return False
+    hash_tag, closing_brace, _ = key.partition(b"{")[2].partition(b"}")
+    slot = binascii.crc_hqx(hash_tag if hash_tag and closing_brace else key, 0) % _SLOT_COUNT
+    return any(first <= slot <= last for ranges in imports.values() for first, last in ranges)

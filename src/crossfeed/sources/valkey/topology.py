@@ -1,0 +1,104 @@
+"""Finds the servers that hold a source's keys."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
+from typing import NamedTuple
+
+import hiredis
+
+from crossfeed.model.addresses import Address
+from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
+from crossfeed.sources.base import ShardContext
+from crossfeed.sources.valkey.client import Client
+from crossfeed.sources.valkey.connection import Connection
+from crossfeed.sources.valkey.urls import SourceUrl, parse_url
+
+_SENTINEL_TIMEOUT_SECONDS = 2.0
+
+
+class Primary(NamedTuple):
+    """A primary node of a cluster."""
+
+    node_id: str
+    address: Address
+
+
+def connect_client(
+    context: ShardContext, url: SourceUrl, fallback_addresses: Sequence[Address] = ()
+) -> Client:
+    """Connect to the URL's server, to the primary that its Sentinels name, or to any node of its cluster."""
+    if url.sentinel_service:
+        return Client(context, find_sentinel_primary(context, url), url.login)
+    errors = []
+    for address in dict.fromkeys([*url.addresses, *fallback_addresses]):
+        try:
+            client = Client(context, address, url.login)
+        except TransientError as error:
+            errors.append(error)
+            continue
+        if len(url.addresses) > 1 and not client.is_cluster_node:
+            client.close()
+            raise ConfigError(
+                f"{client.connection.label} is not in cluster mode, but its URL has several hosts.",
+                "List independent servers as separate entries of urls.",
+            )
+        return client
+    raise errors[0]
+
+
+@contextmanager
+def connect_to_primaries(context: ShardContext) -> Iterator[list[Client]]:
+    """Connect to each server that holds keys of the source."""
+    url = parse_url(context.url, context.label)
+    with closing(connect_client(context, url)) as client, ExitStack() as stack:
+        primaries = list_primaries(client) if client.is_cluster_node else []
+        yield [stack.enter_context(closing(Client(context, p.address, url.login))) for p in primaries] or [
+            client
+        ]
+
+
+def find_sentinel_primary(context: ShardContext, url: SourceUrl) -> Address:
+    """Ask all Sentinels. One that has missed a failover answers with a lower configuration epoch."""
+    assert url.sentinel_service
+    request = ("SENTINEL", "MASTER", url.sentinel_service)
+
+    def ask_sentinel(address: Address) -> tuple[int, Address] | CrossfeedError:
+        try:
+            with closing(Connection(context, address, url.sentinel_login, _SENTINEL_TIMEOUT_SECONDS)) as link:
+                (reply,) = link.execute_pipeline([request])
+        except CrossfeedError as error:
+            return error
+        if isinstance(reply, hiredis.ReplyError):
+            return ConfigError(
+                f"{link.label} rejected {' '.join(request)}: {reply}",
+                "Check that the URL's hosts are Sentinels, and its sentinel_service and sentinel_password.",
+            )
+        fields = dict(zip(reply[::2], reply[1::2], strict=True))
+        return int(fields[b"config-epoch"]), Address(fields[b"ip"].decode(), int(fields[b"port"]))
+
+    results = list(map_in_threads(ask_sentinel, url.addresses, len(url.addresses)))
+    if answers := [result for result in results if isinstance(result, tuple)]:
+        return max(answers)[1]
+    raise next(result for result in results if isinstance(result, CrossfeedError))
+
+
+def list_primaries(client: Client) -> list[Primary]:
+    """Return the primaries that `client`'s node knows, by node ID. One without slots may be importing."""
+    primaries = []
+    for line in client.execute("CLUSTER", "NODES").decode().splitlines():
+        node_id, endpoint, flag_text, _, _, _, _, _, *slots = line.split()
+        flags = set(flag_text.split(","))
+        socket_text, hostname = [*endpoint.split(","), ""][:2]
+        ip, _, port = socket_text.partition("@")[0].rpartition(":")
+        if "master" not in flags:
+            continue
+        if flags.isdisjoint({"fail", "noaddr", "handshake"}):
+            host = hostname or ip or client.connection.address.host
+            primaries.append(Primary(node_id, Address(host, int(port))))
+        elif slots:
+            raise TransientError(
+                f"{client.connection.label}: the cluster's primary {socket_text} has failed, and no replica "
+                "has taken over its slots."
+            )
+    return sorted(primaries)

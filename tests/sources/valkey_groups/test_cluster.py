@@ -1,0 +1,228 @@
+"""A cluster of two primaries, each with half of the slots."""
+
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+
+import pytest
+import valkey
+from valkey.crc import key_slot
+
+from crossfeed.model.errors import TransientError
+from crossfeed.testbed.servers.valkey_groups import ValkeyClusterNode
+from tests.pipeline.checks import wait_until
+from tests.sources.valkey.support import build_source, connect, count_calls, run_commands, start_replica
+
+PAIR_COUNT = 60
+TABLES = {
+    "accounts": {
+        "key_pattern": "account:{{{pair}}}:{side}",
+        "columns": {"pair": "BIGINT", "side": "BIGINT", "balance": "BIGINT"},
+    },
+    "counts": {
+        "key_pattern": "count:{{{pair}}}",
+        "columns": {"pair": "BIGINT", "count": "BIGINT"},
+        "value_column": "count",
+    },
+}
+TRANSFER_SCRIPT = """
+redis.call('HINCRBY', KEYS[1], 'balance', -1); redis.call('HINCRBY', KEYS[2], 'balance', 1)
+return redis.call('INCR', KEYS[3])
+"""
+
+
+def list_keys(pair):
+    return [f"account:{{{pair}}}:0", f"account:{{{pair}}}:1", f"count:{{{pair}}}"]
+
+
+class Cluster:
+    def __init__(self, directory, stack):
+        self.directory, self.stack = directory, stack
+        self.nodes = []
+        self.counts = {}
+        for first_slot in (0, 8192):
+            run_commands(self.add_node().client, f"CLUSTER ADDSLOTSRANGE {first_slot} {first_slot + 8191}")
+        self.wait_until_ready()
+        self.owners = {pair: self.nodes[key_slot(b"%d" % pair) // 8192] for pair in range(PAIR_COUNT)}
+        for pair in range(PAIR_COUNT):
+            assert self.try_transfer(pair)
+
+    def add_node(self):
+        node = ValkeyClusterNode(self.directory / str(len(self.nodes)))
+        self.stack.callback(node.kill)
+        node.start()
+        node.client = connect(node)
+        node.node_id = node.client.execute_command("CLUSTER", "MYID").decode()
+        for other in self.nodes:
+            run_commands(node.client, f"CLUSTER MEET 127.0.0.1 {other.port} {other.bus_port}")
+        self.nodes.append(node)
+        return node
+
+    def wait_until_ready(self):
+        def is_ready(node):
+            known = node.client.execute_command("CLUSTER", "NODES").decode()
+            is_up = b"cluster_state:ok" in node.client.execute_command("CLUSTER", "INFO")
+            return is_up and all(other.node_id in known for other in self.nodes)
+
+        wait_until(lambda: all(map(is_ready, self.nodes)))
+
+    def try_transfer(self, pair):
+        for node in self.nodes:
+            with suppress(valkey.ResponseError):
+                pipeline = node.client.pipeline(transaction=False).execute_command("ASKING")
+                _, self.counts[pair] = pipeline.eval(TRANSFER_SCRIPT, 3, *list_keys(pair)).execute()
+                return True
+        return False
+
+    def migrate_keys(self, pair, target):
+        source, slot = self.owners[pair], key_slot(b"%d" % pair)
+        run_commands(target.client, f"CLUSTER SETSLOT {slot} IMPORTING {source.node_id}")
+        run_commands(source.client, f"CLUSTER SETSLOT {slot} MIGRATING {target.node_id}")
+        for key in list_keys(pair):
+            run_commands(source.client, f"MIGRATE 127.0.0.1 {target.port} {key} 0 60000")
+        for node in dict.fromkeys([target, *self.nodes]):
+            run_commands(node.client, f"CLUSTER SETSLOT {slot} NODE {target.node_id}")
+        self.owners[pair] = target
+
+    def migrate_atomically(self, pair, target):
+        source, slot = self.owners[pair], key_slot(b"%d" % pair)
+        run_commands(source.client, f"CLUSTER MIGRATESLOTS SLOTSRANGE {slot} {slot} NODE {target.node_id}")
+        wait_until(lambda: not source.client.execute_command("CLUSTER", "COUNTKEYSINSLOT", slot))
+        self.owners[pair] = target
+
+    @contextmanager
+    def write_continuously(self, choose_pair):
+        def write_until_stopped():
+            while not stop.is_set():
+                self.try_transfer(choose_pair())
+
+        stop = threading.Event()
+        with ThreadPoolExecutor(1) as executor:
+            writer = executor.submit(write_until_stopped)
+            try:
+                yield
+            finally:
+                stop.set()
+            writer.result()
+
+
+@pytest.fixture
+def cluster(request, tmp_path, monkeypatch):
+    if getattr(request, "param", None) == "redis":
+        monkeypatch.setattr(ValkeyClusterNode, "program", "redis-server")
+        monkeypatch.setattr(ValkeyClusterNode, "version", "7.0.0")
+    with ExitStack() as stack:
+        yield Cluster(tmp_path, stack)
+
+
+def get_counts(replica):
+    """Return each pair's transfers, and check that no row is missing and no transfer is split."""
+    counts = {pair: row["count"] for (pair,), row in replica.rows["counts"].items()}
+    expected = {(pair, side): counts[pair] * (2 * side - 1) for pair in range(PAIR_COUNT) for side in (0, 1)}
+    assert {key: row["balance"] for key, row in replica.rows["accounts"].items()} == expected
+    return counts
+
+
+def follow_until(replica, predicate):
+    """Check every checkpoint, and open a new session after an error, as capture does."""
+    is_open = True
+
+    def read_checkpoint():
+        nonlocal is_open
+        earlier_counts = get_counts(replica)
+        try:
+            if not is_open:
+                replica.reopen()
+            replica.session.fetch_head()
+            has_checkpoint = replica.read_batch(0.02)
+        except TransientError:
+            return (is_open := False)
+        is_open = True
+        assert all(count >= earlier_counts[pair] for pair, count in get_counts(replica).items())
+        return has_checkpoint and predicate()
+
+    wait_until(read_checkpoint, timeout=120)
+
+
+def test_rows_are_the_union_of_the_primaries(cluster):
+    source = build_source(cluster.nodes[0].url, TABLES)
+    description = source.describe_table(["accounts"])
+    assert description.estimated_row_count == 2 * PAIR_COUNT
+    source.check_prerequisites([description.schema])
+    with source.open_table_reader(description.schema) as parts:
+        assert sum(rows.num_rows for rows in parts) == 2 * PAIR_COUNT
+    with start_replica(cluster.nodes[0].url, TABLES, chunk_row_count=50) as replica:
+        assert get_counts(replica) == cluster.counts
+        for pair in range(PAIR_COUNT):
+            cluster.owners[pair].client.delete(*list_keys(pair)[1:])
+        includes_heads = source.create_head_check(description.schema, replica.checkpoint.position)
+        assert not includes_heads(replica.checkpoint.position)
+        replica.reopen()
+        replica.catch_up()
+        assert includes_heads(replica.checkpoint.position)
+        assert (len(replica.rows["accounts"]), replica.rows["counts"]) == (PAIR_COUNT, {})
+        assert replica.checkpoint.position.generation == 1
+
+
+@pytest.mark.parametrize(
+    ("cluster", "migrate"),
+    [
+        ("valkey", Cluster.migrate_keys),
+        ("redis", Cluster.migrate_keys),
+        ("valkey", Cluster.migrate_atomically),
+    ],
+    indirect=["cluster"],
+)
+def test_every_checkpoint_is_whole_while_slots_move_to_a_new_primary(cluster, migrate):
+    moving_pair, generator = 0, random.Random(1)
+
+    def reshard():
+        nonlocal moving_pair
+        target = cluster.add_node()
+        cluster.wait_until_ready()
+        for moving_pair in range(PAIR_COUNT):
+            migrate(cluster, moving_pair, target)
+            count = cluster.counts[moving_pair]
+            wait_until(lambda count=count, pair=moving_pair: cluster.counts[pair] > count + 10)
+
+    with start_replica(cluster.nodes[0].url, TABLES) as replica:
+        with (
+            cluster.write_continuously(
+                lambda: generator.choice([moving_pair, generator.randrange(PAIR_COUNT)])
+            ),
+            ThreadPoolExecutor(1) as executor,
+        ):
+            resharding = executor.submit(reshard)
+            follow_until(replica, resharding.done)
+            resharding.result()
+        follow_until(replica, lambda: get_counts(replica) == cluster.counts)
+
+
+def test_keys_of_a_primary_that_was_removed_during_an_outage_stay(cluster):
+    kept, removed = cluster.nodes
+    with start_replica(kept.url, TABLES) as replica:
+        replica.session.close()
+        run_commands(removed.client, f"CLUSTER MIGRATESLOTS SLOTSRANGE 8192 16383 NODE {kept.node_id}")
+        wait_until(lambda: removed.client.info("replication")["role"] != "master")
+        for pair in range(PAIR_COUNT):
+            assert cluster.try_transfer(pair)
+        follow_until(replica, lambda: "," not in replica.checkpoint.position.text)
+        replica.session.close()
+        follow_until(replica, lambda: get_counts(replica) == cluster.counts)
+
+
+def test_replica_of_the_only_configured_node_continues_without_a_scan(cluster):
+    primary, standby = cluster.nodes[0], cluster.add_node()
+    cluster.wait_until_ready()
+    run_commands(standby.client, f"CLUSTER REPLICATE {primary.node_id}")
+    wait_until(lambda: standby.client.info("replication").get("master_link_status") == "up")
+    with start_replica(primary.url, TABLES) as replica:
+        offset = primary.client.info("replication")["master_repl_offset"]
+        wait_until(lambda: standby.client.info("replication")["master_repl_offset"] >= offset)
+        cluster.nodes.pop(0).kill()
+        run_commands(standby.client, "CLUSTER FAILOVER TAKEOVER")
+        for pair in range(PAIR_COUNT):
+            wait_until(lambda pair=pair: cluster.try_transfer(pair))
+        follow_until(replica, lambda: get_counts(replica) == cluster.counts)
+        assert (replica.checkpoint.position.generation, count_calls(standby.client, "scan")) == (1, 0)

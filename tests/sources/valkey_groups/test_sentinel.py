@@ -1,0 +1,73 @@
+from contextlib import ExitStack, suppress
+
+import pytest
+import valkey
+
+from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.testbed.servers.valkey_groups import SentinelServer
+from tests.pipeline.checks import wait_until
+from tests.rebuild.support import ObservedPipeline
+from tests.sources.valkey.support import (
+    assert_converges,
+    build_server,
+    build_source,
+    connect,
+    run_commands,
+    start_replica,
+)
+
+CONFIG = """
+storage.url = "data"
+views.tiers.sql = "SELECT id, points FROM crm.tiers"
+[sources.crm]
+type = "valkey"
+urls = ["{url}"]
+tables.tiers = {{ key_pattern = "tier:{{id}}", columns = {{ id = "BIGINT", points = "BIGINT" }} }}
+"""
+
+
+@pytest.fixture
+def service(tmp_path):
+    """The primary, its replica, a Sentinel, and a URL whose first Sentinel is not running."""
+    with ExitStack() as stack:
+        primary, standby = (stack.enter_context(build_server(tmp_path / name)) for name in "ab")
+        run_commands(connect(primary), "HSET tier:1 points 1")
+        run_commands(connect(standby), f"REPLICAOF 127.0.0.1 {primary.port}")
+        wait_until(lambda: connect(standby).info("replication")["master_link_status"] == "up")
+        sentinel = stack.enter_context(SentinelServer(tmp_path / "sentinel", primary))
+        stopped = SentinelServer(tmp_path / "stopped", primary)
+        url = f"valkey://127.0.0.1:{stopped.port},127.0.0.1:{sentinel.port}?sentinel_service=main"
+        yield primary, standby, sentinel, url
+
+
+def test_view_follows_the_promoted_replica_after_the_primary_dies(service, tmp_path):
+    primary, standby, _, url = service
+    (tmp_path / "crossfeed.toml").write_text(CONFIG.format(url=url))
+    with ObservedPipeline(tmp_path / "crossfeed.toml", worker_count=1) as pipeline:
+        pipeline.wait_for(lambda: pipeline.query("SELECT * FROM tiers") == [(1, 1)])
+        primary.kill()
+        pipeline.wait_for_status("tiers", "stale")
+        wait_until(lambda: connect(standby).info("replication")["role"] == "master", timeout=120)
+        run_commands(connect(standby), "HINCRBY tier:1 points 1")
+        pipeline.wait_for(lambda: pipeline.query("SELECT * FROM tiers") == [(1, 2)])
+
+
+def test_primary_that_still_runs_is_left_after_a_failover(service):
+    _, standby, sentinel, url = service
+
+    def start_failover():
+        with suppress(valkey.ResponseError):  # The Sentinel does not know the replica yet.
+            return connect(sentinel).execute_command("SENTINEL", "FAILOVER", "main")
+
+    with pytest.raises(ConfigError, match="sentinel_service"):
+        build_source(sentinel.url).describe_table(["tiers"])
+    with start_replica(url) as replica:
+        wait_until(start_failover)
+        with pytest.raises(TransientError):
+            replica.read_until(lambda: not replica.session.fetch_head())
+        run_commands(connect(standby), "HINCRBY tier:1 points 1")
+        wait_until(
+            lambda: connect(sentinel).info("sentinel")["master0"]["address"].endswith(f":{standby.port}")
+        )
+        replica.reopen()
+        assert_converges(replica, connect(standby))
