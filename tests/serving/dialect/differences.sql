@@ -61,4 +61,5 @@ SELECT b, json_agg(t ORDER BY id DESC) FILTER (WHERE i4 > 0), jsonb_agg(DISTINCT
 SELECT id, json_agg(i4) OVER (ORDER BY id ROWS 2 PRECEDING) FROM typed
 SELECT json_agg(t), regr_r2(f8, id) FROM typed WHERE id < 0
 SELECT CASE WHEN t ~ '^\d+$' THEN to_number(t, '99') / t::int END FROM typed
+SELECT pg_typeof(n2 / 2), pg_typeof(i1)::text, format('%s', id, generate_series(1, 2)) FROM typed
 SELECT to_date(t, 'YYYY') FROM typed

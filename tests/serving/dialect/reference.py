@@ -161,8 +161,9 @@ def _find_difference(expected, actual, is_ordered):
     def get_sort_key(row):
         pairs = list(zip(row, tolerances, strict=True))
         exact_values = [repr(value) for value, tolerance in pairs if not tolerance]
+        floats = [value for value, tolerance in pairs if tolerance]
         return exact_values, [
-            f"{float(value):.3e}" if value else "" for value, tolerance in pairs if tolerance
+            (str(text), 0) if text in (None, "NaN") else ("", float(text)) for text in floats
         ]
 
     row_lists = [

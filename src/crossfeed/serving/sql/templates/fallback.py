@@ -74,7 +74,8 @@ def build_fallback_call(call: Call) -> Expression:
     reads_session = function.name.startswith(_SESSION_PREFIXES) or function.name.endswith("_description")
     if function.volatility is Volatility.VOLATILE or (reads_session and function.name not in _PURE_FUNCTIONS):
         raise_unsupported(f"function {function.signature}")
-    _check_result_type(call.result_type)
+    if function.name != "pg_typeof" or _has_labels(call.arguments[0].type):
+        _check_result_type(call.result_type)
     name = (
         f"operator {call.operator} ({function.signature})"
         if call.operator

@@ -146,4 +146,4 @@ def _translate_format(call: Call, format_value: Expression, *values: Expression)
             parts.append(quote_literal(piece.removeprefix("%")))
         else:
             return None
-    return None if call.is_variadic else f"concat({', '.join(parts)})"
+    return None if call.is_variadic or remaining_values else f"concat({', '.join(parts)})"
