@@ -6,18 +6,20 @@ import itertools
 import socket
 import threading
 import time
+import weakref
 
 import duckdb
 import psycopg
 import pyarrow as pa
 
 from crossfeed.config.gateway import GatewayConfig
-from crossfeed.model.schema import Column
+from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus
+from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.store.database import QueryDatabase
-from crossfeed.serving.store.tables import TableDelta, TableLayout
+from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 from crossfeed.serving.wire.server import serve_clients
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.testbed.servers.ports import PortReservation
@@ -33,6 +35,7 @@ ENDLESS_SQL = (
 )
 DUCKDB_OPTIONS = "-c crossfeed.dialect=duckdb"
 _SEQUENCES = itertools.count(1)
+_TABLES = weakref.WeakKeyDictionary()
 
 
 def build_status(name="freight", version=1, message="", shard_message="", **shard_fields):
@@ -60,14 +63,21 @@ def build_keys(first_keys, second_keys=None):
     return pa.table([pa.array(first_keys, pa.int64()), pa.array(second_keys, pa.int64())], ["a", "b"])
 
 
-def replace_view(database, status, columns, key_count, batches, overlay_columns=()):
-    database.expose_table(
-        status, database.load_table(TableLayout(tuple(columns), key_count, overlay_columns), batches)
-    )
+def replace_view(database, status, columns, key_count, batches):
+    view = StoredView.from_flat_relation("view", key_count, columns)
+    _TABLES.setdefault(database, {})[status.name] = (view, StoredTable(database.buffer_pool, view))
+    apply_delta(database, status, None, batches)
 
 
-def apply_delta(database, status, deleted_keys, batches, patches=()):
-    database.apply_deltas(status, [TableDelta(deleted_keys, batches, patches)])
+def apply_delta(database, status, deleted_keys, batches):
+    """The columns of `batches` are the keys, and then the view's."""
+    view, table = _TABLES[database][status.name]
+    keys = [Column(f"id{index}", "BIGINT") for index in range(view.fact.key_count)]
+    schema = build_arrow_schema([*keys, *(Column(f"c{i}", item.type) for i, item in enumerate(view.columns))])
+    inserted = [batch.rename_columns(schema.names).cast(schema) for batch in batches]
+    deleted_keys = deleted_keys and deleted_keys.rename_columns(schema.names[: len(keys)])
+    table.apply_delta({"view": RelationDelta(deleted_keys, inserted)})
+    database.publish_version(status, table.freeze_version())
 
 
 def compute_view_rows(sql):

@@ -8,6 +8,7 @@ from crossfeed.cluster.messages import CancelFragment, RunFragment
 from crossfeed.cluster.network import Network
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
+from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.fragment_server import FragmentServer
 from crossfeed.serving.sharding.snapshots import SnapshotPool
@@ -51,6 +52,7 @@ class ShardedGateway(Gateway):
     def __init__(self, directory, shard_count, **settings):
         super().__init__(directory / "gateway", **settings)
         self.network = Network(ClusterConfig(secret="0123456789abcdef"), "pipeline")
+        self.shard_indexes = {}
         self.nodes = [
             ShardServer(self.config, directory / f"query-{index}", QueryShard(index, shard_count))
             for index in range(shard_count)
@@ -61,6 +63,7 @@ class ShardedGateway(Gateway):
         columns, rows = compute_view_rows(sql)
         status = build_status(name, version)
         shard_indexes = np.random.default_rng(1).integers(0, len(self.nodes) - 1, rows.num_rows)
+        self.shard_indexes[name] = shard_indexes
         for index, node in enumerate(self.nodes):
             replace_view(node.database, status, columns, 2, [rows.filter(shard_indexes == index)])
             node.snapshots.hold_latest_version(name)
@@ -70,8 +73,14 @@ class ShardedGateway(Gateway):
         """Return the number of rows in the results of the fragments since the last call."""
         row_count = 0
         for node in self.nodes:
-            with node.database.open_cursor() as cursor:
-                row_count += sum(len(cursor.sql(sql)) for sql in node.fragments)
+            database = node.database
+            versions = {name: state.table for name, state in database.get_latest_views().items()}
+            for sql in node.fragments:
+                with (
+                    database.open_cursor() as cursor,
+                    database.create_local_query(cursor, versions, "UTC", Cancellation()) as query,
+                ):
+                    row_count += len(cursor.sql(query.run_steps(sql, is_generated=True)))
             node.fragments.clear()
         return row_count
 

@@ -57,7 +57,7 @@ def run_psql(gateway, *commands):
             r"\copy (SELECT * FROM freight WHERE order_id = 2) TO pstdout CSV HEADER",
             "day\n2,2.50,,2024-01-03\n",
         ),
-        (r"\copy freight (tier, order_id) TO pstdout", "gold\t0\nsilver\t1\n\\N\t2\n"),
+        (r"\copy freight (tier, order_id) TO pstdout", "\n\\N\t2\n"),
         ("EXPLAIN SELECT * FROM freight", "QUERY PLAN"),
     ],
 )

@@ -41,7 +41,15 @@ class Writer:
             storage.metadata, get_view_key(build), ViewRecord, lambda _: record
         )
 
-    def commit_values(self, *values):
+    def toggle_corruption(self):
+        """Make the last layer unreadable, or readable again."""
+        objects = self._storage.objects
+        name = self._manifest.layers[-1][0].extent.object_name
+        data = objects.get(name)
+        objects.delete([name])
+        objects.put(name, data[:-1] + bytes([data[-1] ^ 1]))
+
+    def commit_values(self, *values, is_corrupt=False):
         record = self._record.value
         for value in values:
             sequence = self._manifest.head.sequence
@@ -55,6 +63,8 @@ class Writer:
             self._manifest = self._manifest.append_layers(
                 self._storage.objects, f"{name}-manifest", [writer.finish()]
             )
+        if is_corrupt:
+            self.toggle_corruption()
         head = self._manifest.head
         self._record.write(msgspec.structs.replace(record, version=head.sequence, manifest=head))
 
@@ -101,13 +111,14 @@ def test_view_that_cannot_be_applied_holds_back_no_other(gateway, storage, is_on
         for writer, name in ((broken, "a"), (healthy, "b")):
             writer.commit_values("[1]")
             await wait_for_state(name, lambda status: status.version == 1)
-        broken.commit_values("not a list")
-        await wait_for_state("a", lambda status: "does not fit" in status.message)
+        broken.commit_values("[2]", is_corrupt=True)
+        await wait_for_state("a", lambda status: "is corrupt" in status.message)
         assert gateway.database.get_latest_views()["a"].is_published == is_only_gateway
         healthy.commit_values("[2]")
         if not is_only_gateway:
             await follower.wait_for_committed_versions(storage.metadata)
             assert fetch_rows(gateway, "b") == [([2],)]
+        broken.toggle_corruption()
         broken.commit_values("[3]")
         await wait_for_state("a", lambda status: status.version == 3)
         assert fetch_rows(gateway, "a") == [([3],)]
@@ -115,8 +126,8 @@ def test_view_that_cannot_be_applied_holds_back_no_other(gateway, storage, is_on
     follow(gateway, storage, is_only_gateway, scenario)
 
 
-def test_backlog_larger_than_one_delta_reaches_a_hidden_table_in_slices(gateway, storage, monkeypatch):
-    monkeypatch.setattr(build_follower, "_MAX_DELTA_SIZE", 1)
+def test_long_backlog_reaches_a_hidden_table_without_a_reload(gateway, storage, monkeypatch):
+    monkeypatch.setattr(build_follower, "_MAX_CAUGHT_UP_BYTES", 1)
     writer = Writer(storage, "a", 1)
     writer.commit_values("[1]")
 
@@ -135,8 +146,7 @@ def test_backlog_larger_than_one_delta_reaches_a_hidden_table_in_slices(gateway,
     assert fetch_rows(gateway, "a") == [([4],)]
 
 
-def test_version_of_several_slices_is_applied_wholly_or_not_at_all(gateway, storage, monkeypatch):
-    monkeypatch.setattr(build_follower, "_MAX_DELTA_SIZE", 1)
+def test_version_of_several_layers_is_applied_wholly_or_not_at_all(gateway, storage):
     writer = Writer(storage, "a", 1)
 
     async def scenario(follower, wait_for_state):
@@ -144,8 +154,11 @@ def test_version_of_several_slices_is_applied_wholly_or_not_at_all(gateway, stor
         await wait_for_state("a", lambda status: status.version == 1)
         writer.commit_values("[2]", "[3]")
         await wait_for_state("a", lambda status: status.version == 3)
-        writer.commit_values("[4]", "not a list")
-        await wait_for_state("a", lambda status: "does not fit" in status.message)
+        writer.commit_values("[4]", "[5]", is_corrupt=True)
+        await wait_for_state("a", lambda status: "is corrupt" in status.message)
         assert fetch_rows(gateway, "a") == [([3],)]
+        writer.toggle_corruption()
+        await wait_for_state("a", lambda status: status.version == 5)
+        assert fetch_rows(gateway, "a") == [([5],)]
 
     follow(gateway, storage, True, scenario)

@@ -59,9 +59,7 @@ def test_layer_2_snapshot_is_read_only(shared_gateway):
     with shared_gateway.database.open_cursor() as cursor:
         shared_gateway.database.begin_snapshot(cursor)
         with pytest.raises(duckdb.Error, match="read-only"):
-            cursor.execute(
-                "WITH deleted AS (DELETE FROM cache.storage.rows_0 RETURNING *) SELECT * FROM deleted"
-            )
+            cursor.execute("DROP VIEW freight")
 
 
 @pytest.mark.parametrize(

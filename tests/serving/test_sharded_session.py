@@ -36,8 +36,9 @@ def connection(sharded):
 
 def delete_orders(sharded, version, order_ids, is_served=True):
     status = build_status(version=version)
-    for node in sharded.nodes:
-        apply_delta(node.database, status, build_keys(order_ids), [])
+    for index, node in enumerate(sharded.nodes):
+        own_ids = [item for item in order_ids if sharded.shard_indexes["freight"][item] == index]
+        apply_delta(node.database, status, build_keys(own_ids), [])
         node.snapshots.hold_latest_version("freight")
     if is_served:
         sharded.database.set_status(status)

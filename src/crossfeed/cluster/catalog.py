@@ -256,7 +256,6 @@ def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) ->
         return description
 
     plan = plan_view(name, config.view_sql, describe_table)
-    plan = replace(plan, binding=None)  # The serving store reads no dimensions yet.
     digests = compute_sql_digest(config, name), compute_table_digests(config, plan)
     return ViewDefinition(
         name, build, *digests, plan, {m.name: references[m.table.label] for m in plan.mirrors}

@@ -27,8 +27,9 @@ class GatewayConfig(Section):
             and then to conda-forge's.
         shard_count: The number of shards that query nodes hold. With 0, each gateway holds all rows itself.
         max_gathered_bytes: The uncompressed size of the rows that one query may get from the query nodes.
-        threads: DuckDB's thread count. Defaults to the number of cores.
-        memory_limit: DuckDB's memory limit, as a size or as a share of the machine's memory.
+        threads: The threads that one query may use. Defaults to the number of cores.
+        memory_limit: For rows and queries together, as a size or as a share of the machine's memory.
+        max_resident_bytes: Further rows are kept on disk. Defaults to half of `memory_limit`.
         max_concurrent_queries: Further queries of views wait in a queue. Defaults to half of `threads`,
             and at least 2.
         statement_timeout_seconds: The default of a session's `statement_timeout`. 0 means no timeout.
@@ -44,7 +45,8 @@ class GatewayConfig(Section):
     shard_count: int = Field(default=0, ge=0, le=4096)
     max_gathered_bytes: ByteSize = ByteSize(8 * 2**30)
     threads: int | None = Field(default=None, ge=1)
-    memory_limit: str = Field(default="40%", pattern=r"^\d+(\.\d+)? ?(%|[MGT]i?B)$")
+    memory_limit: str = Field(default="60%", pattern=r"^\d+(\.\d+)? ?(%|[MGT]i?B)$")
+    max_resident_bytes: ByteSize | None = None
     max_connections: int = Field(default=500, ge=1)
     max_concurrent_queries: int | None = Field(default=None, ge=1)
     statement_timeout_seconds: float = Field(default=600.0, ge=0)

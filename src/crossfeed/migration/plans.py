@@ -34,7 +34,7 @@ def upgrade_plans(config: Config, storage: PipelineStorage) -> None:
             mirrors.append(_add_error_columns(definition, mirror, sources))
         row_counts = {mirror.name: definition.get_estimate(mirror).row_count for mirror in mirrors}
         plan = rewrite_plan(replace(plan, mirrors=tuple(mirrors)), row_counts)
-        return replace(definition, plan=replace(plan, binding=None))
+        return replace(definition, plan=plan)
 
     def upgrade_catalog(stored: Catalog | None) -> Catalog:
         catalog = stored or Catalog()

@@ -16,7 +16,6 @@ from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translat
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
 MIN_USER_QUERY_COUNT = 12
-_LOOKUP_SECONDS = 0.03
 
 ResultT = TypeVar("ResultT")
 
@@ -110,15 +109,12 @@ class AdmissionQueue:
     `slot_count` short queries run at once, and one more of a user who has none. A query that has run for
     `LONG_QUERY_SECONDS` frees its slot. All queries of one user have a limit, and those of all users twice
     that. The user with the fewest running queries goes first, and otherwise the order is that of arrival.
-
-    `scan_seconds` totals the time for which finished queries held slots, beyond what a lookup takes.
     """
 
     def __init__(self, slot_count: int) -> None:
         self._lock = threading.Lock()
         self._slot_count = slot_count
         self._max_user_query_count = max(2 * slot_count, MIN_USER_QUERY_COUNT)
-        self.scan_seconds = 0.0
         self._waiting: deque[_Request] = deque()
         self._running: list[_Request] = []
 
@@ -140,7 +136,6 @@ class AdmissionQueue:
             with self._lock:
                 if request.granted_at:
                     self._running.remove(request)
-                    self.scan_seconds += max(time.monotonic() - request.granted_at - _LOOKUP_SECONDS, 0)
                 else:
                     self._waiting.remove(request)
             self._grant_slots()

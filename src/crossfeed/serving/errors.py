@@ -1,6 +1,8 @@
 """Errors as PostgreSQL clients receive them."""
 
 import json
+import logging
+import os
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,7 +13,8 @@ import duckdb
 import pyarrow as pa
 
 from crossfeed.model.errors import CrossfeedError, TransientError
-from crossfeed.serving.store.cache_errors import exit_if_unusable
+
+_logger = logging.getLogger(__name__)
 
 
 class SqlState(StrEnum):
@@ -141,7 +144,9 @@ def translate_duckdb_error(error: Exception) -> SqlError:
         fields: dict[str, Any] = json.JSONDecoder().raw_decode(text, text.index('{"exception_type"'))[0]
     except ValueError:
         fields = {"exception_type": text.partition(" Error: ")[0], "exception_message": text}
-    exit_if_unusable(error, is_corruption=fields["exception_type"] == "Data Corruption")
+    if isinstance(error, duckdb.FatalException):
+        _logger.error("restarting, because DuckDB cannot be used any more: %s", text.partition("\n")[0])
+        os._exit(1)
     return build_sql_error(fields["exception_type"], fields["exception_message"])
 
 
@@ -164,7 +169,8 @@ def translate_transient_errors() -> Iterator[None]:
 @contextmanager
 def translate_query_errors() -> Iterator[None]:
     try:
-        yield
+        with translate_transient_errors():
+            yield
     except (duckdb.Error, OSError, pa.ArrowException) as error:
         raise translate_duckdb_error(error) from error
     except UnicodeDecodeError as error:  # DuckDB's message quotes the bytes of a BLOB.

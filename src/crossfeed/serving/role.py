@@ -12,7 +12,6 @@ from crossfeed.cluster.messages import GatewayReport, Message, ServedReport, Vie
 from crossfeed.cluster.network import describe_bind_error
 from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.config.pipeline import Config
-from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import ConfigError
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.sharding.client import QueryNodeClient
@@ -22,11 +21,12 @@ from crossfeed.serving.sql.egress import read_egress
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.follower import Follower
 from crossfeed.serving.store.version_ceilings import CeilingWriter
+from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.serving.wire.server import check_listen_address, serve_clients
 from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.records import read_view_snapshot
 
-_PIN_CHECK_INTERVAL = 0.05  # The next slice of a staged fan-out waits for the report.
+_PIN_CHECK_INTERVAL = 1.0
 _STATUS_REPORT_INTERVAL = 0.25
 
 
@@ -53,7 +53,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
             views.run(),
             client.run(),
             _serve_views(node, context, views.receive_report, dict),
-            asyncio.to_thread(compile_kernels),
+            asyncio.to_thread(compile_serving_kernels, database),
         )
         return
 
@@ -70,7 +70,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         follower.run(),
         follower.poll_committed_records(metadata),
         _serve_views(node, create_context(confirm_version), follower.receive_report, follower.get_pins),
-        asyncio.to_thread(compile_kernels),
+        asyncio.to_thread(compile_serving_kernels, database),
     )
 
 

@@ -104,6 +104,28 @@ def prefetch_layers(
     return prefetch_extents(store, (p.extent for p in pieces if p.partitions.overlaps(ranges[p.relation])))
 
 
+def read_pieces(
+    store: ObjectStore,
+    pieces: Sequence[Piece],
+    ranges: Mapping[str, PartitionRange],
+    prefetched: Mapping[Extent, bytes],
+) -> Iterator[tuple[Piece, pa.Table]]:
+    """Yield each of `pieces` with its rows in the range of its relation."""
+
+    def read_piece(piece: Piece) -> pa.Table:
+        table, partitions = (
+            read_table(store, piece.extent, prefetched.get(piece.extent)),
+            ranges[piece.relation],
+        )
+        return table if partitions.contains(piece.partitions) else partitions.filter_rows(table)
+
+    # A prefetched piece is small, and handing it to a thread would cost more than decoding it.
+    remote_pieces = [piece for piece in pieces if piece.extent not in prefetched]
+    remote_tables = map_in_threads(read_piece, remote_pieces, _READ_THREAD_COUNT)
+    for piece in pieces:
+        yield piece, read_piece(piece) if piece.extent in prefetched else next(remote_tables)
+
+
 class LayerFold:
     """The net effect of consecutive `layers` on the `partitions` of one relation.
 
@@ -136,7 +158,8 @@ class LayerFold:
         """Yield the rows that are inserted and not deleted afterwards."""
         batch: list[tuple[bool, pa.Table]] = []
         batch_size = 0
-        for piece, table in self._read_pieces():
+        ranges = {self._relation: self._partitions}
+        for piece, table in read_pieces(self._store, self._pieces, ranges, self._prefetched):
             size = table.get_total_buffer_size()
             if batch_size + size > _MAX_BATCH_SIZE:
                 yield from self._fold_batch(batch)
@@ -158,17 +181,6 @@ class LayerFold:
             raise DataError(
                 f"the stored relation {self._relation} deletes {keys.num_rows} rows that it lacks"
             )
-
-    def _read_pieces(self) -> Iterator[tuple[Piece, pa.Table]]:
-        # A prefetched piece is small, and handing it to a thread would cost more than decoding it.
-        remote_pieces = [piece for piece in self._pieces if piece.extent not in self._prefetched]
-        remote_tables = map_in_threads(self._read_piece, remote_pieces, _READ_THREAD_COUNT)
-        for piece in self._pieces:
-            yield piece, self._read_piece(piece) if piece.extent in self._prefetched else next(remote_tables)
-
-    def _read_piece(self, piece: Piece) -> pa.Table:
-        table = read_table(self._store, piece.extent, self._prefetched.get(piece.extent))
-        return table if self._partitions.contains(piece.partitions) else self._partitions.filter_rows(table)
 
     def _fold_batch(self, batch: Sequence[tuple[bool, pa.Table]]) -> Iterator[pa.Table]:
         if batch and (rows := self._deleted_keys.cancel_rows(batch)):

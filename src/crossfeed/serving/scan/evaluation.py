@@ -21,15 +21,12 @@ _MAX_CACHE_BYTES = 128 << 20
 _ENTRY_BYTES = 16 << 10
 
 
-class EvaluationContext:
-    """The connections and the cached results that all scans of a node share. Thread-safe."""
+class CursorPool:
+    """Thread-safe."""
 
     def __init__(self, open_cursor: Callable[[], duckdb.DuckDBPyConnection]) -> None:
         self._open_cursor = open_cursor
         self._idle_cursors: dict[str, deque[duckdb.DuckDBPyConnection]] = defaultdict(deque)
-        self._results: OrderedDict[Hashable, tuple[Any, int]] = OrderedDict()
-        self._byte_count = 0
-        self._lock = threading.Lock()
 
     @contextmanager
     def borrow_cursor(self, time_zone: str) -> Iterator[duckdb.DuckDBPyConnection]:
@@ -41,6 +38,16 @@ class EvaluationContext:
             yield cursor
         finally:
             self._idle_cursors[time_zone].append(cursor)
+
+
+class EvaluationContext(CursorPool):
+    """The connections and the cached results that all scans of a node share. Thread-safe."""
+
+    def __init__(self, open_cursor: Callable[[], duckdb.DuckDBPyConnection]) -> None:
+        super().__init__(open_cursor)
+        self._results: OrderedDict[Hashable, tuple[Any, int]] = OrderedDict()
+        self._byte_count = 0
+        self._lock = threading.Lock()
 
     def has_result(self, key: Hashable) -> bool:
         return key in self._results

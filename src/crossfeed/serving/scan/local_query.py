@@ -1,12 +1,14 @@
 """One query of the rows that this process holds. The kernel computes what it can, and DuckDB the rest."""
 
 from collections.abc import Callable, Mapping
+from typing import Self
 
 import duckdb
 import msgspec
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import get_carried_type
+from crossfeed.serving.errors import translate_query_errors
 from crossfeed.serving.planning.plan import ScanRequest
 from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.scan.kernel_aggregates import AggregateLowering
@@ -42,11 +44,16 @@ class LocalQuery(PlanRunner):
         self._time_zone = time_zone
         self._streams: list[RowStream] = []
 
-    def raise_stream_error(self) -> None:
-        """Raise the exception that has ended a stream of rows, if any. DuckDB reports it only as text."""
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
+        """Replace DuckDB's `error` by the exception that has ended a stream of rows, if any."""
+        self.close()
         for stream in self._streams:
-            if stream.error:
-                raise stream.error
+            if stream.error and isinstance(error, Exception):
+                with translate_query_errors():
+                    raise stream.error
 
     def _run_scan(self, request: ScanRequest) -> str | None:
         version = self._versions[request.view_name]

@@ -4,13 +4,16 @@ import asyncio
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import pyarrow as pa
 
 from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import Done, FragmentDone, FragmentRows, RunFragment
+from crossfeed.model.deltas import get_data_name
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
-from crossfeed.serving.sharding.snapshots import QueryCursor, SnapshotMissingError, SnapshotPool
+from crossfeed.serving.scan.evaluation import CursorPool
+from crossfeed.serving.sharding.snapshots import SnapshotMissingError, SnapshotPool
 from crossfeed.serving.sql.access import check_query
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import QUERY_NICENESS
@@ -27,6 +30,7 @@ class FragmentServer:
 
     def __init__(self, database: QueryDatabase) -> None:
         self._database = database
+        self._cursors = CursorPool(database.open_query_cursor)
         # A calling thread does half of a scan's work. At full priority they starve a gateway on this machine.
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "fragment", os.nice, (QUERY_NICENESS,))
         self._loop = asyncio.get_running_loop()
@@ -60,35 +64,37 @@ class FragmentServer:
         cancellation: Cancellation,
     ) -> FragmentDone:
         try:
-            snapshots.check_version_reached(request.view_name, request.snapshot_id)
-            with self._database.query_queue.hold_slot(cancellation):
-                with self._database.open_parser() as parser, translate_query_errors():
-                    check_query(parser, request.sql, [request.view_name], self._database.system_catalog)
-                with (
-                    snapshots.borrow_cursor(request.view_name, request.snapshot_id, cancellation) as cursor,
-                    cancellation.allow_interrupt(cursor.connection.interrupt),
-                    translate_query_errors(),
-                ):
-                    return FragmentDone(
-                        "complete", self._send_rows(connection, request, cursor, cancellation)
-                    )
+            versions = {request.view_name: snapshots.get_version(request.view_name, request.snapshot_id)}
+            with (
+                self._database.query_queue.hold_slot(cancellation),
+                translate_query_errors(),
+                self._cursors.borrow_cursor(request.time_zone) as cursor,
+                cancellation.allow_interrupt(cursor.interrupt),
+                self._database.create_local_query(cursor, versions, request.time_zone, cancellation) as query,
+            ):
+                check_query(cursor, request.sql, [request.view_name], self._database.system_catalog)
+                relation = cursor.sql(query.run_steps(request.sql, is_generated=True))
+                return FragmentDone("complete", self._send_rows(connection, request, relation, cancellation))
         except SnapshotMissingError as error:
             return FragmentDone("lost" if error.is_lost else "unavailable")
         except SqlError as error:
+            if error.state == SqlState.CANNOT_CONNECT_NOW:  # A replica may be able to answer.
+                return FragmentDone("unavailable")
             return FragmentDone("failed", error=(str(error.state), error.message, error.hint))
 
     def _send_rows(
-        self, connection: Connection, request: RunFragment, cursor: QueryCursor, cancellation: Cancellation
+        self,
+        connection: Connection,
+        request: RunFragment,
+        relation: duckdb.DuckDBPyRelation,
+        cancellation: Cancellation,
     ) -> FragmentRows:
         """Send each chunk once the gateway has stored the previous one, and return the last."""
-        if cursor.time_zone != request.time_zone:
-            cursor.time_zone = ""  # Unknown, if the statement is interrupted.
-            cursor.connection.execute("SET SESSION TimeZone = $1", [request.time_zone])
-            cursor.time_zone = request.time_zone
-        with cursor.connection.sql(request.sql).to_arrow_reader(VECTOR_ROW_COUNT) as reader:
+        with relation.to_arrow_reader(VECTOR_ROW_COUNT) as reader:
+            names = [get_data_name(index) for index in range(len(reader.schema))]
             while True:
                 batches, is_last = read_chunk(reader)
-                table = pa.Table.from_batches(batches, reader.schema)
+                table = pa.Table.from_batches(batches, reader.schema).rename_columns(names)
                 rows = FragmentRows(request.attempt_id, compress_table(table), table.get_total_buffer_size())
                 if is_last:
                     return rows

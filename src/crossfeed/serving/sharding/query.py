@@ -23,7 +23,7 @@ from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.scan.requests import Call
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
-from crossfeed.serving.store.view_writer import ViewStates
+from crossfeed.serving.store.view_state import ViewStates
 
 _DATA_EXCEPTION_CLASS = "22"
 # Values such as -0.0 and 0.0, or 1 month and 30 days, are equal, yet an expression can tell them apart.
@@ -48,7 +48,7 @@ class ShardedQuery(PlanRunner):
         is_dry_run: bool,
     ) -> None:
         assert context.query_nodes
-        columns = {name: table.layout.columns for name in sorted(view_names) if (table := views[name].table)}
+        columns = {name: table.view.columns for name in sorted(view_names) if (table := views[name].table)}
         has_one_shard = context.query_nodes.has_one_shard()
         functions = context.database.system_catalog.functions
         super().__init__(cursor, columns, functions, has_one_shard, cancellation.raise_if_canceled)

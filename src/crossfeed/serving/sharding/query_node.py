@@ -18,13 +18,13 @@ from crossfeed.cluster.messages import (
     ViewReport,
 )
 from crossfeed.cluster.node import CoordinatorLink, Node
-from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import split_partitions
 from crossfeed.serving.sharding.fragment_server import FragmentServer
 from crossfeed.serving.sharding.snapshots import SnapshotPool
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.follower import Follower
+from crossfeed.serving.warmup import compile_serving_kernels
 from crossfeed.storage.serving_records import QueryShard
 
 _REPORT_INTERVAL = 1.0
@@ -62,7 +62,7 @@ class QueryNode:
             self._server.run(),
             self._follow_shards(),
             self._run_periodic_tasks(),
-            asyncio.to_thread(compile_kernels),
+            asyncio.to_thread(compile_serving_kernels, self._database),
         )
 
     async def _follow_shards(self) -> None:
@@ -107,8 +107,8 @@ class QueryNode:
         snapshots = SnapshotPool(self._database)
 
         async def publish_version(view_name: str) -> None:
+            snapshots.hold_latest_version(view_name)
             self._send_report()
-            await asyncio.to_thread(snapshots.hold_latest_version, view_name)
 
         partitions = split_partitions(shard.shard_count)[shard.shard_index]
         follower = Follower(self._database, self._node.storage.objects, True, partitions, publish_version)

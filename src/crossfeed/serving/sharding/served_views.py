@@ -17,8 +17,9 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.status import ViewStatus
 from crossfeed.serving.context import SnapshotConfirmation
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
-from crossfeed.serving.store.build_reports import BuildReports, get_layout
+from crossfeed.serving.store.build_reports import BuildReports
 from crossfeed.serving.store.database import QueryDatabase, ViewState, ViewStates, list_snapshot_ids
+from crossfeed.serving.store.stored_table import StoredTable
 from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_ranks, get_published_ranks
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
@@ -166,7 +167,8 @@ class ServedViews:
         self._served[record.name] = record
         status = reports.build_status(record, problem)
         state = self._database.get_latest_views().get(record.name)
-        if state and state.table and state.table.layout == get_layout(record):
+        if state and state.table and state.table.view == record.stored_view:
             self._database.set_status(status)
         else:
-            self._database.expose_table(status, self._database.load_table(get_layout(record), []))
+            table = StoredTable(self._database.buffer_pool, record.stored_view)
+            self._database.publish_version(status, table.freeze_version())

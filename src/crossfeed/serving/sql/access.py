@@ -13,12 +13,12 @@ from typing import Any
 import duckdb
 
 from crossfeed.serving.errors import SqlError, SqlState, build_sql_error
+from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.functions import VALUE_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION
 from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
-from crossfeed.serving.store.tables import VIEW_SCHEMA
 
 Node = dict[str, Any]
 

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from crossfeed.model.schema import Column
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql import duckdb_dialect, status
 from crossfeed.serving.sql.access import QueryReferences, check_query
 from crossfeed.serving.sql.analysis.catalog import Volatility
@@ -26,8 +27,7 @@ from crossfeed.serving.sql.postgres.front_end import FrontEnd
 from crossfeed.serving.sql.postgres.relations import Relation
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.store.instance import STATUS_SCHEMA
-from crossfeed.serving.store.tables import VIEW_SCHEMA
-from crossfeed.serving.store.view_writer import ViewStates
+from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn
 from crossfeed.serving.wire.startup import Login
@@ -121,7 +121,7 @@ class QueryCompiler:
         relations = [Relation(STATUS_SCHEMA, *table) for table in self._catalog.status_columns.items()]
         # Views that are newer than a pinned snapshot stay declared, so that their OIDs do not change.
         columns = {
-            name: state.table.layout.columns
+            name: state.table.view.columns
             for views in (self._context.database.get_latest_views(), self._get_views())
             for name, state in views.items()
             if state.table and self._login.can_read(name)

@@ -7,7 +7,7 @@ import msgspec
 from crossfeed.model.errors import TransientError
 from crossfeed.monitoring.report import STATUS_KEY, compute_cost, decode_status
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.store.view_writer import ViewStates
+from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.wire.startup import Login
 from crossfeed.storage.metadata_store import MetadataStore
 

@@ -38,7 +38,7 @@ from crossfeed.serving.sql.postgres.front_end import SET_CONFIG_REQUEST, FrontEn
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.store.database import list_snapshot_ids
-from crossfeed.serving.store.view_writer import ViewStates
+from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
 from crossfeed.serving.wire.encoding import build_value_expression, encode_data_rows, encode_values
@@ -216,7 +216,7 @@ class SnapshotReader:
         sql, references = query.sql, query.references
         with self._enter_query(references, reads_rows=True) as views:
             for name, columns in query.view_columns:
-                if (table := views[name].table) and table.layout.columns != columns:
+                if (table := views[name].table) and table.view.columns != columns:
                     raise _ColumnsChangedError
             compute_result = partial(self._compute_result, prefix, query, row_format)
             snapshot_ids = frozenset(views[name].status.snapshot_id for name in references.view_names)
@@ -264,6 +264,14 @@ class SnapshotReader:
                 sql = sharded.run_steps(sql, is_generated=query.columns is not None)
                 plan_lines = sharded.explanations
             with self._hold_slot(references, is_continuation=bool(plan_lines)):
+                if references.view_names and not self._context.query_nodes:
+                    versions = {n: table for n in references.view_names if (table := self._snapshot[n].table)}
+                    local = self._database.create_local_query(
+                        self._cursor, versions, self._time_zone, self._cancellation
+                    )
+                    resources.enter_context(local)
+                    sql = local.run_steps(sql, is_generated=query.columns is not None)
+                    plan_lines = local.explanations
                 if prefix:
                     plan = "\n".join([*plan_lines, self._cursor.execute(f"{prefix} {sql}").fetchall()[0][1]])
                     sql = f"SELECT unnest(split({quote_literal(plan.rstrip())}, chr(10)))"
@@ -359,7 +367,7 @@ class SnapshotReader:
 
         The caller discards the first item, so that closing the generator always runs its cleanup.
         """
-        with self._close_stream(resources.close):
+        with self._close_stream(resources.close), resources:
             yield None
             while not encoder.is_finished:
                 with self._allow_interrupt(), self._hold_slot(references, is_continuation=True):

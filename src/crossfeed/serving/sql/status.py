@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from crossfeed.model.row_errors import ViewErrors
 from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.store.view_writer import ViewState, ViewStates
+from crossfeed.serving.store.view_state import ViewState, ViewStates
 from crossfeed.serving.wire.startup import Login
 
 _HIDDEN_CAUSE = "`crossfeed status` has the details, which only users who may read every view are shown"

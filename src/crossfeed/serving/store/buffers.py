@@ -17,7 +17,7 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import get_array, view_buffer
 from crossfeed.columnar.checksum import compute_checksum
-from crossfeed.model.errors import CacheCorruptionError, LocalDiskError
+from crossfeed.model.errors import LocalDiskError, report_corruption
 from crossfeed.storage.encoding import deserialize_table, serialize_table
 
 _EVICTED_SHARE = 0.05  # Of the limit, beyond the excess, so that the next reads need no eviction.
@@ -129,6 +129,4 @@ class Buffer:
             if _compute_checksum(data := file.read_buffer()) == self.checksum:
                 return get_array(deserialize_table(data), "values")
         self._group.is_damaged = True
-        raise CacheCorruptionError(
-            "a file that caches the view is damaged, so its rows are being loaded again"
-        )
+        raise report_corruption(self._group.pool.directory)

@@ -4,7 +4,6 @@ import time
 
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus
-from crossfeed.serving.store.tables import TableLayout
 from crossfeed.storage.records import ViewRecord
 
 _COORDINATOR_SILENCE_TIMEOUT = 10.0
@@ -12,10 +11,6 @@ _COORDINATOR_SILENCE_TIMEOUT = 10.0
 
 def get_rank(record: ViewRecord) -> tuple[int, int]:
     return (record.version or 0, record.manifest.sequence)
-
-
-def get_layout(record: ViewRecord) -> TableLayout:
-    return TableLayout(record.columns, record.stored_view.fact.key_count)
 
 
 class BuildReports:

@@ -64,7 +64,7 @@ class Follower:
         self._view_names: dict[int, str] = {}
         self._builds: dict[int, BuildFollower] = {}
         self._removed_builds: set[int] = set()
-        self._has_news: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
+        self._record_events: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._served_ranks: dict[str, tuple[int, int]] = {}
         self._served_changed = asyncio.Condition()
@@ -83,7 +83,7 @@ class Follower:
             if self._publish_version and follower.served:
                 follower.backlog.append(report.record)
             follower.receive_report(report)
-            self._has_news[report.record.build].set()
+            self._record_events[report.record.build].set()
 
     def receive_catalog(
         self, view_names: Mapping[int, str], next_build: int, records: Mapping[int, ViewRecord]
@@ -102,7 +102,7 @@ class Follower:
                     self._database, self._objects, record, self._is_only_gateway, self._partitions
                 )
             elif record and self._builds[build].receive_record(record):
-                self._has_news[build].set()
+                self._record_events[build].set()
 
     async def read_committed_records(self, metadata: MetadataStore) -> ViewSnapshot:
         """Learn the builds and their newest records from the metadata store."""
@@ -185,7 +185,7 @@ class Follower:
             return result
 
         while not self._is_superseded(build, name):
-            self._has_news[build].clear()
+            self._record_events[build].clear()
             if follower.served:
                 self._served_ranks.setdefault(name, _NO_VERSION)
             else:
@@ -198,10 +198,10 @@ class Follower:
                 if self._served_ranks.get(name) == _NO_VERSION:
                     del self._served_ranks[name]
             await asyncio.sleep(_RETRY_DELAY if follower.errors.message else 0)
-            await wait_for_event(self._has_news[build], 0 if follower.backlog else _STATUS_INTERVAL)
+            await wait_for_event(self._record_events[build], 0 if follower.backlog else _STATUS_INTERVAL)
         self._removed_builds.add(build)
-        await call(follower.drop_hidden_table)
-        del self._builds[build], self._has_news[build]
+        await call(follower.drop_table)
+        del self._builds[build], self._record_events[build]
         executor.shutdown()
 
     def _declare_pending_view(self, follower: BuildFollower) -> None:

@@ -17,11 +17,11 @@ from pathlib import Path
 import duckdb
 
 from crossfeed.config.gateway import GatewayConfig
-from crossfeed.model.private_database import Optimizer, open_database
+from crossfeed.model.private_database import Optimizer, open_database, open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
+from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.sql.functions import FunctionClasses, read_function_classes
-from crossfeed.serving.store.tables import FILE_SCHEMA, MEMORY_SCHEMA, VIEW_SCHEMA
 
 CATALOG_SCHEMA = "postgres_catalog"
 STATUS_SCHEMA = "crossfeed"
@@ -50,11 +50,14 @@ class QueryLimits:
         slot_count: How many queries of views run at once.
         memory_bytes: The memory beyond which one query's sorts and hash tables spill to disk.
         unspillable_bytes: The total for state that cannot spill, such as that of `list` and `median`.
+        row_bytes: The memory for the views' rows.
     """
 
     slot_count: int
     memory_bytes: int
     unspillable_bytes: int
+    row_bytes: int
+    thread_count: int
 
 
 def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
@@ -68,11 +71,8 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
         SET GLOBAL memory_limit = {quote_literal(config.memory_limit)};
         SET GLOBAL immediate_transaction_mode = true;
         SET GLOBAL default_transaction_invalidation_policy = 'SYNTACTIC_ERRORS_DO_NOT_INVALIDATE';
-        PRAGMA disable_checkpoint_on_shutdown;
-        ATTACH {quote_literal(str(cache_directory / "views.duckdb"))} AS cache
-            (RECOVERY_MODE no_wal_writes, STORAGE_VERSION 'latest');
     """)
-    for schema in (FILE_SCHEMA, MEMORY_SCHEMA, VIEW_SCHEMA, STATUS_SCHEMA, CATALOG_SCHEMA):
+    for schema in (VIEW_SCHEMA, STATUS_SCHEMA, CATALOG_SCHEMA):
         instance.execute(f"CREATE SCHEMA {schema}")
     instance.execute(f"USE memory.{CATALOG_SCHEMA}")
     instance.execute(resources.files(__package__).joinpath("catalog.sql").read_text())
@@ -90,10 +90,6 @@ def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.Duc
         ":memory:",
         allow_community_extensions=False,
         temp_directory=str(cache_directory / "spill"),
-        checkpoint_threshold="1000TB",
-        fsync_mode="NONE",  # The file is never reopened.
-        # A checkpoint blocks merges, and merging row groups is its only unbounded part.
-        max_vacuum_tasks=4,
         **({"threads": config.threads} if config.threads else {}),
     )
     if not config.threads:  # DuckDB's default follows a cgroup's limit, but not the CPU affinity.
@@ -118,13 +114,29 @@ def read_system_catalog(instance: duckdb.DuckDBPyConnection) -> SystemCatalog:
 
 
 def get_query_limits(instance: duckdb.DuckDBPyConnection, config: GatewayConfig) -> QueryLimits:
-    """Return limits that leave a third of the memory, and a share of the cores, to the writer."""
+    """Return limits that leave half of the memory to rows, and a share of the cores to the writer."""
     [(thread_count, memory_bytes)] = instance.execute(
         "SELECT system.current_setting('threads'), "
         "parse_formatted_bytes(system.current_setting('memory_limit'))"
     ).fetchall()
     slot_count = config.max_concurrent_queries or max(2, thread_count // 2)
-    return QueryLimits(slot_count, memory_bytes // 3 // slot_count, memory_bytes // 3)
+    row_bytes = memory_bytes // 2 if config.max_resident_bytes is None else config.max_resident_bytes
+    return QueryLimits(
+        slot_count, memory_bytes // 4 // slot_count, memory_bytes // 4, row_bytes, thread_count
+    )
+
+
+def open_expression_database(limits: QueryLimits) -> duckdb.DuckDBPyConnection:
+    """Create the database in which scans evaluate expressions, as workers do: without an optimizer."""
+    database = open_private_database(
+        memory_limit=f"{limits.unspillable_bytes}B", arrow_large_buffer_size=True
+    )
+    return database.execute("""
+        SET GLOBAL python_enable_replacements = false;
+        SET allowed_configs = ['TimeZone'];
+        SET enable_external_access = false;
+        SET lock_configuration = true;
+    """)
 
 
 def has_exceeded_memory(cursor: duckdb.DuckDBPyConnection, limits: QueryLimits) -> bool:

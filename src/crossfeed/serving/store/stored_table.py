@@ -77,9 +77,10 @@ class StoredTable:
             self._buffers.is_damaged = True
             raise
 
-    def freeze_version(self) -> TableVersion:
+    def freeze_version(self, view: StoredView | None = None) -> TableVersion:
+        """`view` is the table's own by default. It may differ in the labels of enums."""
         dimensions = tuple(dimension.freeze_version() for dimension in self._dimensions)
-        return TableVersion(self._view, self._fact.freeze_version(), dimensions)
+        return TableVersion(view or self._view, self._fact.freeze_version(), dimensions)
 
     def _change_fact_rows(self, changes: RelationDelta) -> None:
         if changes.deleted_keys:

@@ -39,7 +39,8 @@ log_level = "debug"
 [gateway]
 shard_count = {query_shard_count}
 threads = 4
-memory_limit = "{gateway_memory_limit}"
+memory_limit = "6GB"
+max_resident_bytes = "{max_resident_bytes}"
 """
 _EXPORT_TEMPLATE = """
 [views.{view_name}.export]
@@ -68,7 +69,7 @@ class LocalCluster:
         entry_point: Sequence[str] = ENTRY_POINT,
         query_shard_count: int = 0,
         has_export: bool = False,
-        gateway_memory_limit: str = "6GB",
+        max_resident_bytes: str = "3GB",
         has_one_minio_node: bool = False,
     ) -> None:
         self.packet_filter = packet_filter
@@ -76,7 +77,7 @@ class LocalCluster:
         self.object_stores = _build_object_stores(
             directory, is_distributed=packet_filter is not None and not has_one_minio_node
         )
-        config_text = self._build_config_text(environment, query_shard_count, gateway_memory_limit)
+        config_text = self._build_config_text(environment, query_shard_count, max_resident_bytes)
         self.export_url = f"{self.object_stores[0].url}/export"
         if has_export:
             config_text += _EXPORT_TEMPLATE.format(view_name=FREIGHT_VIEW_NAME, url=self.export_url)
@@ -143,7 +144,7 @@ class LocalCluster:
         member.settings["initial-cluster-state"] = "existing"
 
     def _build_config_text(
-        self, environment: FreightEnvironment, query_shard_count: int, gateway_memory_limit: str
+        self, environment: FreightEnvironment, query_shard_count: int, max_resident_bytes: str
     ) -> str:
         first_server = self.object_stores[0]
         text = environment.config_path.read_text(encoding="utf-8")
@@ -154,7 +155,7 @@ class LocalCluster:
             etcd_urls=json.dumps(self.etcd.urls),
             secret=secrets.token_hex(16),
             query_shard_count=query_shard_count,
-            gateway_memory_limit=gateway_memory_limit,
+            max_resident_bytes=max_resident_bytes,
         )
 
 

@@ -47,9 +47,8 @@ _SLOW_LINK_BYTES_PER_SECOND = 500_000
 _THROTTLED_RUN_SECONDS, _THROTTLED_PAUSE_SECONDS = 0.01, 0.19
 _CORRUPTION_STRIDE_BYTES = 65521
 _CORRUPTION_ATTEMPT_COUNT = 20
-EVICTABLE_MEMORY_LIMIT = "600MB"
-"""A gateway's `memory_limit` under which `_EVICTION_SQL` pushes all rows out of memory."""
-_EVICTION_SQL = "SELECT count(DISTINCT repeat(md5(id::text), 32)) FROM generate_series(1, 700000) ids(id)"
+EVICTING_RESIDENT_BYTES = "100KB"
+"""A gateway's `max_resident_bytes` under which every scan reads its files."""
 
 
 class FaultInjector:
@@ -216,14 +215,14 @@ def _throttle_host(host: Server) -> Iterator[None]:
 
 
 def _corrupt_cache_until_read(gateway: CrossfeedNode) -> None:
-    """DuckDB reads its file only after an eviction, and a compaction may replace the rows before that."""
+    """A merge may replace a corrupt file before a query reads it."""
+    log_length = len(gateway.log_path.read_text(errors="replace"))
     for _ in range(_CORRUPTION_ATTEMPT_COUNT):
         _corrupt_cache_files(gateway)
-        for sql in (_EVICTION_SQL, CHECKSUM_SQL.format(view=FREIGHT_VIEW_NAME)):
-            with contextlib.suppress(psycopg.Error), psycopg.connect(gateway.url) as connection:
-                connection.execute(f"{DIALECT_SQL}; {sql}")
+        with contextlib.suppress(psycopg.Error), psycopg.connect(gateway.url) as connection:
+            connection.execute(f"{DIALECT_SQL}; {CHECKSUM_SQL.format(view=FREIGHT_VIEW_NAME)}")
         time.sleep(1)
-        if gateway.get_exit_code() is not None:
+        if "is corrupt, and is discarded" in gateway.log_path.read_text(errors="replace")[log_length:]:
             return
     raise CrossfeedError(f"{gateway.directory.name} has not noticed that its cache is corrupt.")
 

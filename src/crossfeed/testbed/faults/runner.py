@@ -21,7 +21,7 @@ from crossfeed.testbed.faults.checker import CheckResult, check_history
 from crossfeed.testbed.faults.cluster import ENTRY_POINT, LocalCluster
 from crossfeed.testbed.faults.export_reader import ExportRecorder
 from crossfeed.testbed.faults.history import Violation
-from crossfeed.testbed.faults.injector import EVICTABLE_MEMORY_LIMIT, FaultInjector
+from crossfeed.testbed.faults.injector import EVICTING_RESIDENT_BYTES, FaultInjector
 from crossfeed.testbed.faults.matrix import FaultSpec
 from crossfeed.testbed.faults.network import enter_private_network
 from crossfeed.testbed.faults.recorder import HistoryRecorder
@@ -143,9 +143,9 @@ def run_fault_test(
             settings.entry_point,
             settings.query_shard_count,
             settings.has_export,
-            EVICTABLE_MEMORY_LIMIT
+            EVICTING_RESIDENT_BYTES
             if any(spec.kind == "corrupt-cache" for spec in settings.faults)
-            else "6GB",
+            else "3GB",
             settings.has_one_minio_node,
         )
         return _FaultTestRun(settings, environment, cluster, report_progress).run_and_check()

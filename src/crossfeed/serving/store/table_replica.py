@@ -1,0 +1,80 @@
+"""Brings a table to a view's records, from the layers in the object store."""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+
+import pyarrow as pa
+
+from crossfeed.model.concurrency import prefetch_items
+from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
+from crossfeed.serving.store.buffers import BufferPool
+from crossfeed.serving.store.stored_table import RelationDelta, StoredTable, TableVersion, coalesce_tables
+from crossfeed.storage.layers import LayerFold, Piece, PieceKind, prefetch_layers, read_pieces
+from crossfeed.storage.manifest import read_added_layers, read_manifest
+from crossfeed.storage.object_store import ObjectStore
+from crossfeed.storage.records import ViewRecord
+
+_MAX_BATCH_BYTES = 64 << 20
+
+
+class TableReplica:
+    """The fact rows in `partitions`, and all dimensions. For one thread at a time.
+
+    Invariant: applying the pending pieces to `table`, in order, gives the rows of `record`. So a version of
+    any size needs little memory, and one that an error interrupts is continued and never undone.
+    """
+
+    def __init__(
+        self, pool: BufferPool, store: ObjectStore, record: ViewRecord, partitions: PartitionRange
+    ) -> None:
+        """Load all rows of `record`."""
+        view = record.stored_view
+        self.record = record
+        self.table = StoredTable(pool, view)
+        self._store = store
+        self._ranges = {item.name: ALL_PARTITIONS for item in view.relations} | {view.fact.name: partitions}
+        self._pending: deque[Piece] = deque()
+        layers = read_manifest(store, record.manifest, partitions).layers
+        prefetched = prefetch_layers(store, layers, self._ranges)
+        for name, held_range in self._ranges.items():
+            fold = LayerFold(store, layers, name, held_range, prefetched)
+            for rows in prefetch_items(coalesce_tables(fold.read_all_rows())):
+                self.table.apply_delta({name: RelationDelta(None, [rows])})
+
+    def advance_to(self, record: ViewRecord) -> int:
+        """Return the stored size of what was applied. ObjectNotFoundError means that it was collected."""
+        fact_range = self._ranges[record.stored_view.fact.name]
+        _, layers = read_added_layers(self._store, record.manifest, [self.record.manifest], fact_range)
+        for layer in layers:
+            pieces = (piece for piece in layer if piece.relation in self._ranges)
+            self._pending += sorted(
+                pieces, key=lambda piece: (piece.relation, piece.kind != PieceKind.DELETED)
+            )
+        self.record, pending = record, tuple(self._pending)
+        prefetched = prefetch_layers(self._store, [pending], self._ranges) if pending else {}
+        for piece, tables in _group_pieces(read_pieces(self._store, pending, self._ranges, prefetched)):
+            is_delete = piece.kind == PieceKind.DELETED
+            delta = RelationDelta(pa.concat_tables(tables)) if is_delete else RelationDelta(None, tables)
+            self.table.apply_delta({piece.relation: delta})
+            for _ in tables:
+                self._pending.popleft()
+        return sum(piece.extent.size for piece in pending)
+
+    def freeze_version(self) -> TableVersion:
+        assert not self._pending
+        return self.table.freeze_version(self.record.stored_view)
+
+
+def _group_pieces(pieces: Iterable[tuple[Piece, pa.Table]]) -> Iterator[tuple[Piece, list[pa.Table]]]:
+    """Yield the tables of consecutive pieces that have one relation and kind, with one such piece."""
+    first, tables, byte_count = None, [], 0
+    for piece, table in pieces:
+        if first and (
+            (first.relation, first.kind) != (piece.relation, piece.kind) or byte_count > _MAX_BATCH_BYTES
+        ):
+            yield first, tables
+            first, tables, byte_count = None, [], 0
+        first, byte_count = first or piece, byte_count + table.get_total_buffer_size()
+        tables.append(table)
+    if first:
+        yield first, tables

@@ -1,0 +1,30 @@
+"""Compilation of the serving kernels at start, so that no version or query waits for it."""
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.engine.warmup import compile_kernels
+from crossfeed.model.plan import InputColumn
+from crossfeed.model.schema import Column
+from crossfeed.model.stored_view import StoredView
+from crossfeed.serving.scan import kernel
+from crossfeed.serving.scan.requests import Aggregate, Call
+from crossfeed.serving.scan.scan import Scan
+from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
+
+
+def compile_serving_kernels(database: QueryDatabase) -> None:
+    compile_kernels()
+    view = StoredView.from_flat_relation("rows", 1, [Column("number", "BIGINT"), Column("text", "VARCHAR")])
+    table, numbers = StoredTable(database.buffer_pool, view), np.arange(32)
+    rows = pa.table({"id0": numbers, "c0": numbers << 32, "c1": pa.array(["text"] * 32, pa.large_string())})
+    for deleted_keys in (None, rows):
+        table.apply_delta({"rows": RelationDelta(deleted_keys, [rows])})
+    number = InputColumn(0, "number")
+    scan = Scan(database.scan_context, table.freeze_version(), [Call("{0} > {1}", (number, Call("0")), ">")])
+    scan.aggregate_rows([number], [Aggregate("count")])
+    matrix, vector = np.empty((0, 3), np.int64), np.empty(0, np.int64)
+    kernel.merge_states(matrix, matrix, vector, vector, vector)
+    kernel.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))
+    kernel.build_word_set(vector)
