@@ -90,6 +90,7 @@ SELECT extract(hour FROM created_at AT TIME ZONE 'Asia/Tokyo'), to_json(details)
 0 SELECT * FROM freight LIMIT 0
 (FROM freight ORDER BY order_id LIMIT 2) OFFSET 1
 (FROM freight ORDER BY order_id LIMIT 2) ORDER BY order_id DESC
+SELECT d.weight FROM (SELECT details AS d, order_id AS weight FROM freight) ORDER BY weight LIMIT 5
 SELECT order_id FROM freight ORDER BY order_id LIMIT 1%
 SELECT order_id FROM freight ORDER BY order_id LIMIT NULL OFFSET 2990
 SELECT order_id FROM freight ORDER BY order_id LIMIT (SELECT count(*) FROM customers)
