@@ -51,6 +51,12 @@ def compute_checksum(data: np.ndarray, seed: int) -> int:
     return compute_range_checksum(get_address(data), data.nbytes, seed)
 
 
+def allocate_lines(row_count: int, word_count: int) -> np.ndarray:
+    """Return an int64 matrix for the targets of `copy_line`, aligned so that each fills one cache line."""
+    words = np.empty(row_count * word_count + LINE_SIZE // 8, np.int64)
+    return words[-words.ctypes.data % LINE_SIZE // 8 :][: row_count * word_count].reshape(row_count, -1)
+
+
 @intrinsic
 def _copy_and_multiply(typing_context: Any, source: Any, target: Any, size: Any) -> Any:
     """The copy of `copy_line`, in two vectors. Returns the NH hash: a sum of products of 32-bit words."""

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from crossfeed.columnar.arena import Arena, build_corruption_error, read_ahead
 from crossfeed.columnar.arrays import Indexes, Mask
-from crossfeed.columnar.checksum import LINE_SIZE, copy_line
+from crossfeed.columnar.checksum import LINE_SIZE, allocate_lines, copy_line
 from crossfeed.columnar.hashing import Hashes
 from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line, store_word
 
@@ -380,6 +380,6 @@ class HashIndex:
         runs = self._runs.copy()
         runs[replaced] = [run]
         if len(self._found) < len(runs) + 2:
-            self._found = np.empty((len(runs) + 2, _BATCH_SIZE), np.int64)
+            self._found = allocate_lines(len(runs) + 2, _BATCH_SIZE)
         self._entry_count = sum([item.length for item in runs])
         self._descriptors, self._runs = np.array([item.descriptor for item in runs]), runs

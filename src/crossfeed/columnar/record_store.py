@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from crossfeed.columnar.arena import Arena, build_corruption_error
 from crossfeed.columnar.arrays import Indexes
-from crossfeed.columnar.checksum import LINE_SIZE, copy_line
+from crossfeed.columnar.checksum import LINE_SIZE, allocate_lines, copy_line
 from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line, store_word
 
 Words = NDArray[np.int64]
@@ -100,9 +100,9 @@ def _load_sections(
         block = slot >> _BLOCK_BITS
         if block >= len(blocks):
             raise IndexError("a slot has never been written")
-        record_size = blocks[block, _RECORD_SIZE]
+        record_size = blocks[np.uint64(block), _RECORD_SIZE]
         size = min(max(record_size - start, 0), _SECTION_SIZE) & ~(slots[row] >> 63)
-        offset = blocks[block, _START] + (slot % _BLOCK_SLOT_COUNT) * record_size + start
+        offset = blocks[np.uint64(block), _START] + (slot & _BLOCK_SLOT_COUNT - 1) * record_size + start
         address = get_address(data) + (offset if size else _CHECKSUM_SIZE)
         prefetch_line(address - _CHECKSUM_SIZE)
         prefetch_line(address + (size - 1 | 31))
@@ -119,17 +119,21 @@ def _load_sections(
 @numba.njit(cache=True, nogil=True)
 def _store_sections(scratch: np.ndarray, row_count: int) -> None:
     """Write back what `_load_sections` has copied, with new checksums."""
-    addresses, seeds, size = scratch[_ADDRESSES], scratch[_SEEDS], scratch[_SIZES, 0]
-    copies = get_address(scratch) + _SECTIONS * scratch.strides[0]
-    for offset in range(0, size, 8):
-        mask = get_byte_mask(size - offset)
-        for row in range(row_count):
-            _store_masked(addresses[row] + offset, load_word(copies + row * _SECTION_SIZE + offset), mask)
+    addresses, sizes, seeds = scratch[_ADDRESSES], scratch[_SIZES], scratch[_SEEDS]
+    copy = get_address(scratch) + _SECTIONS * scratch.strides[0]
+    discarded_line = copy + _BATCH_SIZE * _SECTION_SIZE
     for row in range(row_count):
-        copy = copies + row * _SECTION_SIZE
-        _store_masked(
-            addresses[row] - _CHECKSUM_SIZE, copy_line(copy, copy, size) ^ seeds[row], _CHECKSUM_MASK
-        )
+        address, size = addresses[row], sizes[row]
+        checksum = (copy_line(copy, discarded_line, size) ^ seeds[row]) & _CHECKSUM_MASK
+        first_word = checksum | load_word(copy) << 8 * _CHECKSUM_SIZE
+        if size < 8:
+            _store_masked(address - _CHECKSUM_SIZE, first_word, _CHECKSUM_MASK)
+            _store_masked(address, load_word(copy), get_byte_mask(size))
+        else:  # Overlapping words need no mask, and so no load that would wait for the last store.
+            store_word(address - _CHECKSUM_SIZE, first_word)
+            for offset in range(0, _SECTION_SIZE, 8):
+                store_word(address + min(offset, size - 8), load_word(copy + min(offset, size - 8)))
+        copy += _SECTION_SIZE
 
 
 @numba.njit(cache=True, nogil=True)
@@ -240,7 +244,7 @@ class RecordStore:
         self._layout = np.zeros((0, _FIELD_ROW_LENGTH), np.int64)
         self._blocks = np.zeros((1, 2), np.int64)
         self._stamps = _create_stamps(_BLOCK_SLOT_COUNT >> _GROUP_BITS)
-        self._scratch = np.empty((_SCRATCH_ROW_COUNT, _BATCH_SIZE), np.int64)
+        self._scratch = allocate_lines(_SCRATCH_ROW_COUNT, _BATCH_SIZE)
         self._prefetched_slots: Indexes | None = None
 
     def add_field(self, base_value: int) -> int:
