@@ -68,3 +68,11 @@ The status measured committed versions, so it said `fresh` and 1 s while the onl
 on one version. Inferring the served version from the gateways' pins would need a history of every version's
 positions, and a second rule for query nodes. Instead each gateway reports the rows of its own
 `crossfeed.positions` four times a second, and the one that is furthest behind counts. The two can then not disagree.
+
+## The page
+
+Replacing the page's contents on each refresh lost focus and scrolling, and to keep a selection it stopped refreshing,
+silently. The script now updates the existing nodes in place, in 25 lines, which keeps all three.
+
+A cluster's configuration does not say how many workers it should have. So a role's expected count is its recent
+maximum: a lost node shows as missing, and a deliberate reduction stops showing after 15 minutes.

@@ -155,3 +155,19 @@ def test_unreadable_columns_are_listed_and_credentials_get_no_view(tmp_path, cre
     text = (tmp_path / "new.toml").read_text()
     assert "origin cannot be read: PostgreSQL type point is not supported" in text
     assert list(tomllib.loads(text)["views"]) == ["erp_orders"]
+
+
+def test_object_keyed_by_ids_is_one_column_and_digits_stay_text(tmp_path):
+    with MongoServer(tmp_path / "mongo") as mongo, pymongo.MongoClient(mongo.url) as client:
+        client.db.shipments.insert_many(
+            {"scans": {f"hub{n}": {"kg": 1}}, "by_year": {"2024": 1}, "to": {"zip": "90210"}}
+            for n in range(90)
+        )
+        assert run_command("init", mongo.url, "--output", tmp_path / "crossfeed.toml").returncode == 0
+    source = tomllib.loads((tmp_path / "crossfeed.toml").read_text())["sources"]["mongodb"]
+    zip_column = {"path": "to.zip", "type": "VARCHAR"}
+    assert source["tables"]["shipments"]["columns"] == {
+        "scans": "JSON",
+        "by_year": "JSON",
+        "to_zip": zip_column,
+    }

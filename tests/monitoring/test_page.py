@@ -1,13 +1,12 @@
 import html
 import itertools
-import os
 import re
-import shutil
-import subprocess
 from types import SimpleNamespace
 
 import pytest
 import urllib3
+from msgspec.structs import replace
+from playwright.sync_api import expect
 
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.monitoring.monitor import HistoryPoint
@@ -15,7 +14,6 @@ from crossfeed.monitoring.report import BuildStatus, PipelineStatus, ShardPositi
 from crossfeed.monitoring.server import bind_server
 
 MARKUP = "<b>bold</b> & </td>"
-BROWSER = shutil.which("chromium") or shutil.which("chromium-browser")
 
 
 class CountingMonitor:
@@ -25,6 +23,7 @@ class CountingMonitor:
     history = tuple(HistoryPoint(time, {"erp": time / 10}, {"erp": 5}, {"erp": 0}) for time in (1, 2, 60))
     definitions = ()
     is_live = True
+    has_recent_sample = True
     is_running = True
 
     def __init__(self):
@@ -34,7 +33,8 @@ class CountingMonitor:
     def status(self):
         positions = (ShardPosition("erp", 0, 1, "0/5", 3.0, "stale"),)
         view = BuildStatus(MARKUP, 1, next(self._versions), "stale", f"value {MARKUP}", None, positions)
-        return PipelineStatus("id", 60, self.is_running, (view,))
+        others = (replace(view, name=f"{'long_name_' * 6}{index}") for index in range(35))
+        return PipelineStatus("id", 60, self.is_running, (view, *others))
 
 
 @pytest.fixture
@@ -45,27 +45,27 @@ def server():
         server.shutdown()
 
 
-@pytest.mark.skipif(BROWSER is None, reason="chromium is not installed")
-def test_browser_refreshes_the_page_and_shows_markup_as_text(server, tmp_path):
-    options = [
-        "--headless",
-        "--disable-gpu",
-        "--no-first-run",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-        f"--user-data-dir={tmp_path}",
-        "--virtual-time-budget=3000",
-        "--dump-dom",
-        *(["--no-sandbox"] if os.geteuid() == 0 else []),
-    ]
-    document = subprocess.run(
-        [BROWSER, *options, server.url], capture_output=True, text=True, check=True, timeout=120
-    ).stdout
-    assert "<b>" not in document
-    [version] = re.findall(rf">{re.escape(html.escape(MARKUP))}</td><td>(\d+)</td>", document)
-    assert int(version) > 3, "requests 1 to 3 are the page and its two assets"
-    assert '<p id="offline" hidden="">' in document
+def test_refresh_keeps_the_selection_the_focus_and_the_scroll_offset(server, page):
+    page.goto(server.url)
+    name, version = page.locator("#views td").nth(0), page.locator("#views td").nth(1)
+    positions = page.locator("#positions .scroll")
+    positions.focus()
+    positions.evaluate("element => element.scrollTo(0, 100)")
+    name.evaluate("element => getSelection().selectAllChildren(element)")
+    expect(version).not_to_have_text(version.text_content())
+    assert page.evaluate("() => getSelection().toString()") == MARKUP
+    assert positions.evaluate("element => element.scrollTop") == 100
+    expect(positions).to_be_focused()
+
+
+def test_every_views_status_is_visible_on_a_phone(server, page):
+    page.set_viewport_size({"width": 360, "height": 700})
+    page.goto(server.url)
+    overflow = (
+        "element => [element.scrollWidth - element.clientWidth, element.scrollHeight - element.clientHeight]"
+    )
+    assert page.locator("#views .scroll").evaluate(overflow) == [0, 0]
+    assert page.locator("html").evaluate(overflow)[0] == 0
 
 
 def test_page_escapes_text_and_names_no_other_origin(server):

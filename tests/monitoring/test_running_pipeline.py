@@ -12,6 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, fetch_view_rows, run_command, wait_until, write_config
+from tests.rebuild.support import ObservedPipeline
 
 SETTINGS = '[storage]\nurl = "./data"\n[monitoring]\nlisten = "127.0.0.1:0"\nlog_format = "json"'
 
@@ -94,7 +95,7 @@ def test_status_follows_changes_an_outage_and_a_stop(tmp_path):
             result = run_command("status", config_path)
             assert result.returncode == 1
             assert re.search(r"ids +\d+ +erp/0 +stale", result.stdout)
-            assert re.search(r"source erp/0 +source 'erp'", result.stdout)
+            assert re.search(r"source erp/0.*: source 'erp'", result.stdout)
 
     entries = [json.loads(line) for line in pipeline.log_path.read_text().splitlines()]
     assert any((entry["role"], entry["level"]) == ("capture:erp:0", "error") for entry in entries)
@@ -115,3 +116,30 @@ def test_backfill_that_makes_no_progress_says_what_it_waits_for(tmp_path):
             wait_until(lambda: expected in run_command("status", config_path).stdout)
             writer.commit()
             assert fetch_view_rows(pipeline, "ids") == [(1,)]
+
+
+def test_reload_applies_a_price_and_a_new_column_and_shows_a_refusal(tmp_path):
+    def fetch_status():
+        return json.loads(run_command("status", config_path, "--json").stdout)
+
+    with PostgresServer(tmp_path / "postgres") as server:
+        execute_sql(server.url, "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
+        config_path = write_config(tmp_path, {"erp": server.url}, {"ids": "SELECT * FROM erp.orders"})
+        with ObservedPipeline(config_path, worker_count=1) as pipeline:
+            assert fetch_view_rows(pipeline, "ids") == [(1,)]
+            execute_sql(server.url, "ALTER TABLE orders ADD kg int DEFAULT 5")
+            assert pipeline.reload()
+            pipeline.wait_for(lambda: pipeline.query("SELECT * FROM ids") == [(1, 5)])
+
+            config_path.write_text(
+                config_path.read_text().replace("urls =", "egress_cost_per_gb = 2\nurls =")
+            )
+            assert pipeline.reload()
+            wait_until(lambda: [source["cost_per_gb"] for source in fetch_status()["sources"]] == [2])
+            config_path.write_text(config_path.read_text().replace("SELECT *", "SELECT absent"))
+            assert not pipeline.reload()
+            wait_until(lambda: re.search("refused.*absent", run_command("status", config_path).stdout))
+
+            page_url = wait_until(lambda: fetch_status()["page_url"])
+            pipeline.kill_role("coordinator")
+            wait_until(lambda: pipeline.log_path.read_text().count(f"status page: {page_url}") == 2)

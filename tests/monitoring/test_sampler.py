@@ -29,7 +29,7 @@ def test_rate_covers_only_its_window_and_survives_a_counter_reset():
 
 
 def test_time_left_is_estimated_only_from_observed_progress():
-    sampler = StatusSampler(config=None)
+    sampler = StatusSampler()
     definition = ViewDefinition("ids", 1, "", (), Plan((Mirror("orders", TABLE, 1),), ()))
 
     def estimate_progress(now, chunk_count, done_count):

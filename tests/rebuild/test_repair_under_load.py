@@ -112,6 +112,7 @@ def test_collection_is_replaced_and_delta_feed_is_lost(environment, pipeline):
             load.wait_until_finished()
         shutil.rmtree(f"{lake}/rates/_change_data")
     pipeline.wait_for(lambda: pipeline.has_served_repair("freight", "tms"))
+    assert pipeline.read_generations("freight", "tms") == [1]
     pipeline.wait_for(lambda: pipeline.read_generations("freight", "warehouse") == [2])
     SampleLog(environment, pipeline).check_all()
 
@@ -121,6 +122,7 @@ def test_document_that_does_not_fit_stops_the_view_until_it_is_deleted(environme
         shipments = client.get_default_database().shipments
         shipments.insert_one({"_id": "unfit", "order_id": "not a number"})
         pipeline.wait_for_status("freight", "stale", "_id = unfit")
+        pipeline.wait_for_status("freight", "stale", "text that does not convert to BIGINT")
         shipments.delete_one({"_id": "unfit"})
     pipeline.wait_for_status("freight", "fresh")
     SampleLog(environment, pipeline).check_all()

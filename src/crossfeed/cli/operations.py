@@ -74,12 +74,15 @@ def show_status(
     config_path: ConfigPath,
     is_json: Annotated[bool, typer.Option("--json", help="Print one JSON object per status.")] = False,
     is_watching: Annotated[bool, typer.Option("--watch", help="Update every second until Ctrl-C.")] = False,
+    shows_all: Annotated[
+        bool, typer.Option("--all", help="Also show positions, egress, mirrors and each node.")
+    ] = False,
 ) -> None:
     """Show views, lag, errors, backfill progress and nodes. Exit with 1 unless every view is up to date."""
     config = _load_config(config_path)
     from crossfeed.cli.status import print_status
 
-    raise typer.Exit(print_status(config, is_json, is_watching))
+    raise typer.Exit(print_status(config, is_json, is_watching, shows_all))
 
 
 def drop_pipeline(

@@ -4,6 +4,7 @@ The coordinator counts as running only if the entry changes while it is watched,
 neither on another machine's clock nor on a route to the coordinator.
 """
 
+import textwrap
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -18,13 +19,15 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.monitoring.report import STATUS_KEY, PipelineStatus, decode_status
 from crossfeed.monitoring.sampler import describe_build
-from crossfeed.monitoring.tables import BYTES_NOTE, build_tables
+from crossfeed.monitoring.tables import BYTES_NOTE, MESSAGE_HEADERS, build_tables
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage
 from crossfeed.storage.records import read_view_snapshot
 
 _UPDATE_TIMEOUT = 5.0
 _POLL_INTERVAL = 0.1
+_RECENT_EVENT_COUNT = 5
+_MAX_COLUMN_WIDTH = 70
 _UNWRAPPED_WIDTH = 1000
 _STATUS_STYLES = {
     "fresh": "green",
@@ -32,10 +35,11 @@ _STATUS_STYLES = {
     "backfilling": "yellow",
     "loading": "yellow",
     "stale": "red",
+    "missing": "red",
 }
 
 
-def print_status(config: Config, is_json: bool, is_watching: bool) -> int:
+def print_status(config: Config, is_json: bool, is_watching: bool, shows_all: bool) -> int:
     """Return the exit code, which is 0 if every view is published and within the lag limit."""
     storage = open_existing_storage(config)
     if storage is None:
@@ -48,7 +52,7 @@ def print_status(config: Config, is_json: bool, is_watching: bool) -> int:
         if is_json:
             print(msgspec.json.encode(status).decode(), flush=True)
         else:
-            console.print(_render_status(status))
+            console.print(_render_status(status, shows_all))
 
     if not is_watching:
         print_once(status := fetch_status(storage))
@@ -59,7 +63,7 @@ def print_status(config: Config, is_json: bool, is_watching: bool) -> int:
                 print_once(status)
         with Live(console=console, auto_refresh=False) as live:
             for status in _watch_status(storage):
-                live.update(_render_status(status), refresh=True)
+                live.update(_render_status(status, shows_all), refresh=True)
     return 0
 
 
@@ -97,17 +101,25 @@ def _create_text(text: str, style: str = "") -> Text:
     return Text("".join(c if c.isprintable() or c == "\n" else ascii(c)[1:-1] for c in text), style)
 
 
-def _render_status(status: PipelineStatus) -> Group:
-    state = (
-        f"is running. Status page: {status.page_url}" if status.is_running else "has no active coordinator."
-    )
+def _render_status(status: PipelineStatus, shows_all: bool) -> Group:
+    state = "has no active coordinator."
+    if status.is_running:
+        state = f"is running revision {status.definitions_revision}. Status page: {status.page_url}"
     parts: list[RenderableType] = [_create_text(f"Pipeline {status.pipeline_id} {state}")]
     for text_table in build_tables(status):
+        if text_table.is_detail and not shows_all:
+            continue
+        parts.append(Text(f"\n{text_table.title}", "bold underline"))
+        if text_table.headers == MESSAGE_HEADERS:
+            parts += [_create_text(f"{subject}: {cause}") for subject, cause in text_table.rows]
+            continue
         table = Table(box=None, pad_edge=False)
         for header in text_table.headers:
-            table.add_column(header, overflow="fold")
-        for row in text_table.rows:
+            table.add_column(header, overflow="fold", max_width=_MAX_COLUMN_WIDTH)
+        is_shortened = text_table.title == "Events" and not shows_all
+        for row in text_table.rows[: _RECENT_EVENT_COUNT if is_shortened else None]:
             table.add_row(*(_create_text(cell, _STATUS_STYLES.get(cell, "")) for cell in row))
-        parts += [Text(f"\n{text_table.title}", "bold underline"), table]
-        parts += [Text(BYTES_NOTE, "dim")] if text_table.title == "Sources" else []
+        parts.append(table)
+        if text_table.title == "Sources" and any(item.cost_per_gb for item in status.sources):
+            parts.append(Text(textwrap.fill(BYTES_NOTE, 100), "dim"))
     return Group(*parts)

@@ -3,7 +3,9 @@
 import hashlib
 import json
 import logging
+import re
 from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -39,6 +41,7 @@ from crossfeed.storage.records import (
     read_view_snapshot,
 )
 
+_STAR_PATTERN = re.compile(r"\*|\bcolumns\b|(^|\()\s*from\b", re.IGNORECASE)  # A false match costs a plan.
 _logger = logging.getLogger(__name__)
 
 
@@ -165,6 +168,10 @@ def _choose_donors(
     return tuple(donors)
 
 
+def _list_read_columns(plan: Plan) -> set[tuple[str, str]]:
+    return {(item.table.label, column.name) for item in plan.mirrors for column in item.table.value_columns}
+
+
 class _Reconciliation:
     def __init__(self, config: Config, pipeline_id: str, stored: ViewSnapshot) -> None:
         self._config = config
@@ -174,11 +181,21 @@ class _Reconciliation:
         self._added: dict[str, ViewDefinition] = {}
         self._planning_errors: dict[str, str] = {}
         self._definitions = []
+        self._outdated_builds: set[int] = set()
         for definition in stored.catalog.definitions:
             for mirror in find_reconfigured_mirrors(config, definition):
                 cause = f"the configuration of table {mirror.table.label} has changed"
                 definition = _freeze(definition, mirror, cause)
             self._definitions.append(definition)
+
+    def find_added_columns(self) -> None:
+        """Mark the builds whose `*` stands for other columns now. One whose source is unreachable stays."""
+        for item in self._definitions:
+            if _STAR_PATTERN.search(self._config.view_sql.get(item.name, "")) and self._is_current(item):
+                with suppress(CrossfeedError):
+                    plan = plan_build(self._config, item.name, item.build, self._sources).plan
+                    if not _list_read_columns(plan) <= _list_read_columns(item.plan):
+                        self._outdated_builds.add(item.build)
 
     def create_catalog(self, blocked_shards: Collection[ShardId]) -> Catalog:
         self._plan_missing_builds()
@@ -212,6 +229,8 @@ class _Reconciliation:
 
     def _is_current(self, definition: ViewDefinition) -> bool:
         if definition.sql_digest != self._sql_digests[definition.name] or definition.is_frozen:
+            return False
+        if definition.build in self._outdated_builds:
             return False
         record = self._stored.records.get(definition.build)
         # A mirror cannot become full in place if its log is filtered, or if its store has no pages.
@@ -334,14 +353,22 @@ def choose_origins(
 
 
 def reconcile_catalog(
-    config: Config, pipeline_id: str, stored: ViewSnapshot, blocked_shards: Collection[ShardId] = ()
+    config: Config,
+    pipeline_id: str,
+    stored: ViewSnapshot,
+    blocked_shards: Collection[ShardId] = (),
+    expands_stars: bool = False,
 ) -> Catalog:
     """Return the catalog for `config`. Only new and edited views need their sources, and nothing is written.
 
     An edited view keeps its last published build, which serves readers until the new one is published. So
-    does a view that is planned again because a table in one of the `blocked_shards` has been altered.
+    does a view that is planned again because a table in one of the `blocked_shards` has been altered, or,
+    with `expands_stars`, because a table of which it selects `*` has a new column.
     """
-    return _Reconciliation(config, pipeline_id, stored).create_catalog(blocked_shards)
+    reconciliation = _Reconciliation(config, pipeline_id, stored)
+    if expands_stars:
+        reconciliation.find_added_columns()
+    return reconciliation.create_catalog(blocked_shards)
 
 
 def prune_catalog(views: ViewSnapshot) -> Catalog:

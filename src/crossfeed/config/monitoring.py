@@ -10,8 +10,10 @@ class MonitoringConfig(Section):
 
     Attributes:
         listen: `HOST:PORT`. Defaults to port 9433 on loopback, or to a free port if that one is in use.
+        currency: The unit of `egress_cost_per_gb`. It only labels costs.
     """
 
     listen: str | None = None
+    currency: str = "USD"
     log_format: Literal["text", "json"] = "text"
     log_level: Literal["info", "debug"] = "info"

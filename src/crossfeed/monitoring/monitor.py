@@ -9,14 +9,17 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import CrossfeedError
-from crossfeed.monitoring.report import STATUS_KEY, NodeStatus, PipelineStatus, encode_status
+from crossfeed.monitoring.node_history import NodeHistory
+from crossfeed.monitoring.report import STATUS_KEY, NodeStatus, PipelineStatus, decode_status, encode_status
 from crossfeed.monitoring.sampler import StatusSampler, describe_exports, list_nodes
+from crossfeed.storage.definition_records import read_request_state
 from crossfeed.storage.export_record import ExportRecord, read_export_records
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -25,6 +28,7 @@ from crossfeed.storage.records import ViewDefinition, read_catalog
 SAMPLE_INTERVAL = 1.0
 _HISTORY_LENGTH = 900
 _LIVENESS_TIMEOUT = 30.0
+_MAX_SAMPLE_AGE = 10.0
 _logger = logging.getLogger(__name__)
 
 
@@ -48,6 +52,15 @@ class HistoryPoint:
         return point
 
 
+def find_recent_page_url(metadata: MetadataStore) -> str | None:
+    """Return the page of the coordinator that is active, or was a moment ago."""
+    with suppress(CrossfeedError):
+        if entry := metadata.get(STATUS_KEY):
+            status = decode_status(entry.value)
+            return status.page_url if time.time() - status.time < _LIVENESS_TIMEOUT else None
+    return None
+
+
 class Monitor:
     def __init__(self, get_config: Callable[[], Config], storage: PipelineStorage) -> None:
         self._get_config = get_config
@@ -57,7 +70,11 @@ class Monitor:
         self._storage = storage
         self._get_fenced_metadata: Callable[[], MetadataStore | None] = lambda: None
         self._export_records: dict[str, ExportRecord] = {}
-        self._sampler = StatusSampler(get_config())
+        self._sampler = StatusSampler()
+        self._node_history: NodeHistory | None = None
+        self._definitions_revision: int | None = None
+        self._definitions_problem: str | None = None
+        self._active_page_url: str | None = None
         self._get_membership: Callable[[], Membership | None] = lambda: None
         self._coordinator_address = ""
         self._sampled_at = time.monotonic()
@@ -70,6 +87,10 @@ class Monitor:
     def is_live(self) -> bool:
         """Whether the coordinator's event loop still runs."""
         return time.monotonic() - self._sampled_at < _LIVENESS_TIMEOUT
+
+    @property
+    def has_recent_sample(self) -> bool:
+        return time.monotonic() - self._sampled_at < _MAX_SAMPLE_AGE
 
     def attach_coordinator(
         self,
@@ -85,36 +106,57 @@ class Monitor:
         publication: asyncio.Future[None] | None = None
         while True:
             self._sample_status(page_url)
-            if self.status.is_running and (publication is None or publication.done()):
-                publication = asyncio.ensure_future(asyncio.to_thread(self._publish_status))
+            if publication is None or publication.done():
+                action = self._publish_status if self.status.is_running else self._find_active_page
+                publication = asyncio.ensure_future(asyncio.to_thread(action))
             await asyncio.sleep(SAMPLE_INTERVAL)
 
     def _sample_status(self, page_url: str) -> None:
         now, pipeline_id, self._sampled_at = time.time(), self._storage.pipeline_id, time.monotonic()
         membership, definitions = self._get_membership(), self.definitions
         if membership is None:
-            self.status = PipelineStatus(pipeline_id, now, False, ())
+            self.status = PipelineStatus(pipeline_id, now, False, (), page_url=self._active_page_url)
+            self._node_history = None
             return
+        config, history = self.config, self._node_history or NodeHistory(None)
+        sources = tuple(self._sampler.sample_sources(config, membership, definitions, now))
+        nodes = (NodeStatus("coordinator", self._coordinator_address), *list_nodes(membership))
+        minimum_counts = dict.fromkeys(("coordinator", "worker", "gateway", "compactor"), 1)
+        minimum_counts |= {"capture": len(sources), "exporter": min(len(config.exports), 1)}
         self.status = PipelineStatus(
             pipeline_id,
             now,
             True,
             tuple(self._sampler.sample_views(membership, definitions, now)),
-            tuple(self._sampler.sample_sources(membership, definitions, now)),
-            (NodeStatus("coordinator", self._coordinator_address), *list_nodes(membership)),
+            sources,
+            nodes,
             page_url,
-            tuple(describe_exports(self.config, self._export_records, membership, now)),
+            tuple(describe_exports(config, self._export_records, membership, now)),
+            roles=history.add_sample(nodes, minimum_counts, now),
+            events=tuple(history.events),
+            currency=config.monitoring.currency,
+            definitions_revision=self._definitions_revision,
+            definitions_problem=self._definitions_problem,
         )
         self.history = (*self.history[1 - _HISTORY_LENGTH :], HistoryPoint.from_status(self.status))
+
+    def _find_active_page(self) -> None:
+        self._active_page_url = find_recent_page_url(self._storage.metadata)
 
     def _publish_status(self) -> None:
         """Store the status for `crossfeed status`, and learn the current catalog."""
         if (metadata := self._get_fenced_metadata()) is None:
             return
         try:
-            self.definitions = read_catalog(metadata).definitions
+            catalog, problem = read_catalog(metadata), read_request_state(metadata).problem
+            self.definitions = catalog.definitions
+            self._definitions_revision = catalog.applied.revision if catalog.applied else None
+            self._definitions_problem = str(problem) if problem else None
             self._export_records = read_export_records(metadata, self.config)
             entry = metadata.get(STATUS_KEY)
+            if self._node_history is None:  # The next sample continues the predecessor's events.
+                self._node_history = NodeHistory(decode_status(entry.value) if entry else None)
+                return
             metadata.compare_and_swap(
                 STATUS_KEY, entry.revision if entry else ABSENT, encode_status(self.status)
             )

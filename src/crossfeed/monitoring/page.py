@@ -13,6 +13,7 @@ from crossfeed.monitoring.tables import BYTES_NOTE, TextTable, build_tables, for
 from crossfeed.planner.explain import format_plan
 from crossfeed.storage.records import ViewDefinition
 
+_OFFLINE_NOTICE = "The coordinator has stopped or cannot be reached. The figures below are its last ones."
 _COLOR_COUNT = 8
 _CHART_WIDTH, _CHART_HEIGHT = 400, 170
 _PLOT_LEFT, _PLOT_TOP, _PLOT_RIGHT, _PLOT_BOTTOM = 56, 8, 396, 148
@@ -37,7 +38,7 @@ def render_page(
     _add(head, "link", rel="stylesheet", href="page.css")
     _add(head, "script", src="page.js", defer="")
     body = SubElement(root, "body")
-    _add(body, "p", "The coordinator does not answer. This page is out of date.", id="offline", hidden="")
+    _add(body, "p", _OFFLINE_NOTICE, id="offline", role="alert", hidden="")
     main = SubElement(body, "main")
     _add_header(main, status)
     if status.is_running:
@@ -45,7 +46,7 @@ def render_page(
         tables = _add(main, "div", css_class="tables")
         for table in build_tables(status):
             _add_table(tables, table)
-        _add_plans(_add(tables, "section"), definitions)
+        _add_plans(_add(tables, "section", id="plans"), definitions)
     return "<!doctype html>\n" + tostring(root, encoding="unicode", method="html")
 
 
@@ -65,23 +66,31 @@ def _add_header(parent: Element, status: PipelineStatus) -> None:
     header = _add(parent, "header")
     _add(header, "h1", "Crossfeed")
     problems = status.list_problems() if status.is_running else ["This coordinator is a standby"]
+    problems += [
+        f"{item.connected_count} of {item.expected_count} {item.role} nodes are connected"
+        for item in status.roles
+        if item.connected_count < item.expected_count
+    ]
     summary = problems[0].splitlines()[0] if problems else "All views are within 60 s of their sources"
     summary += f" (and {len(problems) - 1} more)" if len(problems) > 1 else ""
-    _add(header, "span", summary, "summary lagging" if problems else "summary fresh")
+    _add(header, "span", summary, "state lagging" if problems else "state fresh", id="summary")
+    if not status.is_running and status.page_url:
+        _add(header, "a", "Open the active coordinator's page", href=status.page_url)
     _add(header, "span", f"Pipeline {status.pipeline_id}, {_format_time(status.time)} UTC", "note", id="time")
 
 
 def _add_table(parent: Element, table: TextTable) -> None:
     section = _add(parent, "section", id=table.title.lower())
-    _add(section, "h2", table.title)
-    element = _add(_add(section, "div", css_class="scroll"), "table")
+    _add(_add(section, "h2", f"{table.title} "), "span", f"({len(table.rows)})", "note")
+    css_class = "scroll limited" if table.is_detail or table.title == "Events" else "scroll"
+    element = _add(_add(section, "div", css_class=css_class, tabindex=0), "table")
     header_row = _add(element, "tr")
     for header in table.headers:
         _add(header_row, "th", header, scope="col")
     for row in table.rows:
         row_element = _add(element, "tr")
         for header, text in zip(table.headers, row, strict=True):
-            _add(row_element, "td", text, text if header == "Status" else "")
+            _add(row_element, "td", text, {"Status": f"state {text}", "View": "name"}.get(header, ""))
     if table.title == "Sources":
         _add(section, "p", BYTES_NOTE, "note")
 

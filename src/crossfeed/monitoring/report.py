@@ -94,9 +94,26 @@ class ExportStatus(msgspec.Struct, frozen=True):
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
+    """`connection_id` tells a restarted node from its predecessor at the same `address`."""
+
     role: str
     address: str
     detail: str = ""
+    connection_id: str = ""
+
+
+class RoleStatus(msgspec.Struct, frozen=True):
+    """`lost_count` is how often a node has disconnected from an active coordinator."""
+
+    role: str
+    connected_count: int
+    expected_count: int
+    lost_count: int
+
+
+class Event(msgspec.Struct, frozen=True):
+    time: float
+    message: str
 
 
 class PipelineStatus(msgspec.Struct, frozen=True):
@@ -111,6 +128,11 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     page_url: str | None = None
     exports: tuple[ExportStatus, ...] = ()
     format_version: int = 1
+    roles: tuple[RoleStatus, ...] = ()
+    events: tuple[Event, ...] = ()
+    currency: str = "USD"
+    definitions_revision: int | None = None
+    definitions_problem: str | None = None
 
     def list_problems(self) -> list[str]:
         """Return why the views are not all served and within `MAX_LAG_SECONDS` of their sources."""

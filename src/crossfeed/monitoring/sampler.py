@@ -72,8 +72,7 @@ def describe_build(
 class StatusSampler:
     """Keeps the earlier samples that rates need."""
 
-    def __init__(self, config: Config) -> None:
-        self._config = config
+    def __init__(self) -> None:
         self._served_versions = ServedVersions()
         self._rates: dict[tuple[ShardId, str], RateEstimator] = defaultdict(
             lambda: RateEstimator(_RATE_WINDOW_SECONDS)
@@ -129,10 +128,10 @@ class StatusSampler:
         )
 
     def sample_sources(
-        self, membership: Membership, definitions: Sequence[ViewDefinition], now: float
+        self, config: Config, membership: Membership, definitions: Sequence[ViewDefinition], now: float
     ) -> Iterator[CaptureStatus]:
         for shard_id in sorted({key for item in definitions for key in item.get_tables_by_shard()}):
-            report, source = membership.captures.get(shard_id), self._config.sources.get(shard_id.source)
+            report, source = membership.captures.get(shard_id), config.sources.get(shard_id.source)
             counters = report.counters if report else CaptureCounters()
             has_checkpoint = report is not None and report.record.checkpoint is not None
             totals = {name: sum(getattr(item, name) for item in counters.egress) for name in _EGRESS_FIELDS}
@@ -187,14 +186,18 @@ def list_nodes(membership: Membership) -> Iterator[NodeStatus]:
             (standby_counts if index else primary_counts)[worker] += 1
     for worker in membership.workers:
         detail = f"ranges: {primary_counts[worker]} primary, {standby_counts[worker]} standby"
-        yield NodeStatus("worker", str(worker.address), detail)
+        yield NodeStatus("worker", str(worker.address), detail, worker.connection.peer_name)
     for connection, report in membership.gateways.items():
-        yield NodeStatus("exporter" if report.is_exporter else "gateway", connection.peer_name)
+        served = membership.served_reports.get(connection)
+        role, address = "exporter" if report.is_exporter else "gateway", served.address if served else None
+        yield NodeStatus(role, connection.peer_name, f"listens on {address}" if address else "")
     published = {
         r.record.name: build for build, r in sorted(membership.view_reports.items()) if r.record.version
     }
-    for node in membership.query_nodes.values():
+    for connection, node in membership.query_nodes.items():
         loading = set(published.values()) & node.pins.keys() - node.served_sequences.keys()
         state = "ready" if node.served_sequences and not loading else "loading"
-        yield NodeStatus("query", str(node.address), f"{node.shard or 'no shard'}, {state}")
+        yield NodeStatus(
+            "query", str(node.address), f"{node.shard or 'no shard'}, {state}", connection.peer_name
+        )
     yield from (NodeStatus("compactor", connection.peer_name) for connection in membership.compactors)

@@ -4,10 +4,12 @@ import logging
 import socket
 import socketserver
 import threading
+from contextlib import suppress
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from importlib.resources import files
 from typing import Any
+from urllib.parse import urlsplit
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
@@ -54,13 +56,17 @@ class MonitoringServer(socketserver.ThreadingTCPServer):
         _logger.exception("internal error in the monitoring endpoint")
 
 
-def bind_server(config: MonitoringConfig) -> MonitoringServer:
-    address = _DEFAULT_ADDRESS if config.listen is None else parse_address(config.listen)
+def bind_server(config: MonitoringConfig, previous_url: str | None = None) -> MonitoringServer:
+    """Without `config.listen`, a restarted coordinator keeps the port of `previous_url`."""
+    if config.listen is None:
+        for port in filter(None, (urlsplit(previous_url or "").port, _DEFAULT_ADDRESS.port)):
+            with suppress(OSError):
+                return MonitoringServer(Address(_DEFAULT_ADDRESS.host, port))
+        return MonitoringServer(Address(_DEFAULT_ADDRESS.host, 0))
+    address = parse_address(config.listen)
     try:
         return MonitoringServer(address)
     except OSError as error:
-        if config.listen is None:
-            return MonitoringServer(Address(address.host, 0))
         raise ConfigError(
             f"cannot listen on {address}: {error.strerror}", "Choose another address in monitoring.listen."
         ) from None
@@ -100,6 +106,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
             # Otherwise a web site could read the page by resolving its own name to 127.0.0.1.
             return HTTPStatus.FORBIDDEN, _TEXT, b"The Host header must be localhost or a loopback address.\n"
         match path:
+            case "/" | "/health/fresh" if not monitor.has_recent_sample:
+                return _create_health_response(["the coordinator has taken no recent sample"])
             case "/":
                 page = render_page(monitor.config, status, monitor.history, monitor.definitions)
                 return HTTPStatus.OK, "text/html; charset=utf-8", page.encode()
@@ -114,7 +122,7 @@ class _RequestHandler(BaseHTTPRequestHandler):
             case "/health/active":
                 return _create_health_response([] if status.is_running else ["this coordinator is a standby"])
             case "/health/fresh":
-                return _create_health_response(status.list_problems() if monitor.is_live else ["no sample"])
+                return _create_health_response(status.list_problems())
         return HTTPStatus.NOT_FOUND, _TEXT, b"Use /, /status.json, /metrics or /health/{live,active,fresh}.\n"
 
     def _has_loopback_host(self) -> bool:

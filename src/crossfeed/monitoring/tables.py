@@ -1,13 +1,16 @@
 """A status as tables of plain text, which the terminal and the page both show."""
 
+import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from crossfeed.model.status import EgressTotal
 from crossfeed.monitoring.report import BackfillProgress, BuildStatus, PipelineStatus, compute_cost
 
 _SECONDS_PER_30_DAYS = 30 * 86400
+_MAX_SUBJECT_COUNT = 3
+MESSAGE_HEADERS = ("Subject", "Cause")
 BYTES_NOTE = (
     "Read: bytes from the source to capture. Forwarded: bytes from capture to storage and workers. The "
     "forwarded bytes are billed if capture runs in its source's network, and the read bytes otherwise. Costs "
@@ -17,9 +20,12 @@ BYTES_NOTE = (
 
 @dataclass(frozen=True)
 class TextTable:
+    """The terminal omits a table that `is_detail`, unless it is asked for all."""
+
     title: str
     headers: tuple[str, ...]
     rows: list[tuple[str, ...]]
+    is_detail: bool = False
 
 
 def format_duration(seconds: float) -> str:
@@ -27,6 +33,10 @@ def format_duration(seconds: float) -> str:
         return f"{seconds:.1f} s" if seconds < 10 else f"{seconds:.0f} s"
     minutes = round(seconds / 60)
     return f"{minutes} min" if minutes < 120 else f"{minutes // 60} h {minutes % 60} min"
+
+
+def format_time(timestamp: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(timestamp))
 
 
 def format_bytes(count: float) -> str:
@@ -50,7 +60,7 @@ def format_backfill(progress: BackfillProgress) -> str:
 
 def build_tables(status: PipelineStatus) -> list[TextTable]:
     """Return the tables that have rows."""
-    view_headers = ("View", "Version", "Source", "Status", "Lag", "Position")
+    views = status.views
     source_headers = (
         "Source",
         "Capture lag",
@@ -62,42 +72,83 @@ def build_tables(status: PipelineStatus) -> list[TextTable]:
     )
     egress_headers = ("Source", "Cause", "Queries", "Read", "Forwarded", "Cost, read / forwarded")
     access_headers = ("View", "Table", "Path", "Rows", "Size", "Recent batches", "Hit rate", "Reason")
-    errors = [(f"view {view.name}", view.error) for view in status.views if view.error and status.is_running]
-    errors += [(f"source {item.source}/{item.shard}", item.error) for item in status.sources if item.error]
-    errors += [(f"export of {item.view_name}", item.error) for item in status.exports if item.error]
-    waits = [(f"source {item.source}/{item.shard}", item.wait) for item in status.sources if item.wait]
-    waits += [(f"view {view.name}", view.load_message) for view in status.views if view.load_message]
     export_headers = ("View", "Location", "Table version", "View version", "Lag")
+    position_headers = ("View", "Source", "Status", "Lag", "Committed lag", "Position")
+    nodes = [(node.role, node.address, node.detail) for node in status.nodes]
     tables = [
-        TextTable("Errors", ("Subject", "Cause"), list(errors)),
-        TextTable("Waits", ("Subject", "Cause"), list(waits)),
-        TextTable("Views", view_headers, [row for view in status.views for row in _list_view_rows(view)]),
-        TextTable("Sources", source_headers, list(_list_source_rows(status))),
+        _group_messages("Errors", _list_errors(status)),
+        _group_messages("Warnings", _list_warnings(status)),
         TextTable(
-            "Mirrors", access_headers, [row for view in status.views for row in _list_access_rows(view)]
+            "Views", ("View", "Version", "Slowest", "Status", "Lag"), list(map(_build_view_row, views))
         ),
-        TextTable("Egress", egress_headers, list(_list_egress_rows(status))),
+        TextTable("Sources", source_headers, list(_list_source_rows(status))),
+        TextTable("Roles", ("Role", "Connected", "Status", "Nodes lost"), list(_list_role_rows(status))),
+        TextTable(
+            "Events", ("Time (UTC)", "Event"), [(format_time(e.time), e.message) for e in status.events]
+        ),
         TextTable("Exports", export_headers, list(_list_export_rows(status))),
         TextTable(
-            "Nodes", ("Role", "Address", "Detail"), [(n.role, n.address, n.detail) for n in status.nodes]
+            "Positions", position_headers, [row for v in views for row in _list_position_rows(v)], True
         ),
+        TextTable("Egress", egress_headers, list(_list_egress_rows(status)), True),
+        TextTable("Mirrors", access_headers, [row for v in views for row in _list_access_rows(v)], True),
+        TextTable("Nodes", ("Role", "Address", "Detail"), list(nodes), True),
     ]
     return [table for table in tables if table.rows]
 
 
-def _list_view_rows(view: BuildStatus) -> Iterator[tuple[str, ...]]:
-    if view.version is None:
-        yield (view.name, "", "", view.state, "", format_backfill(view.backfill) if view.backfill else "")
+def _list_errors(status: PipelineStatus) -> Iterator[tuple[str, str | None]]:
+    yield from ((f"source {item.source}/{item.shard}", item.error) for item in status.sources)
+    yield from ((f"view {view.name}", view.error) for view in status.views if status.is_running)
+    yield from ((f"export of {item.view_name}", item.error) for item in status.exports)
+
+
+def _list_warnings(status: PipelineStatus) -> Iterator[tuple[str, str | None]]:
+    yield "definitions", status.definitions_problem
+    yield from ((f"source {item.source}/{item.shard}", item.wait) for item in status.sources)
+    for view in status.views:
+        yield f"view {view.name}", view.load_message
+        for report in view.access:
+            yield from (
+                (f"view {view.name}", f"mirror of {report.table}: {text}") for text in report.warnings
+            )
+
+
+def _group_messages(title: str, messages: Iterable[tuple[str, str | None]]) -> TextTable:
+    """Return a row for each cause, with all of its subjects."""
+    subjects = defaultdict(list)
+    for subject, cause in messages:
+        if cause:
+            subjects[cause].append(subject)
+
+    def format_subjects(names: list[str]) -> str:
+        other_count = len(names) - _MAX_SUBJECT_COUNT
+        return ", ".join(names[:_MAX_SUBJECT_COUNT]) + (f" and {other_count} more" if other_count > 0 else "")
+
+    return TextTable(
+        title, MESSAGE_HEADERS, [(format_subjects(subjects[cause]), cause) for cause in subjects]
+    )
+
+
+def _build_view_row(view: BuildStatus) -> tuple[str, ...]:
+    if not view.positions:
+        return (view.name, "", "", view.state, format_backfill(view.backfill) if view.backfill else "")
+    slowest = max(view.positions, key=lambda item: item.lag_seconds)
+    version, lag = str(view.served_version or view.version), format_duration(slowest.lag_seconds)
+    return (view.name, version, f"{slowest.source}/{slowest.shard}", view.state, lag)
+
+
+def _list_position_rows(view: BuildStatus) -> Iterator[tuple[str, ...]]:
     for index, item in enumerate(sorted(view.positions, key=lambda item: (item.source, item.shard))):
-        labels = ("", "") if index else (view.name, str(view.served_version or view.version))
         position = item.position + (f" (generation {item.generation})" if item.generation > 1 else "")
-        yield (
-            *labels,
-            f"{item.source}/{item.shard}",
-            "loading" if view.state == "loading" else item.status,
-            format_duration(item.lag_seconds),
-            position,
-        )
+        lags = map(format_duration, (item.lag_seconds, item.committed_lag_seconds))
+        yield ("" if index else view.name, f"{item.source}/{item.shard}", item.status, *lags, position)
+
+
+def _list_role_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
+    for item in status.roles:
+        state = "complete" if item.connected_count >= item.expected_count else "missing"
+        yield (item.role, f"{item.connected_count} of {item.expected_count}", state, str(item.lost_count))
 
 
 def _list_export_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
@@ -123,7 +174,7 @@ def _list_source_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
             f"{item.changes_per_second:,.0f}",
             f"{item.queries_per_second:,.0f}",
             *map(format_bytes, rates),
-            " / ".join(costs) if item.cost_per_gb else "",
+            f"{' / '.join(costs)} {status.currency}" if item.cost_per_gb else "no price set",
         )
 
 
@@ -135,7 +186,8 @@ def _list_egress_rows(status: PipelineStatus) -> Iterator[tuple[str, ...]]:
             groups[item.source, total.cause, item.cost_per_gb].append(total)
     for (source, cause, cost_per_gb), totals in groups.items():
         sizes = (sum(t.source_byte_count for t in totals), sum(t.forwarded_byte_count for t in totals))
-        costs = " / ".join(f"{compute_cost(size, cost_per_gb):,.4f}" for size in sizes) if cost_per_gb else ""
+        costs = " / ".join(f"{compute_cost(size, cost_per_gb):,.4f}" for size in sizes)
+        costs = f"{costs} {status.currency}" if cost_per_gb else ""
         yield (source, cause, f"{sum(t.query_count for t in totals):,}", *map(format_bytes, sizes), costs)
 
 

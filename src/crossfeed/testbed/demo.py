@@ -4,6 +4,7 @@ import math
 import shlex
 import shutil
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import psycopg
@@ -19,8 +20,10 @@ from crossfeed.testbed.oracle import read_sample
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.progress import ProgressPrinter
 from crossfeed.testbed.servers import get_executable
+from crossfeed.testbed.servers.ports import LOOPBACK_HOST, PortReservation
 
 _STORE_NAMES = {"erp": "PostgreSQL", "tms": "MongoDB", "crm": "Valkey", "warehouse": "Delta Lake"}
+_EGRESS_COST_PER_GB = 0.09
 _EXAMPLE_SQL = "SELECT tier, count(*), sum(amount) FROM freight GROUP BY tier ORDER BY tier"
 
 
@@ -28,10 +31,17 @@ def show_demo(size: FreightSize, rates: LoadRates, duration_seconds: float | Non
     """Run until interrupted. With `duration_seconds`, stop after that time and check the last version."""
     console = Console(markup=False, highlight=False)
     report_progress = ProgressPrinter(interval_seconds=1).print_message
+    page_reservation = PortReservation()
+    page_address = f"{LOOPBACK_HOST}:{page_reservation.port}"
+    prices = {name: {"egress_cost_per_gb": _EGRESS_COST_PER_GB} for name in _STORE_NAMES}
     with (
-        FreightEnvironment(size, parent_directory=directory, report_progress=report_progress) as environment,
-        Pipeline(environment.config_path) as pipeline,
+        FreightEnvironment(
+            size, parent_directory=directory, report_progress=report_progress, source_settings=prices
+        ) as environment,
+        ExitStack() as stack,
     ):
+        environment.write_config(f'[monitoring]\nlisten = "{page_address}"\n')
+        pipeline = stack.enter_context(Pipeline(environment.config_path))
         report_progress(f"Starting: crossfeed run {environment.config_path}")
         with environment.create_load(rates) as load:
             pipeline.wait_until_served(
@@ -42,6 +52,7 @@ def show_demo(size: FreightSize, rates: LoadRates, duration_seconds: float | Non
                 f"\nThe view {FREIGHT_VIEW_NAME} is live, with {rates.orders + rates.shipments:,.0f} "
                 "changes/s in its sources. Query it from another terminal:\n\n"
                 f"  {shlex.join([psql, pipeline.url, '-c', _EXAMPLE_SQL])}\n\n"
+                f"Status page: http://{page_address}/\n\n"
                 "Press Ctrl-C to stop the demo and remove its data.",
                 soft_wrap=True,
             )

@@ -130,8 +130,9 @@ def test_value_that_does_not_fit_is_an_error_cell_that_no_predicate_hides(
         replica.backfill()
         database.execute(f"INSERT INTO rates VALUES (3, {literal})")
         replica.catch_up()
-        rows = [tuple(row.values()) for row in replica.rows["rates"].values() if row["id"] != 2]
-        assert rows == [(1, None, cause), (3, None, cause)]
+        rows = [tuple(row.values()) for _, row in sorted(replica.rows["rates"].items())]
+        unfiltered = [(2, "[]", None)] if "Array" in column_type else []  # Any array may fail to fit.
+        assert rows == [(1, None, cause), *unfiltered, (3, None, cause)]
 
 
 def test_unsupported_columns_are_reported(database):

@@ -153,7 +153,7 @@ def test_backfill_reads_start_version_while_table_changes(lake):
     with lake.create_replica(chunk_row_count=20) as replica:
         replica.backfill(change_table_and_restart)
         lake.assert_replicated(replica)
-    assert chunk_count >= 6
+    assert chunk_count == 6
 
 
 def test_empty_partitioned_table_is_backfilled(lake):

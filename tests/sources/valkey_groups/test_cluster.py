@@ -10,6 +10,7 @@ import valkey
 from valkey.crc import key_slot
 
 from crossfeed.model.errors import TransientError
+from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.valkey_groups import ValkeyClusterNode
 from tests.pipeline.checks import wait_until
 from tests.sources.valkey.support import build_source, connect, count_calls, run_commands, start_replica
@@ -197,6 +198,21 @@ def test_every_checkpoint_is_whole_while_slots_move_to_a_new_primary(cluster, mi
             follow_until(replica, resharding.done)
             resharding.result()
         follow_until(replica, lambda: get_counts(replica) == cluster.counts)
+
+
+@pytest.mark.parametrize("migrate", [Cluster.migrate_keys, Cluster.migrate_atomically])
+def test_key_moves_to_and_from_a_node_whose_stream_is_late(cluster, migrate):
+    prompt, late = cluster.nodes
+    pair = next(pair for pair, owner in cluster.owners.items() if owner is prompt)
+    with Proxy(late.port) as proxy:
+        run_commands(late.client, f"CONFIG SET cluster-announce-port {proxy.port}")
+        wait_until(lambda: f":{proxy.port}@" in prompt.client.execute_command("CLUSTER", "NODES").decode())
+        with start_replica(prompt.url, TABLES) as replica:
+            proxy.set_delay(1, log_only=True)
+            for target in (late, prompt):
+                migrate(cluster, pair, target)
+                wait_until(lambda: cluster.try_transfer(pair))
+                follow_until(replica, lambda: get_counts(replica) == cluster.counts)
 
 
 def test_keys_of_a_primary_that_was_removed_during_an_outage_stay(cluster):

@@ -18,6 +18,7 @@ MAX_COLUMN_COUNT = 100
 
 _DOCUMENT_SAMPLE_SIZE = 200
 _MAX_PATH_DEPTH = 3
+_MAX_RECORD_FIELD_COUNT = 12
 _MONGO_FIELD_PATTERN = re.compile(r"[^\W\d][\w -]*")
 _SCAN_CALL_COUNT = 10
 _SCAN_SIZE = 1000
@@ -95,10 +96,21 @@ def _infer_fields(
     # The most frequent fields come first, so that the column limit omits rare ones.
     for name, values in sorted(values_by_name.items(), key=lambda item: -len(item[1]))[:MAX_COLUMN_COUNT]:
         path = (*parent, name)
-        if len(path) < _MAX_PATH_DEPTH and all(isinstance(value, dict) for value in values):
+        if len(path) < _MAX_PATH_DEPTH and _has_fixed_fields(values):
             yield from _infer_fields(values, path)
         else:
             yield path, _infer_mongo_type(values)
+
+
+def _has_fixed_fields(values: Sequence[Any]) -> bool:
+    """Return whether `values` are records. In a map, the names are data, such as ids, and few repeat."""
+    if not all(isinstance(value, dict) for value in values):
+        return False
+    names = {name for value in values for name in value}
+    shapes = {re.sub(r"[0-9a-f]*\d[0-9a-f]*", "0", name) for name in names}
+    if len(names) <= _MAX_RECORD_FIELD_COUNT:
+        return any(map(_MONGO_FIELD_PATTERN.fullmatch, names))
+    return 4 * len(shapes) > len(names) and 4 * max(map(len, values)) > len(names)
 
 
 def _infer_mongo_type(values: Sequence[Any]) -> str:
@@ -111,7 +123,10 @@ def _infer_mongo_type(values: Sequence[Any]) -> str:
         number_type = "DECIMAL(38,9)"
     else:
         number_type = "DOUBLE" if any(isinstance(value, float) for value in values) else "BIGINT"
-    for sql_type in ("BOOLEAN", number_type, "TIMESTAMPTZ", "UUID", "VARCHAR", "BLOB"):
+    # Nor is a string of digits, such as a postal code.
+    has_strings = any(isinstance(value, str) for value in values)
+    sql_types = ("BOOLEAN", number_type, "TIMESTAMPTZ", "UUID", "VARCHAR", "BLOB")
+    for sql_type in ("VARCHAR",) if has_strings else sql_types:
         try:
             for value in values:
                 convert_scalar(value, "TIMESTAMP" if sql_type == "TIMESTAMPTZ" else sql_type)

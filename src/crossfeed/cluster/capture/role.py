@@ -298,6 +298,10 @@ class _ActiveCapture:
     def _report_waits(self) -> None:
         """Log and report each change of the overdue waits. The threads that wait cannot do that."""
         while not self._has_stopped.wait(_WAIT_POLL_INTERVAL):
+            session = self._lookups.session
+            error = session.background_error if session else None
+            if isinstance(error, TransientError) and not self._errors.message:
+                self._send_report(str(error))  # The log's thread may take another timeout to notice.
             context = self._source.context
             subject = context.waits.describe_overdue()
             message = subject and f"the capture of {context.label} is waiting for {subject}"

@@ -58,6 +58,7 @@ class CaptureSession:
 
     Attributes:
         changed_at: By table name, the monotonic time at which the log last had a change to it.
+        background_error: What has ended another thread. The next `capture_batch` raises it.
         history_start: The last result of `SourceSession.retain_history`.
     """
 
@@ -92,7 +93,7 @@ class CaptureSession:
         self._has_checkpoint = False
         self._pending_gaps: dict[str, str] = {}
         self._is_closed = threading.Event()
-        self._background_error: Exception | None = None
+        self.background_error: Exception | None = None
         self._head_probes: deque[tuple[float, LogOffset]] = deque(maxlen=10_000)
         self._stored_objects: deque[StoredObject] = deque()
 
@@ -130,8 +131,8 @@ class CaptureSession:
         if self._pending_write:
             with self._waits.track("the storage to accept a segment of the log"):
                 self._pending_write.result()
-        if self._background_error:
-            raise self._background_error
+        if self.background_error:
+            raise self.background_error
         self.changed_at |= dict.fromkeys(batch.changes, time.monotonic())
         self._totals.change_count += sum(map(len, batch.changes.values()))
         record, reported = self._record.value, (self._complete_at, self.history_start)
@@ -248,7 +249,7 @@ class CaptureSession:
             try:
                 function()
             except Exception as error:
-                self._background_error = error
+                self.background_error = error
 
         threading.Thread(target=run_and_keep_error, daemon=True).start()
 

@@ -163,7 +163,9 @@ class CatalogOwner:
         config = merge_definitions(self._watcher.load_secrets(request.definitions), request.definitions)
         for name, source in config.sources.items():
             check_url_is_known(name, source, len(source.urls) - 1)
-        catalog = reconcile_catalog(config, self._storage.pipeline_id, views, blocked_shards)
+        catalog = reconcile_catalog(
+            config, self._storage.pipeline_id, views, blocked_shards, expands_stars=True
+        )
         applied = accept_request(catalog.applied, request)
         self._record.write(replace(catalog, applied=applied))
         self._first_request = None

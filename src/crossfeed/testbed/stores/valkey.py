@@ -24,7 +24,7 @@ _SELECT_COMMAND = ("SELECT", 0)
 class TiersWriter(StoreWriter):
     def __init__(self, url: str) -> None:
         super().__init__(url)
-        self._pool = valkey.ConnectionPool.from_url(url, decode_responses=True)
+        self._pool = valkey.ConnectionPool.from_url(url, decode_responses=True, socket_timeout=None)
         self._connection = self._pool.get_connection("PING")
 
     def load_rows(self, rows: pa.Table) -> None:
