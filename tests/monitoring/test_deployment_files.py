@@ -21,7 +21,7 @@ def test_alerts_and_manual_name_the_exported_metrics():
 def test_kubernetes_config_is_valid_and_each_shard_has_a_capture(monkeypatch):
     directory = ROOT / "deploy/kubernetes"
     for name in re.findall(r"--from-literal=(\w+)=", (ROOT / "deploy/README.md").read_text()):
-        monkeypatch.setenv(name, "x" * 16)
+        monkeypatch.setenv(name, "0123456789abcdef")
     config = load_config(directory / "crossfeed.toml")
     captures = re.findall(r"--source=(\w+), --shard=(\d+)", (directory / "nodes.yaml").read_text())
     assert captures == [

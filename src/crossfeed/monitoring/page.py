@@ -110,7 +110,7 @@ def _add_charts(parent: Element, sources: Sequence[str], history: Sequence[Histo
     lags = [(point.time, point.lag_seconds) for point in history]
     change_rates = [(point.time, point.changes_per_second) for point in history]
     byte_rates = [(point.time, point.forwarded_bytes_per_second) for point in history]
-    _add_chart(charts, "Lag of committed versions", sources, lags, lambda value: f"{value:g} s")
+    _add_chart(charts, "Lag that readers have", sources, lags, lambda value: f"{value:g} s")
     _add_chart(charts, "Changes captured per second", sources, change_rates, lambda value: f"{value:,.8g}")
     # A backfill writes hundreds of times more than the log, which a linear axis would draw as zero.
     _add_chart(charts, "Bytes forwarded per second (log scale)", sources, byte_rates, format_bytes, True)
