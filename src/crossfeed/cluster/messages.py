@@ -220,6 +220,7 @@ class RunFragment(_Message, frozen=True):
     snapshot_id: SnapshotId
     sql: str
     time_zone: str
+    user_name: str = ""
     shard: QueryShard = QueryShard(0, 1)
     attempt_id: int = 0
 

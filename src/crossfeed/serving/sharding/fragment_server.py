@@ -43,7 +43,7 @@ class FragmentServer:
         self, connection: Connection, request: RunFragment, snapshots: SnapshotPool
     ) -> FragmentDone:
         key = (connection, request.attempt_id)
-        self._running[key] = cancellation = Cancellation()
+        self._running[key] = cancellation = Cancellation(request.user_name)
         future = self._executor.submit(self._execute_request, connection, request, snapshots, cancellation)
         future.add_done_callback(lambda _: self._running.pop(key))
         try:

@@ -111,7 +111,7 @@ class ShardedQuery(PlanRunner):
         assert query_nodes is not None and snapshot_id is not None
         spool = Spool(self._context.database.cache_directory, self._budget)
         self._spools.append(spool)
-        fragment = RunFragment(view_name, snapshot_id, sql, self._time_zone)
+        fragment = RunFragment(view_name, snapshot_id, sql, self._time_zone, self._cancellation.user_name)
         self._slot.close()
         gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard=request.kind == "groups")
         self._cancellation.wait_for_coroutine(gathering, self._context.loop)
