@@ -69,7 +69,7 @@ class EtcdClient:
         self._endpoint_index = random.randrange(len(urls))
         self._credentials = credentials
         self._headers: dict[str, str] = {}
-        self._pool = urllib3.PoolManager(maxsize=16, retries=False, ssl_context=tls_context)
+        self._pool = urllib3.PoolManager(maxsize=64, retries=False, ssl_context=tls_context)
 
     def send_request(self, path: str, body: dict[str, Any], is_idempotent: bool) -> dict[str, Any]:
         """Return the response. A member that fails or is slow is left, with a retry if `is_idempotent`."""
