@@ -30,7 +30,7 @@ ResultT = TypeVar("ResultT")
 
 _CATALOG_POLL_INTERVAL = 0.5
 _BUILD_POLL_INTERVAL = 0.1
-_STATUS_INTERVAL = 0.5
+_STATUS_INTERVAL, _STATUS_INTERVAL_PER_BUILD = 0.5, 0.005
 _RETRY_DELAY = 0.5
 _CONFIRMATION_TIMEOUT = 30.0
 # Confirmations skip a view that cannot be queried. Before it becomes queryable it gets this rank, which makes
@@ -63,6 +63,7 @@ class Follower:
         self._publish_version = publish_version
         self._view_names: dict[int, str] = {}
         self._builds: dict[int, BuildFollower] = {}
+        self._builds_by_name: dict[str, set[int]] = defaultdict(set)
         self._removed_builds: set[int] = set()
         self._record_events: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -98,6 +99,7 @@ class Follower:
             if name not in self._database.get_latest_views():
                 self._database.set_status(ViewStatus(name, None, (), "starting"))
             if record and build not in self._builds:
+                self._builds_by_name[name].add(build)
                 self._builds[build] = BuildFollower(
                     self._database, self._objects, record, self._is_only_gateway, self._partitions
                 )
@@ -151,16 +153,16 @@ class Follower:
     async def _remove_dropped_views(self) -> None:
         for name in self._database.get_latest_views().keys() - self._view_names.values():
             async with self._view_locks[name]:
-                if not any(follower.report.record.name == name for follower in self._builds.values()):
+                if not self._builds_by_name[name]:
                     await asyncio.to_thread(self._database.remove_view, name)
                     self._served_ranks.pop(name, None)
 
     def _is_superseded(self, build: int, name: str) -> bool:
-        records = (follower.report.record for follower in self._builds.values())
+        records = (self._builds[item].report.record for item in self._builds_by_name[name])
         return (
             self.is_stopping
             or build in self._removed_builds
-            or any(r.name == name and r.build > build and r.version for r in records)
+            or any(r.build > build and r.version for r in records)
         )
 
     async def _follow_build(self, build: int, follower: BuildFollower) -> None:
@@ -198,10 +200,12 @@ class Follower:
                 if self._served_ranks.get(name) == _NO_VERSION:
                     del self._served_ranks[name]
             await asyncio.sleep(_RETRY_DELAY if follower.errors.message else 0)
-            await wait_for_event(self._record_events[build], 0 if follower.backlog else _STATUS_INTERVAL)
+            interval = max(_STATUS_INTERVAL, _STATUS_INTERVAL_PER_BUILD * len(self._builds))
+            await wait_for_event(self._record_events[build], 0 if follower.backlog else interval)
         self._removed_builds.add(build)
         await call(follower.drop_table)
         del self._builds[build], self._record_events[build]
+        self._builds_by_name[name].remove(build)
         executor.shutdown()
 
     def _declare_pending_view(self, follower: BuildFollower) -> None:
