@@ -1,6 +1,7 @@
 """Sharing a gateway between sessions: admission slots and the result cache."""
 
 import contextlib
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -70,6 +71,22 @@ def test_eight_endless_queries_do_not_hold_up_others(gateway):
         for _ in range(20):
             other.execute("SELECT pg_sleep(0.2)")
             assert other.execute("SELECT count(random()) FROM freight").fetchone()[0] == 1000
+
+
+def test_only_the_long_query_has_a_low_priority(gateway):
+    def count_low_priority_threads():
+        thread_ids = [thread.native_id for thread in threading.enumerate() if thread.name == "query"]
+        with contextlib.suppress(ProcessLookupError):
+            return sum(
+                os.getpriority(os.PRIO_PROCESS, item) > os.nice(0) for item in filter(None, thread_ids)
+            )
+
+    with gateway.connect() as connection, ThreadPoolExecutor() as pool:
+        query = pool.submit(connection.execute, ENDLESS_SQL)
+        wait_until(lambda: count_low_priority_threads() == 1)
+        wait_until(lambda: connection.cancel_safe() or query.done())
+        assert fetch_count(connection) == 1000
+        wait_until(lambda: count_low_priority_threads() == 0)
 
 
 def test_repeated_query_is_computed_once_per_version(sharded, connect):

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
+from crossfeed.serving.priority import QueryThread
 
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
@@ -28,6 +29,7 @@ class Cancellation:
 
     def __init__(self, user_name: str = "") -> None:
         self.user_name = user_name
+        self.thread = QueryThread()
         self.admitted_at = math.inf
         self._lock = threading.Lock()
         self._error: SqlError | None = None

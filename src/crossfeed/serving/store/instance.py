@@ -25,9 +25,9 @@ from crossfeed.serving.sql.functions import FunctionClasses, read_function_class
 
 CATALOG_SCHEMA = "postgres_catalog"
 STATUS_SCHEMA = "crossfeed"
-# One query can occupy DuckDB's whole pool, which leaves every other statement only the thread that called it.
-# At this niceness the pool yields a core to each of those.
 QUERY_NICENESS = 5
+# One query can occupy DuckDB's whole pool, which must then yield the cores to other sessions and their scans.
+_POOL_NICENESS = 10
 
 
 @dataclass(frozen=True)
@@ -64,7 +64,7 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
     """Create a database in `cache_directory` that holds the system catalog and no view."""
     cache_directory.mkdir(parents=True, exist_ok=True)
     # DuckDB's pool inherits the niceness of the thread that creates it.
-    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(QUERY_NICENESS,)) as executor:
+    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_POOL_NICENESS,)) as executor:
         instance = executor.submit(_create_instance, config, cache_directory).result()
     instance.execute(f"""
         SET GLOBAL python_enable_replacements = false;

@@ -27,7 +27,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Session:
-    """Serves one client, in the calling thread."""
+    """Serves one client."""
 
     def __init__(
         self,
@@ -47,6 +47,7 @@ class Session:
         self._executor = Executor(client, self._reader, self._settings, cancellation)
         self._reported_values: dict[str, str] = {}
         self._is_statement_running = False
+        self._is_skipping = False
         self._handlers: dict[bytes, Callable[[MessageBody], None]] = {
             b"Q": self._handle_query,
             b"P": self._handle_parse,
@@ -63,24 +64,27 @@ class Session:
         try:
             self._client.write_message(b"K", self._key)
             self._write_ready()
-            is_skipping = False
-            while True:
-                message_type, body = self._read_message()
-                if message_type == b"X":
-                    return
-                if message_type not in self._handlers:
-                    raise FatalSqlError(
-                        SqlState.PROTOCOL_VIOLATION, f"unsupported message type {message_type!r}"
-                    )
-                # After an error, the extended protocol ignores messages until Sync.
-                if is_skipping and message_type != b"S":
-                    continue
-                is_skipping = not self._handle_message(message_type, body)
-                if message_type in b"QS":
-                    is_skipping = False
-                    self._write_ready()
+            while self._cancellation.thread.run_function(self._handle_messages):
+                pass
         finally:
             self._reader.close()
+
+    def _handle_messages(self) -> bool:
+        """Return False when the client terminates, and True when the session needs a new thread."""
+        while not self._cancellation.thread.has_low_priority:
+            message_type, body = self._read_message()
+            if message_type == b"X":
+                return False
+            if message_type not in self._handlers:
+                raise FatalSqlError(SqlState.PROTOCOL_VIOLATION, f"unsupported message type {message_type!r}")
+            # After an error, the extended protocol ignores messages until Sync.
+            if self._is_skipping and message_type != b"S":
+                continue
+            self._is_skipping = not self._handle_message(message_type, body)
+            if message_type in b"QS":
+                self._is_skipping = False
+                self._write_ready()
+        return True
 
     def _read_message(self) -> tuple[bytes, MessageBody]:
         while True:
