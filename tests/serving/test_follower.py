@@ -10,7 +10,7 @@ from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
-from crossfeed.serving.store import build_follower
+from crossfeed.serving.store import build_follower, checkpoints
 from crossfeed.serving.store.follower import Follower
 from crossfeed.storage.layers import LayerWriter, PieceKind
 from crossfeed.storage.manifest import Manifest, ManifestRef
@@ -26,6 +26,7 @@ from crossfeed.storage.records import (
     get_view_key,
     read_view_snapshot,
 )
+from tests.serving.gateway import wait_until
 
 
 class Writer:
@@ -162,3 +163,31 @@ def test_version_of_several_layers_is_applied_wholly_or_not_at_all(gateway, stor
         assert fetch_rows(gateway, "a") == [([5],)]
 
     follow(gateway, storage, True, scenario)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_restarted_node_continues_from_its_checkpoint_unless_that_is_damaged(
+    gateway, storage, monkeypatch, is_damaged
+):
+    monkeypatch.setattr(checkpoints, "_MIN_ROW_COUNT", 1)
+    writer, directory = Writer(storage, "a", 1), gateway.database.checkpoint_directory
+
+    def start_follower():
+        record = read_view_snapshot(storage.metadata).records[1]
+        follower = build_follower.BuildFollower(gateway.database, storage.objects, record, True)
+        assert any(follower.update_hidden_table() for _ in range(3))
+        follower.expose_hidden_table()
+        assert follower.update_served_table()
+
+    writer.commit_values("[1]")
+    start_follower()
+    wait_until(lambda: list(directory.glob("*/checkpoint*")))
+    if is_damaged:
+        for path in set(directory.glob("*/*")) - set(directory.glob("*/checkpoint*")):
+            path.write_bytes(b"torn")
+    else:
+        # Without its first layer the view cannot be loaded again.
+        storage.objects.delete([f"{get_view_key(1)}/0-0"])
+    writer.commit_values("[2]", "[3]")
+    start_follower()
+    assert fetch_rows(gateway, "a") == [([3],)]

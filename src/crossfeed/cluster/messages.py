@@ -148,10 +148,14 @@ class RowsFound(_Message, frozen=True):
 
 
 class GatewayReport(_Message, frozen=True):
-    """By build, the oldest manifest sequence number whose objects the gateway may still read."""
+    """By build, the oldest manifest sequence number whose objects the gateway may still read.
+
+    `checkpoint_pins` are those that it would need after a restart, so they briefly outlast its connection.
+    """
 
     pins: dict[int, int]
     is_exporter: bool = False
+    checkpoint_pins: dict[int, int] = {}
 
 
 class ServedReport(_Message, frozen=True):
@@ -176,7 +180,7 @@ class QueryNodeReport(_Message, frozen=True):
     Attributes:
         shard_index: None while the node holds no shard.
         served_sequences: The sequence number of the newest manifest that the node can answer at.
-        pins: As in `GatewayReport`.
+        pins: As in `GatewayReport`, like `checkpoint_pins`.
     """
 
     address: Address
@@ -185,6 +189,7 @@ class QueryNodeReport(_Message, frozen=True):
     served_sequences: dict[int, int] = {}
     pins: dict[int, int] = {}
     errors: dict[int, str] = {}
+    checkpoint_pins: dict[int, int] = {}
 
     @property
     def shard(self) -> QueryShard | None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import shutil
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -11,13 +10,13 @@ from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.messages import GatewayReport, Message, ServedReport, ViewReport
 from crossfeed.cluster.network import describe_bind_error
 from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
-from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.query_node import QueryNode
 from crossfeed.serving.sharding.served_views import ServedViews
 from crossfeed.serving.sql.egress import read_egress
+from crossfeed.serving.store.checkpoints import remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.follower import Follower
 from crossfeed.serving.store.version_ceilings import CeilingWriter
@@ -40,7 +39,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
     acquire_file_lock(config.local_directory / f"{name}.lock", "another gateway")
     if config.metadata is None and is_sharded:
         acquire_file_lock(config.local_directory / "gateway.lock", "a gateway without shards", is_shared=True)
-    database = _open_database(config, name)
+    database = _open_database(node, name)
     create_context = partial(ReaderContext, config.gateway, database, partial(read_egress, metadata))
 
     if is_sharded:
@@ -52,7 +51,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         await asyncio.gather(
             views.run(),
             client.run(),
-            _serve_views(node, context, views.receive_report, dict),
+            _serve_views(node, context, views.receive_report, lambda: GatewayReport({})),
             asyncio.to_thread(compile_serving_kernels, database),
         )
         return
@@ -63,13 +62,16 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         await follower.wait_for_committed_versions(metadata)
         return ceilings.cover_snapshot
 
+    def build_report() -> GatewayReport:
+        return GatewayReport(follower.get_pins(), checkpoint_pins=follower.get_checkpoint_pins())
+
     ceilings = CeilingWriter(metadata)
     follower = Follower(database, node.storage.objects, is_exclusive)
     await retry_transient_errors(lambda: follower.read_committed_records(metadata))
     await asyncio.gather(
         follower.run(),
         follower.poll_committed_records(metadata),
-        _serve_views(node, create_context(confirm_version), follower.receive_report, follower.get_pins),
+        _serve_views(node, create_context(confirm_version), follower.receive_report, build_report),
         asyncio.to_thread(compile_serving_kernels, database),
     )
 
@@ -84,31 +86,32 @@ async def run_query_node(node: Node, shard_count: int) -> None:
         with suppress(ConfigError):
             acquire_file_lock(node.config.local_directory / f"{name}.lock", "another query node", timeout=0)
             break
-    await QueryNode(node, _open_database(node.config, name), shard_count).run()
+    await QueryNode(node, _open_database(node, name), shard_count).run()
 
 
-def _open_database(config: Config, locked_name: str) -> QueryDatabase:
-    cache_directory = config.local_directory / "cache" / locked_name
-    shutil.rmtree(cache_directory, ignore_errors=True)
-    return QueryDatabase(config.gateway, cache_directory)
+def _open_database(node: Node, locked_name: str) -> QueryDatabase:
+    cache_directory = node.config.local_directory / "cache" / locked_name
+    checkpoint_name = f"checkpoints-{node.storage.pipeline_id}"
+    remove_other_directories(cache_directory, [checkpoint_name])
+    return QueryDatabase(node.config.gateway, cache_directory, checkpoint_name)
 
 
 def _serve_views(
     node: Node,
     context: ReaderContext,
     receive_report: Callable[[ViewReport], None],
-    get_pins: Callable[[], dict[int, int]],
+    build_report: Callable[[], GatewayReport],
 ) -> Awaitable[object]:
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:
         assert isinstance(message, ViewReport)
         receive_report(message)
 
     async def report_pins() -> None:
-        reported_pins = None
+        last_report = None
         while True:
             await asyncio.sleep(_PIN_CHECK_INTERVAL)
-            if (pins := get_pins()) != reported_pins:
-                link.notify(GatewayReport(reported_pins := pins))
+            if (report := build_report()) != last_report:
+                link.notify(last_report := report)
 
     async def report_served_views() -> None:
         while True:
@@ -122,5 +125,5 @@ def _serve_views(
         except OSError as error:
             raise describe_bind_error(node.listen_address, error) from None
 
-    link = CoordinatorLink(node, handle_message, lambda: GatewayReport(get_pins()))
+    link = CoordinatorLink(node, handle_message, build_report)
     return asyncio.gather(link.run(), report_pins(), report_served_views(), accept_clients())

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -32,6 +33,7 @@ _SIGNAL_INTERVAL_PER_RANGE = 0.0005
 _CAPTURE_ABSENCE_TIMEOUT = 10.0
 _QUARANTINE_DURATION = 20.0
 _FIRST_CONNECTION_TIMEOUT = 10.0
+_RESTART_TIMEOUT = 300.0
 _logger = logging.getLogger(__name__)
 
 
@@ -77,6 +79,7 @@ class Membership:
         self.captures: dict[ShardId, CaptureReport] = {}
         self.gateways: dict[Connection, GatewayReport] = {}
         self.served_reports: dict[Connection, ServedReport] = {}
+        self._checkpoint_pins: dict[Connection, tuple[dict[int, int], float]] = {}
         self.query_nodes: dict[Connection, QueryNodeReport] = {}
         self.serving_changed = asyncio.Event()
         self.compactors: list[Connection] = []
@@ -137,11 +140,13 @@ class Membership:
                 self.compactors.append(connection)
             case GatewayReport():
                 self.gateways[connection] = message
+                self._checkpoint_pins[connection] = (message.checkpoint_pins, math.inf)
             case ServedReport():
                 self.served_reports[connection] = message
                 return
             case QueryNodeReport():
                 self.query_nodes[connection] = message
+                self._checkpoint_pins[connection] = (message.checkpoint_pins, math.inf)
                 self.serving_changed.set()
                 return
             case CaptureReport():
@@ -157,6 +162,14 @@ class Membership:
         self._max_worker_count = max(self._max_worker_count, len(connected))
         self._demoted_until = {key: end for key, end in self._demoted_until.items() if end > now}
         self.compactors = [item for item in self.compactors if not item.closed.is_set()]
+        self._checkpoint_pins = {
+            key: (
+                pins,
+                min(expires_at, time.monotonic() + _RESTART_TIMEOUT) if key.closed.is_set() else math.inf,
+            )
+            for key, (pins, expires_at) in self._checkpoint_pins.items()
+            if pins and expires_at > time.monotonic()
+        }
         self.gateways = {item: pins for item, pins in self.gateways.items() if not item.closed.is_set()}
         self.served_reports = {key: item for key, item in self.served_reports.items() if key in self.gateways}
         self.query_nodes = {key: item for key, item in self.query_nodes.items() if not key.closed.is_set()}
@@ -222,6 +235,7 @@ class Membership:
         pins = [item.pins for item in self.gateways.values()] + [
             item.pins for item in self.query_nodes.values()
         ]
+        pins += [sequences for sequences, _ in self._checkpoint_pins.values()]
         return (sequences[build] for sequences in pins if build in sequences)
 
     def publish(self, report: ViewReport) -> None:

@@ -95,6 +95,7 @@ class QueryNode:
                 follower.get_served_sequences(),
                 follower.get_pins(),
                 follower.get_errors(),
+                follower.get_checkpoint_pins(),
             )
         return self._last_report
 

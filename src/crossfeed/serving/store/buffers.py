@@ -6,11 +6,13 @@ verifies nothing (journal/serving-store.md). A scan that holds an array keeps it
 """
 
 import itertools
+import secrets
 import threading
 import weakref
 from collections import deque
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -40,7 +42,7 @@ class BufferPool:
         # A destructor may run in any thread, even in one that holds the lock.
         self.freed_sizes: deque[int] = deque()
         self._lock = threading.Lock()
-        self._eviction_lock = threading.Lock()
+        self.write_lock = threading.RLock()
 
     def count_resident_bytes(self) -> int:
         with self._lock:
@@ -60,7 +62,7 @@ class BufferPool:
         """Return to within `max_bytes`. Raises LocalDiskError."""
         if self.count_resident_bytes() <= self.max_bytes:
             return
-        with self._eviction_lock:
+        with self.write_lock:
             with self._lock:
                 buffers = sorted(self._resident, key=lambda buffer: buffer.used_at, reverse=True)
             while buffers and self.count_resident_bytes() > self.max_bytes * (1 - _EVICTED_SHARE):
@@ -79,29 +81,43 @@ class BufferGroup:
         self.is_damaged = False
 
 
+class BufferFile(NamedTuple):
+    """`size` is that of the array in memory."""
+
+    name: str
+    checksum: int
+    size: int
+
+
 class Buffer:
-    """An unsliced `array`. Its file, if it has one, is deleted with it."""
+    """An unsliced array, given as such or as a file in the pool's directory. The file is deleted with it."""
 
-    __slots__ = ("__weakref__", "_group", "checksum", "path", "resident", "size", "used_at")
+    __slots__ = ("__weakref__", "_file", "group", "resident", "size", "used_at")
 
-    def __init__(self, group: BufferGroup, array: pa.Array) -> None:
-        self.size = array.get_total_buffer_size()
+    def __init__(self, group: BufferGroup, contents: pa.Array | BufferFile) -> None:
         self.resident: tuple[pa.Array, int] | None = None
-        self.path: Path | None = None
-        self.checksum = 0
         self.used_at = next(group.pool.clock)
-        self._group = group
-        group.pool.add_resident(self, array)
+        self.group = group
+        self._file = contents if isinstance(contents, BufferFile) else None
+        if isinstance(contents, BufferFile):
+            self.size = contents.size
+        else:
+            self.size = contents.get_total_buffer_size()
+            group.pool.add_resident(self, contents)
 
     def __del__(self) -> None:
         if self.resident:
-            self._group.pool.freed_sizes.append(self.size)
-        if self.path:
-            self.path.unlink(missing_ok=True)
+            self.group.pool.freed_sizes.append(self.size)
+        if self._file:
+            (self.directory / self._file.name).unlink(missing_ok=True)
+
+    @property
+    def directory(self) -> Path:
+        return self.group.pool.directory
 
     def load_array(self) -> tuple[pa.Array, int]:
         """Return the array and the address of its values. Raises CacheCorruptionError."""
-        pool = self._group.pool
+        pool = self.group.pool
         self.used_at = next(pool.clock)
         if resident := self.resident:
             return resident
@@ -109,24 +125,27 @@ class Buffer:
             pool.evict_buffers()
         return pool.add_resident(self, self._read_file())
 
-    def write_file(self) -> None:
-        if self.path is None:
-            assert self.resident is not None
-            data = serialize_table(pa.table({"values": self.resident[0]}))
-            path = self._group.pool.directory / str(next(self._group.pool.clock))
-            try:
-                path.write_bytes(data)
-            except OSError as error:
-                path.unlink(missing_ok=True)
-                raise LocalDiskError(
-                    f"cannot write to the disk that caches the views: {error.strerror}",
-                    "Free space in storage.local_directory.",
-                ) from None
-            self.checksum, self.path = _compute_checksum(data), path
+    def write_file(self) -> BufferFile:
+        """Return the buffer's file, which the first call writes. Raises LocalDiskError."""
+        with self.group.pool.write_lock:
+            if self._file is None:
+                assert self.resident is not None
+                data, name = serialize_table(pa.table({"values": self.resident[0]})), secrets.token_hex(12)
+                try:
+                    (self.directory / name).write_bytes(data)
+                except OSError as error:
+                    (self.directory / name).unlink(missing_ok=True)
+                    raise LocalDiskError(
+                        f"cannot write to the disk that caches the views: {error.strerror}",
+                        "Free space in storage.local_directory.",
+                    ) from None
+                self._file = BufferFile(name, _compute_checksum(data), self.size)
+            return self._file
 
     def _read_file(self) -> pa.Array:
-        with suppress(OSError), pa.OSFile(str(self.path)) as file:
-            if _compute_checksum(data := file.read_buffer()) == self.checksum:
+        assert self._file is not None
+        with suppress(OSError), pa.OSFile(str(self.directory / self._file.name)) as file:
+            if _compute_checksum(data := file.read_buffer()) == self._file.checksum:
                 return get_array(deserialize_table(data), "values")
-        self._group.is_damaged = True
-        raise report_corruption(self._group.pool.directory)
+        self.group.is_damaged = True
+        raise report_corruption(self.directory)

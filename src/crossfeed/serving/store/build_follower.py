@@ -7,10 +7,11 @@ a swap, both for a new view and for the successor of an edited one.
 from collections import deque
 
 from crossfeed.cluster.node import RepeatedErrorLog
-from crossfeed.model.errors import CrossfeedError
+from crossfeed.model.errors import CacheCorruptionError, CrossfeedError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.status import ViewStatus
 from crossfeed.serving.store.build_reports import BuildReports, get_rank
+from crossfeed.serving.store.checkpoints import Checkpoint, get_checkpoint_name
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.table_replica import TableReplica
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
@@ -44,6 +45,9 @@ class BuildFollower(BuildReports):
         self.is_withdrawn = False
         self.pinned_sequence = record.manifest.sequence
         self.errors = RepeatedErrorLog(f"view {record.name!r}")
+        self.checkpoint = Checkpoint(
+            database.checkpoint_directory / get_checkpoint_name(record.build, partitions)
+        )
         self._partitions = partitions
         self._is_only_gateway = is_only_gateway
         self._database = database
@@ -68,7 +72,7 @@ class BuildFollower(BuildReports):
             else:
                 self.pinned_sequence = record.manifest.sequence
                 self._replica = TableReplica(
-                    self._database.buffer_pool, self._store, record, self._partitions
+                    self._database.buffer_pool, self._store, record, self._partitions, self.checkpoint
                 )
         except CrossfeedError as error:
             self._handle_error(error)
@@ -86,6 +90,7 @@ class BuildFollower(BuildReports):
     def drop_table(self) -> None:
         """Readers keep the version that they see."""
         self._replica, self._is_exposed = None, False
+        self.checkpoint.remove()
 
     def update_served_table(self) -> bool:
         """Apply the next record to the exposed table. Return false if that takes a full load."""
@@ -104,6 +109,9 @@ class BuildFollower(BuildReports):
                 self._replica.advance_to(record)
                 self._publish_replica()
             self.errors.set_error(None)
+            version = self._database.get_latest_views()[record.name].table
+            if version and self.checkpoint.sequence != record.manifest.sequence:
+                self.checkpoint.save_if_due(record, version)
         except CrossfeedError as error:
             self._handle_error(error)
             self._report_falling_behind(str(error))
@@ -118,7 +126,9 @@ class BuildFollower(BuildReports):
 
     def _handle_error(self, error: CrossfeedError) -> None:
         self.errors.set_error(str(error))
-        if isinstance(error, ObjectNotFoundError) or (self._replica and self._replica.table.is_damaged):
+        if isinstance(error, ObjectNotFoundError | CacheCorruptionError) or (
+            self._replica and self._replica.table.is_damaged
+        ):
             self.drop_table()
 
     def _report_falling_behind(self, cause: str) -> None:

@@ -42,7 +42,10 @@ def list_snapshot_ids(views: ViewStates) -> list[SnapshotId]:
 class QueryDatabase:
     """Thread-safe."""
 
-    def __init__(self, config: GatewayConfig, cache_directory: Path) -> None:
+    def __init__(
+        self, config: GatewayConfig, cache_directory: Path, checkpoint_name: str = "checkpoints"
+    ) -> None:
+        self.checkpoint_directory = cache_directory / checkpoint_name
         self.cache_directory = cache_directory
         self._instance = open_instance(config, cache_directory)
         self._fallback_server = PostgresServer(cache_directory / "fallback", config.postgres_directory)

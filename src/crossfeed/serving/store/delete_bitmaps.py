@@ -29,6 +29,13 @@ class DeletedRows(NamedTuple):
         bits = np.unpackbits(~self.pages[page_indexes], count=segment.row_count, bitorder="little")
         return np.flatnonzero(bits.view(np.bool_))
 
+    def copy_used_pages(self, spare_count: int = 0) -> "DeletedRows":
+        blocks, page_table = np.flatnonzero(self.page_table), np.zeros_like(self.page_table)
+        pages = np.zeros((1 + len(blocks) + spare_count, PAGE_SIZE), np.uint8)
+        page_table[blocks] = np.arange(1, 1 + len(blocks))
+        pages[1 : 1 + len(blocks)] = self.pages[self.page_table[blocks]]
+        return DeletedRows(page_table, pages)
+
 
 @numba.njit(cache=True, nogil=True)
 def _set_bits(
@@ -49,9 +56,9 @@ def _set_bits(
 class DeleteBitmaps:
     """The writer's side."""
 
-    def __init__(self) -> None:
-        self.current = DeletedRows(np.zeros(0, np.int32), np.zeros((1, PAGE_SIZE), np.uint8))
-        self._page_count = self._frozen_count = 1
+    def __init__(self, initial: DeletedRows | None = None) -> None:
+        self.current = initial or DeletedRows(np.zeros(0, np.int32), np.zeros((1, PAGE_SIZE), np.uint8))
+        self._page_count = self._frozen_count = len(self.current.pages)
 
     def clear_segment(self, number: int) -> None:
         start, end = number * BLOCKS_PER_SEGMENT, (number + 1) * BLOCKS_PER_SEGMENT
@@ -62,12 +69,8 @@ class DeleteBitmaps:
         page_table, pages = self.current
         needed_count = min(len(addresses), len(page_table))
         if self._page_count + needed_count > len(pages):
-            blocks = np.flatnonzero(page_table)
-            self._page_count, self._frozen_count = 1 + len(blocks), 1
-            new_pages = np.zeros((2 * self._page_count + 4 * needed_count, PAGE_SIZE), np.uint8)
-            new_pages[1 : self._page_count] = pages[page_table[blocks]]
-            page_table[blocks] = np.arange(1, self._page_count)
-            self.current = DeletedRows(page_table, new_pages)
+            self._page_count, self._frozen_count = 1 + int(np.count_nonzero(page_table)), 1
+            self.current = self.current.copy_used_pages(self._page_count + 4 * needed_count)
         self._page_count = _set_bits(*self.current, self._frozen_count, self._page_count, addresses)
 
     def freeze_version(self) -> DeletedRows:

@@ -98,7 +98,7 @@ class Dictionary:
     def encode_rows(
         self, columns: Sequence[pa.Array], max_length: float = math.inf, max_bytes: float = math.inf
     ) -> Words:
-        """Return each row's code, or `NULL_WORD` if it has a NULL.
+        """Return each row's code, or `NULL_WORD` if it has a NULL. New rows get theirs in order.
 
         Raises OverflowError, and adds nothing, if the new rows would exceed `max_length` or `max_bytes`.
         """

@@ -10,7 +10,7 @@ slots. A version's arrays are never changed: the writer copies those in which an
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
@@ -43,12 +43,14 @@ class DimensionVersion:
     Attributes:
         has_row: 1 where the entry holds a row.
         codes: For each column, 1 plus the value's code in its encoding's dictionary, or 0 for NULL.
+        slot_keys: The columns of each slot's join key.
     """
 
     has_row: np.ndarray
     codes: tuple[np.ndarray, ...]
     encodings: tuple[Encoding, ...]
     further_matches: tuple[FurtherMatches, ...]
+    slot_keys: list[pa.Array]
 
 
 class _CodedColumn:
@@ -132,7 +134,7 @@ class DimensionTable:
 
     def freeze_version(self) -> DimensionVersion:
         if self._version and not self._changed_slots:
-            return self._version
+            return replace(self._version, slot_keys=self.slots.arrays)
         self._collect_garbage()
         further_rows, further_matches = self._order_further_rows()
         entry_count = len(self._first_rows) + len(further_rows)
@@ -153,7 +155,9 @@ class DimensionTable:
         ]
         dictionaries = [column.dictionary.arrays[0] for column in self._columns]
         encodings = tuple(Encoding(dictionary.type, dictionary) for dictionary in dictionaries)
-        self._version = DimensionVersion(arrays[0], tuple(arrays[1:]), encodings, further_matches)
+        self._version = DimensionVersion(
+            arrays[0], tuple(arrays[1:]), encodings, further_matches, self.slots.arrays
+        )
         self._changed_slots = []
         return self._version
 

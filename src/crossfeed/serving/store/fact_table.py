@@ -10,20 +10,28 @@ as a global order, whatever the order in which rows arrive.
 
 import itertools
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, get_offsets_and_data, is_variable_width
+from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import DataError
 from crossfeed.serving.store.buffers import BufferGroup
 from crossfeed.serving.store.delete_bitmaps import DeleteBitmaps, DeletedRows
 from crossfeed.serving.store.dictionary import Dictionary
 from crossfeed.serving.store.hash_table import HashTable, hash_keys
 from crossfeed.serving.store.merge_policy import MAX_SEGMENT_BYTES, choose_segments_to_merge
-from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT, ColumnValues, Encoding, Segment, WordChunk
+from crossfeed.serving.store.segments import (
+    MAX_SEGMENT_ROW_COUNT,
+    ColumnValues,
+    Encoding,
+    Segment,
+    WordChunk,
+    build_chunk,
+)
 from crossfeed.serving.store.words import Words, encode_words
 
 _MAX_SEGMENT_COUNT = 2**32 // MAX_SEGMENT_ROW_COUNT
@@ -74,6 +82,26 @@ class FactTable:
     def row_count(self) -> int:
         return sum(self._live_counts.values())
 
+    def restore_rows(
+        self, segments: Sequence[Segment], dictionaries: Mapping[int, pa.Array], deleted_rows: DeletedRows
+    ) -> None:
+        """Give an empty table the parts of a saved version, and build the index."""
+
+        def hash_live_keys(segment: Segment) -> tuple[Indexes, Indexes]:
+            positions = deleted_rows.find_live_positions(segment)
+            keys = [pa.array(segment.chunks[index].read_values(positions)) for index in self._key_indexes]
+            return hash_keys(keys), positions + segment.first_address
+
+        self._bitmaps = DeleteBitmaps(deleted_rows.copy_used_pages())
+        for index, values in dictionaries.items():
+            self._dictionaries[index].append_rows([values])
+            if not all(isinstance(segment.chunks[index], WordChunk) for segment in segments):
+                self._full_dictionaries.add(index)
+        self._addresses.reserve_entries(sum(segment.row_count for segment in segments))
+        for segment, entries in zip(segments, map_in_threads(hash_live_keys, segments, 4), strict=True):
+            self._addresses.insert_ids(*entries)
+            self._segments[segment.number], self._live_counts[segment] = segment, len(entries[0])
+
     def insert_rows(self, arrays: Sequence[pa.Array]) -> None:
         """Add rows whose keys, the last of `arrays`, no live row has."""
         columns = [self._encode_column(index, array) for index, array in enumerate(arrays)]
@@ -121,7 +149,7 @@ class FactTable:
         """Replace each word `w` of a column by `new_words[w + 1]`, and NULL by `new_words[0]`."""
         for number, old in self._segments.items():
             words = new_words[np.maximum(old.chunks[index].read_values(), -1) + 1]
-            self._segments[number] = old.replace_chunk(index, WordChunk(self._buffers, words))
+            self._segments[number] = old.replace_chunk(index, build_chunk(self._buffers, words))
             self._live_counts[self._segments[number]] = self._live_counts.pop(old)
 
     def freeze_version(self) -> FactVersion:
@@ -160,7 +188,8 @@ class FactTable:
             number = next(number for number in itertools.count() if number not in self._segments)
             if number >= _MAX_SEGMENT_COUNT:
                 raise DataError("the view is too large for one node", "Raise gateway.shard_count.")
-            segment = Segment(self._buffers, number, [item.take(rows) for item in columns], self._sort_index)
+            chunks = [build_chunk(self._buffers, values.take(rows)) for values in columns]
+            segment = Segment(number, len(rows), self._sort_index, chunks)
             self._segments[number], self._live_counts[segment] = segment, len(rows)
             self._bitmaps.clear_segment(number)
             addresses[rows] = np.arange(segment.first_address, segment.first_address + len(rows))

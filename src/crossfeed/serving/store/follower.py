@@ -21,6 +21,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.model.status import ViewStatus
 from crossfeed.serving.store.build_follower import BuildFollower
+from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore
@@ -73,6 +74,10 @@ class Follower:
     def get_pins(self) -> dict[int, int]:
         return {build: follower.pinned_sequence for build, follower in self._builds.items()}
 
+    def get_checkpoint_pins(self) -> dict[int, int]:
+        sequences = {build: follower.checkpoint.sequence for build, follower in self._builds.items()}
+        return {build: sequence for build, sequence in sequences.items() if sequence is not None}
+
     def get_served_sequences(self) -> dict[int, int]:
         return {build: item.served.manifest.sequence for build, item in self._builds.items() if item.served}
 
@@ -90,6 +95,9 @@ class Follower:
         self, view_names: Mapping[int, str], next_build: int, records: Mapping[int, ViewRecord]
     ) -> None:
         """Learn the builds in the catalog, and their records."""
+        if not self._view_names:
+            kept_names = [get_checkpoint_name(build, self._partitions) for build in view_names]
+            remove_other_directories(self._database.checkpoint_directory, kept_names)
         # A build never returns to the catalog, so this holds even if a later catalog has been handled.
         self._removed_builds |= {build for build in range(next_build) if build not in view_names}
         later_names = {build: name for build, name in self._view_names.items() if build >= next_build}

@@ -4,23 +4,25 @@ A row's *address* is its segment's number times `MAX_SEGMENT_ROW_COUNT`, plus it
 Zone maps, indexes, delete bitmaps and the kernel all work on *blocks* of `BLOCK_ROW_COUNT` rows.
 """
 
-import copy
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import TypeAlias
 
 import numba
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, get_values
+from crossfeed.columnar.arrays import Indexes, build_array, get_values
 from crossfeed.serving.store.buffers import Buffer, BufferGroup
 from crossfeed.serving.store.hash_table import hash_keys
+from crossfeed.serving.store.packed_strings import pack_strings, unpack_strings
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words, decode_words
 
 BLOCK_ROW_COUNT = 1024
 BLOCKS_PER_SEGMENT = 512
 MAX_SEGMENT_ROW_COUNT = BLOCK_ROW_COUNT * BLOCKS_PER_SEGMENT
+_PACKED_TYPES = {1: pa.uint8(), 2: pa.uint16(), 4: pa.uint32(), 8: pa.uint64()}
 
 ColumnValues: TypeAlias = Words | pa.Array
 """Words or dictionary codes, or else the values themselves."""
@@ -49,14 +51,13 @@ def compute_index_keys(values: ColumnValues) -> Indexes:
 class Chunk:
     """One column of a segment, as an Arrow array."""
 
-    def __init__(self, group: BufferGroup, array: pa.Array) -> None:
-        self.buffer = Buffer(group, array)
-        self._group = group
+    def __init__(self, buffer: Buffer) -> None:
+        self.buffer = buffer
         self._block_index: Buffer | None = None
 
     def read_values(self, positions: Indexes | None = None) -> ColumnValues:
         array, _ = self.buffer.load_array()
-        return array if positions is None else array.take(positions)
+        return unpack_strings(array if positions is None else array.take(positions))
 
     def load_block_index(self) -> tuple[pa.Array, int]:
         """Return `compute_index_keys(value) + block` for all rows, sorted. The first call builds it."""
@@ -64,12 +65,15 @@ class Chunk:
             keys = compute_index_keys(self.read_values()).astype(np.uint32)
             keys += np.arange(len(keys), dtype=np.uint32) // BLOCK_ROW_COUNT
             keys.sort()
-            self._block_index = Buffer(self._group, pa.array(keys[np.append(True, keys[1:] != keys[:-1])]))
+            self._block_index = Buffer(
+                self.buffer.group, pa.array(keys[np.append(True, keys[1:] != keys[:-1])])
+            )
         return self._block_index.load_array()
 
 
 @numba.njit(cache=True, nogil=True)
-def _compute_zones(words: np.ndarray, zones: np.ndarray) -> tuple[int, int, bool]:
+def _compute_zones(words: np.ndarray, zones: np.ndarray) -> bool:
+    """Return whether there is a NULL."""
     null_count = 0
     for block in range(len(zones)):
         minimum, maximum = MAX_WORD, NULL_WORD
@@ -79,7 +83,7 @@ def _compute_zones(words: np.ndarray, zones: np.ndarray) -> tuple[int, int, bool
             null_count += word == NULL_WORD
             minimum, maximum = min(minimum, MAX_WORD if word == NULL_WORD else word), max(maximum, word)
         zones[block, 0], zones[block, 1] = minimum, maximum
-    return zones[:, 0].min(), zones[:, 1].max(), null_count > 0
+    return null_count > 0
 
 
 class WordChunk(Chunk):
@@ -90,17 +94,12 @@ class WordChunk(Chunk):
         minimum: Greater than `maximum` if all words are NULL.
     """
 
-    def __init__(self, group: BufferGroup, words: Words) -> None:
-        self.zones = np.empty((-(-len(words) // BLOCK_ROW_COUNT), 2), np.int64)
-        self.zones_address = self.zones.ctypes.data
-        self.minimum, self.maximum, self.has_nulls = _compute_zones(words, self.zones)
-        dtype = np.min_scalar_type(max(self.maximum - self.minimum + 1, 0))
-        self.width = dtype.itemsize
-        self.base = self.minimum - 1 if self.width < 8 else 0
-        if self.width < 8 and self.has_nulls:
-            words = np.maximum(words, self.base)
-        packed = np.subtract(words, self.base, out=np.empty(len(words), dtype), casting="unsafe")
-        super().__init__(group, pa.array(packed))
+    def __init__(self, buffer: Buffer, zones: np.ndarray, has_nulls: bool) -> None:
+        super().__init__(buffer)
+        self.zones = zones
+        self.zones_address = zones.ctypes.data
+        self.has_nulls = has_nulls
+        self.minimum, self.maximum, self.width, self.base = _choose_packing(zones)
 
     def read_values(self, positions: Indexes | None = None) -> Words:
         packed = get_values(self.buffer.load_array()[0])
@@ -109,19 +108,35 @@ class WordChunk(Chunk):
         return np.where(packed, words, NULL_WORD) if self.has_nulls and self.width < 8 else words
 
 
-class Segment:
-    """Non-empty `columns`, in the order of the one at `sort_index`, if that is not None."""
+def _choose_packing(zones: np.ndarray) -> tuple[int, int, int, int]:
+    """Return the minimum, the maximum, the width and the base."""
+    minimum, maximum = int(zones[:, 0].min()), int(zones[:, 1].max())
+    width = np.min_scalar_type(max(maximum - minimum + 1, 0)).itemsize
+    return minimum, maximum, width, minimum - 1 if width < 8 else 0
 
-    def __init__(
-        self, group: BufferGroup, number: int, columns: Sequence[ColumnValues], sort_index: int | None
-    ) -> None:
-        self.number = number
-        self.row_count = len(columns[0])
-        self.sort_index = sort_index
-        self.chunks: list[Chunk] = [
-            (WordChunk if isinstance(item, np.ndarray) else Chunk)(group, item) for item in columns
-        ]
-        self.byte_count = sum(chunk.buffer.size for chunk in self.chunks)
+
+def build_chunk(group: BufferGroup, values: ColumnValues) -> Chunk:
+    if not isinstance(values, np.ndarray):
+        return Chunk(Buffer(group, pack_strings(values)))
+    has_nulls = _compute_zones(values, zones := np.empty((-(-len(values) // BLOCK_ROW_COUNT), 2), np.int64))
+    _, _, width, base = _choose_packing(zones)
+    words = np.maximum(values, base) if has_nulls and width < 8 else values
+    packed = np.subtract(words, base, out=np.empty(len(words), f"u{width}"), casting="unsafe")
+    return WordChunk(Buffer(group, build_array(_PACKED_TYPES[width], [packed], None)), zones, has_nulls)
+
+
+@dataclass(frozen=True, eq=False)
+class Segment:
+    """At least one row, in the order of the column at `sort_index`, if that is not None."""
+
+    number: int
+    row_count: int
+    sort_index: int | None
+    chunks: Sequence[Chunk]
+
+    @cached_property
+    def byte_count(self) -> int:
+        return sum(chunk.buffer.size for chunk in self.chunks)
 
     @property
     def first_address(self) -> int:
@@ -132,6 +147,4 @@ class Segment:
         return -(-self.row_count // BLOCK_ROW_COUNT)
 
     def replace_chunk(self, index: int, chunk: Chunk) -> "Segment":
-        segment = copy.copy(self)
-        segment.chunks = [*self.chunks[:index], chunk, *self.chunks[index + 1 :]]
-        return segment
+        return replace(self, chunks=[*self.chunks[:index], chunk, *self.chunks[index + 1 :]])

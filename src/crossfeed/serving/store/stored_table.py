@@ -49,22 +49,22 @@ class StoredTable:
 
     def __init__(self, pool: BufferPool, view: StoredView) -> None:
         self._view = view
-        self._buffers = BufferGroup(pool)
-        self._dimensions = [DimensionTable(dimension) for dimension in view.dimensions]
+        self.buffers = BufferGroup(pool)
+        self.dimensions = [DimensionTable(dimension) for dimension in view.dimensions]
         arrow_types = [get_arrow_type(column.type) for column in view.fact.columns]
         arrow_types += [pa.int64()] * len(view.dimensions)
-        self._fact = FactTable(self._buffers, arrow_types, view.fact.key_count)
+        self.fact = FactTable(self.buffers, arrow_types, view.fact.key_count)
 
     @property
     def is_damaged(self) -> bool:
         """Whether the table must be discarded."""
-        return self._buffers.is_damaged
+        return self.buffers.is_damaged
 
     def apply_delta(self, delta: TableDelta) -> None:
         """After an error, the table is either unchanged or `is_damaged`."""
-        self._buffers.pool.evict_buffers()
+        self.buffers.pool.evict_buffers()
         try:
-            for dimension, table in zip(self._view.dimensions, self._dimensions, strict=True):
+            for dimension, table in zip(self._view.dimensions, self.dimensions, strict=True):
                 if changes := delta.get(dimension.relation.name):
                     if changes.deleted_keys:
                         table.delete_keys(_get_keys(changes.deleted_keys))
@@ -74,34 +74,34 @@ class StoredTable:
                 self._change_fact_rows(changes)
             self._free_unused_slots()
         except BaseException:
-            self._buffers.is_damaged = True
+            self.buffers.is_damaged = True
             raise
 
     def freeze_version(self, view: StoredView | None = None) -> TableVersion:
         """`view` is the table's own by default. It may differ in the labels of enums."""
-        dimensions = tuple(dimension.freeze_version() for dimension in self._dimensions)
-        return TableVersion(view or self._view, self._fact.freeze_version(), dimensions)
+        dimensions = tuple(dimension.freeze_version() for dimension in self.dimensions)
+        return TableVersion(view or self._view, self.fact.freeze_version(), dimensions)
 
     def _change_fact_rows(self, changes: RelationDelta) -> None:
         if changes.deleted_keys:
-            self._fact.delete_keys(_get_keys(changes.deleted_keys))
+            self.fact.delete_keys(_get_keys(changes.deleted_keys))
         names = [column.name for column in self._view.fact.columns]
         for rows in coalesce_tables(changes.inserted):
             arrays = get_arrays(rows, [get_data_name(index) for index in range(len(names))])
-            for dimension, table in zip(self._view.dimensions, self._dimensions, strict=True):
+            for dimension, table in zip(self._view.dimensions, self.dimensions, strict=True):
                 slots = table.assign_slots([arrays[names.index(name)] for name in dimension.fact_columns])
                 arrays.append(decode_words(slots, pa.int64()))
-            self._fact.insert_rows([*arrays, *_get_keys(rows)])
-        self._fact.merge_segments()
+            self.fact.insert_rows([*arrays, *_get_keys(rows)])
+        self.fact.merge_segments()
 
     def _free_unused_slots(self) -> None:
         """Once most slots must be unused, which takes as many changes as the scan has rows."""
-        for index, table in enumerate(self._dimensions, len(self._view.fact.columns)):
-            if len(table.slots) > 2 * (self._fact.row_count + table.row_count) + _MIN_UNUSED_SLOT_COUNT:
+        for index, table in enumerate(self.dimensions, len(self._view.fact.columns)):
+            if len(table.slots) > 2 * (self.fact.row_count + table.row_count) + _MIN_UNUSED_SLOT_COUNT:
                 is_referenced = np.zeros(len(table.slots), np.bool_)
-                for slots in self._fact.read_live_words(index):
+                for slots in self.fact.read_live_words(index):
                     is_referenced[slots[slots != NULL_WORD]] = True
-                self._fact.map_words(index, np.append(NULL_WORD, table.retain_slots(is_referenced)))
+                self.fact.map_words(index, np.append(NULL_WORD, table.retain_slots(is_referenced)))
 
 
 def _get_keys(rows: pa.Table) -> list[pa.Array]:

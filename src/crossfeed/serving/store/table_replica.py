@@ -8,6 +8,7 @@ import pyarrow as pa
 from crossfeed.model.concurrency import prefetch_items
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.serving.store.buffers import BufferPool
+from crossfeed.serving.store.checkpoints import Checkpoint
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable, TableVersion, coalesce_tables
 from crossfeed.storage.layers import LayerFold, Piece, PieceKind, prefetch_layers, read_pieces
 from crossfeed.storage.manifest import read_added_layers, read_manifest
@@ -25,9 +26,16 @@ class TableReplica:
     """
 
     def __init__(
-        self, pool: BufferPool, store: ObjectStore, record: ViewRecord, partitions: PartitionRange
+        self,
+        pool: BufferPool,
+        store: ObjectStore,
+        record: ViewRecord,
+        partitions: PartitionRange,
+        checkpoint: Checkpoint,
     ) -> None:
-        """Load all rows of `record`."""
+        """Load all rows of `record`, or else start from the earlier record of `checkpoint`."""
+        saved = checkpoint.read_version()
+        record = saved.record if saved else record
         view = record.stored_view
         self.record = record
         self.table = StoredTable(pool, view)
@@ -35,8 +43,12 @@ class TableReplica:
         self._ranges = {item.name: ALL_PARTITIONS for item in view.relations} | {view.fact.name: partitions}
         self._pending: deque[Piece] = deque()
         layers = read_manifest(store, record.manifest, partitions).layers
-        prefetched = prefetch_layers(store, layers, self._ranges)
-        for name, held_range in self._ranges.items():
+        loaded_ranges = self._ranges.copy()
+        if saved:
+            checkpoint.restore_rows(saved, self.table)
+            del loaded_ranges[view.fact.name]
+        prefetched = prefetch_layers(store, layers, loaded_ranges)
+        for name, held_range in loaded_ranges.items():
             fold = LayerFold(store, layers, name, held_range, prefetched)
             for rows in prefetch_items(coalesce_tables(fold.read_all_rows())):
                 self.table.apply_delta({name: RelationDelta(None, [rows])})

@@ -1,0 +1,185 @@
+"""A large view's fact rows on the local disk, from which a restarted node continues instead of loading them.
+
+A checkpoint is a directory with hard links to the files of one version's chunks, and a description of that
+version. Saving writes only the segments that are new. Nothing is synced, because everything has a checksum: a
+checkpoint that a power loss has damaged costs a full load. So does one whose later layers are gone.
+A restored table is served only after those layers have brought it to the current version.
+"""
+
+import logging
+import math
+import os
+import shutil
+import threading
+import time
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import get_array
+from crossfeed.model.errors import CrossfeedError, LocalDiskError
+from crossfeed.model.partitions import PartitionRange
+from crossfeed.serving.store.buffers import Buffer, BufferFile, BufferGroup
+from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE, DeletedRows
+from crossfeed.serving.store.segments import Chunk, Segment, WordChunk
+from crossfeed.serving.store.stored_table import StoredTable, TableVersion
+from crossfeed.storage.encoding import deserialize_table, encode_header, read_header, serialize_table
+from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.records import ViewRecord
+
+# A checkpoint is a cache, so one in another format is ignored.
+_DESCRIPTION_NAME = "checkpoint-format-1"
+_MIN_ROW_COUNT = 20_000_000  # Fewer rows are loaded in about the time that a process takes to start.
+_SAVE_INTERVAL = 60.0
+_logger = logging.getLogger(__name__)
+
+
+class _SavedChunk(msgspec.Struct, array_like=True, gc=False):
+    file: BufferFile
+    zones: bytes | None
+    has_nulls: bool
+
+
+class _SavedSegment(msgspec.Struct, array_like=True):
+    number: int
+    row_count: int
+    sort_index: int | None
+    chunks: list[_SavedChunk]
+
+
+class SavedVersion(msgspec.Struct):
+    record: ViewRecord
+    segments: list[_SavedSegment]
+    dictionaries: dict[int, bytes]
+    slot_keys: list[list[bytes]]
+    page_table: bytes
+    pages: bytes
+
+
+def get_checkpoint_name(build: int, partitions: PartitionRange) -> str:
+    return f"{build}-{partitions.start}-{partitions.end}"
+
+
+def remove_other_directories(parent: Path, kept_names: Collection[str]) -> None:
+    for path in parent.glob("*"):
+        if path.name not in kept_names:
+            shutil.rmtree(path, ignore_errors=True)
+
+
+def _encode_array(array: pa.Array) -> bytes:
+    return serialize_table(pa.table({"values": array})).to_pybytes()
+
+
+def _decode_array(data: bytes) -> pa.Array:
+    return get_array(deserialize_table(data), "values")
+
+
+class Checkpoint:
+    """The one in `directory`. `sequence` is that of its manifest, whose successors must not be collected."""
+
+    def __init__(self, directory: Path) -> None:
+        self.sequence: int | None = 0 if (directory / _DESCRIPTION_NAME).exists() else None
+        self._directory = directory
+        self._thread: threading.Thread | None = None
+        self._due_at = 0.0
+
+    def save_if_due(self, record: ViewRecord, version: TableVersion) -> None:
+        """Save in the background, so that no version waits for the disk."""
+
+        def save_version() -> None:
+            try:
+                self.save_version(record, version)
+            except (OSError, LocalDiskError) as error:
+                _logger.warning("cannot save view %r for a fast restart: %s", record.name, error)
+                self._delete_files()
+            self._due_at = time.monotonic() + _SAVE_INTERVAL
+
+        if (
+            version.fact.row_count >= _MIN_ROW_COUNT or self.sequence is not None
+        ) and time.monotonic() >= self._due_at:
+            self._due_at = math.inf
+            self.sequence = record.manifest.sequence if self.sequence is None else self.sequence
+            self._thread = threading.Thread(target=save_version, name="checkpoint", daemon=True)
+            self._thread.start()
+
+    def save_version(self, record: ViewRecord, version: TableVersion) -> None:
+        """Raises OSError or LocalDiskError, and then leaves the previous version."""
+        fact = version.fact
+        self._directory.mkdir(parents=True, exist_ok=True)
+        segments = [
+            _SavedSegment(
+                item.number, item.row_count, item.sort_index, list(map(self._save_chunk, item.chunks))
+            )
+            for item in fact.segments
+        ]
+        dictionaries = {
+            index: _encode_array(encoding.dictionary)
+            for index, encoding in enumerate(fact.encodings)
+            if encoding.dictionary is not None
+        }
+        page_table, pages = fact.deleted_rows.copy_used_pages()
+        slot_keys = [list(map(_encode_array, item.slot_keys)) for item in version.dimensions]
+        saved = SavedVersion(record, segments, dictionaries, slot_keys, page_table.tobytes(), pages.tobytes())
+        (temporary_path := self._directory / "incomplete").write_bytes(encode_header(saved))
+        temporary_path.replace(self._directory / _DESCRIPTION_NAME)
+        self.sequence = record.manifest.sequence
+        kept_names = {_DESCRIPTION_NAME, *(chunk.file.name for item in segments for chunk in item.chunks)}
+        for path in self._directory.iterdir():
+            if path.name not in kept_names:
+                path.unlink()
+
+    def read_version(self) -> SavedVersion | None:
+        with suppress(OSError, CrossfeedError, msgspec.DecodeError):
+            if (self._directory / _DESCRIPTION_NAME).exists():
+                saved, _ = read_header(LocalObjectStore(self._directory), _DESCRIPTION_NAME, SavedVersion)
+                self.sequence = saved.record.manifest.sequence
+                return saved
+        return None
+
+    def restore_rows(self, saved: SavedVersion, table: StoredTable) -> None:
+        """Fill the empty `table`, apart from its dimensions' rows. Only the keys are read now."""
+        segments = [
+            Segment(
+                item.number,
+                item.row_count,
+                item.sort_index,
+                [self._restore_chunk(c, table.buffers) for c in item.chunks],
+            )
+            for item in saved.segments
+        ]
+        dictionaries = {i: _decode_array(data) for i, data in saved.dictionaries.items()}
+        for dimension, keys in zip(table.dimensions, saved.slot_keys, strict=True):
+            dimension.assign_slots(list(map(_decode_array, keys)))
+        pages = np.frombuffer(saved.pages, np.uint8).reshape(-1, PAGE_SIZE)
+        table.fact.restore_rows(
+            segments, dictionaries, DeletedRows(np.frombuffer(saved.page_table, np.int32), pages)
+        )
+
+    def remove(self) -> None:
+        if self._thread:
+            self._thread.join()
+        self._delete_files()
+
+    def _delete_files(self) -> None:
+        shutil.rmtree(self._directory, ignore_errors=True)
+        self.sequence = None
+
+    def _save_chunk(self, chunk: Chunk) -> _SavedChunk:
+        file = chunk.buffer.write_file()
+        with suppress(FileExistsError):
+            os.link(chunk.buffer.directory / file.name, self._directory / file.name)
+        if isinstance(chunk, WordChunk):
+            return _SavedChunk(file, chunk.zones.tobytes(), chunk.has_nulls)
+        return _SavedChunk(file, None, False)
+
+    def _restore_chunk(self, saved: _SavedChunk, buffers: BufferGroup) -> Chunk:
+        buffer = Buffer(buffers, saved.file)
+        with suppress(OSError):  # Reading the buffer reports a missing file.
+            os.link(self._directory / saved.file.name, buffer.directory / saved.file.name)
+        if saved.zones is None:
+            return Chunk(buffer)
+        return WordChunk(buffer, np.frombuffer(saved.zones, np.int64).reshape(-1, 2), saved.has_nulls)
