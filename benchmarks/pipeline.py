@@ -79,10 +79,6 @@ def measure_freight(
     with FreightEnvironment(size, seed=seed) as environment:
         environment.proxies.clear()
         urls = {source: url for source, [url] in environment.dataset.urls.items()}
-        with psycopg.connect(urls["erp"], autocommit=True) as connection:
-            # Uniform updates would otherwise write a page image each, to the disk that the workers read.
-            connection.execute("ALTER SYSTEM SET full_page_writes = off")
-            connection.execute("SELECT pg_reload_conf()")
 
         def write_changes(has_uniform_updates: bool = False) -> dict[str, int]:
             case_rates = dataclasses.replace(rates, has_uniform_updates=has_uniform_updates)

@@ -11,7 +11,7 @@ import psycopg
 from crossfeed.testbed.oracle import CHECKSUM_SQL
 from crossfeed.testbed.servers import get_executable
 
-POSTGRES_SETTINGS = {"fsync": "off", "full_page_writes": "off", "shared_buffers": "2GB", "autovacuum": "off"}
+POSTGRES_SETTINGS = {"shared_buffers": "2GB", "max_wal_size": "4GB"}
 ORDER_COLUMNS = """(random() ^ 3 * 1e6)::int8 AS customer_id, 'shipped' AS status,
     (random() * 1e4)::numeric(12,2) AS amount, 'EUR' AS currency, round(random() * 5e5) / 1e3 AS weight_kg,
     (random() * 200)::int AS item_count, random() < 0.5 AS is_express, to_timestamp(n / 10.0) AS created_at,

@@ -1,6 +1,6 @@
 from hypothesis import HealthCheck, settings
 
-from crossfeed.testbed.servers import MongoServer, ValkeyServer
+from crossfeed.testbed.servers import MongoServer, PostgresServer, ValkeyServer
 
 # The same examples on every run, and no failure that depends on the machine's speed.
 settings.register_profile(
@@ -18,7 +18,7 @@ def pytest_addoption(parser):
         action="append",
         default=[],
         metavar="PROGRAM=VERSION",
-        help="test against this version of mongod, valkey-server or redis-server",
+        help="test against this version of postgres, mongod, valkey-server or redis-server",
     )
 
 
@@ -26,6 +26,8 @@ def pytest_configure(config):
     for program, _, version in (option.partition("=") for option in config.getoption("server")):
         if program == "mongod":
             MongoServer.version = version
+        elif program == "postgres":
+            PostgresServer.version = version
         else:
             ValkeyServer.program, ValkeyServer.version = program, version
 

@@ -10,7 +10,7 @@ _database_numbers = itertools.count()
 
 @pytest.fixture(scope="module")
 def postgres_server(tmp_path_factory):
-    with PostgresServer(tmp_path_factory.mktemp("postgres"), {"fsync": "off"}) as server:
+    with PostgresServer(tmp_path_factory.mktemp("postgres")) as server:
         yield server
 
 

@@ -21,7 +21,7 @@ OUTAGE_SECONDS = 15
 @pytest.fixture
 def shop(tmp_path, monkeypatch):
     monkeypatch.setenv("CROSSFEED_CLUSTER_SECRET", "shared with the standby")
-    with PostgresServer(tmp_path / "postgres", {"fsync": "off"}) as server:
+    with PostgresServer(tmp_path / "postgres") as server:
         shop = Shop(server.url, tmp_path)
         shop.execute("CREATE TABLE orders (id int PRIMARY KEY, amount int)")
         shop.execute("INSERT INTO orders SELECT id, id FROM generate_series(1, 20000) id")

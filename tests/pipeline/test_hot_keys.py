@@ -54,7 +54,7 @@ def test_views_with_hot_keys_stay_exact_through_restarts_and_resizes():
 
 
 def test_key_of_a_large_dimension_becomes_hot_and_cold(tmp_path):
-    with PostgresServer(tmp_path / "postgres", {"autovacuum": "off"}) as server:
+    with PostgresServer(tmp_path / "postgres") as server:
         shop = Shop(server.url, tmp_path)
         shop.execute(
             """CREATE TABLE customers (customer_id int PRIMARY KEY, tier text);

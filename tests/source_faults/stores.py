@@ -17,7 +17,7 @@ from crossfeed.testbed.servers import PostgresServer, ShardedMongoCluster, Valke
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.pipeline.checks import wait_until
 from tests.sources.mongodb.helpers import start_replica_set
-from tests.sources.postgres.database import FAST_SETTINGS, Database, create_standby
+from tests.sources.postgres.database import Database, create_standby
 
 _MONGO_TABLE = '[sources.{name}.tables.counters]\ncolumns = {{ id = "BIGINT", value = "BIGINT" }}'
 
@@ -35,7 +35,7 @@ class PostgresStore:
     table_section = ""
 
     def __init__(self, resources, directory):
-        self.primary = resources.enter_context(PostgresServer(directory / "primary", FAST_SETTINGS))
+        self.primary = resources.enter_context(PostgresServer(directory / "primary"))
         with Database(self.primary.url) as database:
             database.execute("CREATE TABLE counters (id bigint PRIMARY KEY, value bigint, unused int)")
             database.execute("INSERT INTO counters VALUES (0, 0)")

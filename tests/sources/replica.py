@@ -31,6 +31,7 @@ class Replica:
         self.state = []
         self.backfilling = set(self.tables)
         self.session = None
+        self.acknowledges = True
         self._uncommitted = []
         self._deferred = None
 
@@ -74,7 +75,8 @@ class Replica:
             self._apply_all(committed)
         else:
             self._deferred.extend(committed)
-        self.session.acknowledge(batch.checkpoint)
+        if self.acknowledges:
+            self.session.acknowledge(batch.checkpoint)
         return True
 
     def read_until(self, predicate, timeout=60):

@@ -22,7 +22,7 @@ COLUMNS = {"id": "BIGINT", "amount": "BIGINT", "note": "VARCHAR"}
 
 class PostgresStore:
     def __init__(self, resources, directory):
-        server = resources.enter_context(PostgresServer(directory, postgres.FAST_SETTINGS))
+        server = resources.enter_context(PostgresServer(directory))
         self._database = resources.enter_context(postgres.Database(server.url))
         self._database.execute("CREATE TABLE items (id bigint PRIMARY KEY, amount bigint, note text)")
         self.source = self._database.source

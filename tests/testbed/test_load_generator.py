@@ -240,7 +240,7 @@ def test_invalid_setting_is_refused(build):
 
 def test_wal_reader_returns_each_commit_once_when_the_lsn_gains_a_digit(tmp_path):
     with (
-        PostgresServer(tmp_path, {"wal_init_zero": "off"}) as server,
+        PostgresServer(tmp_path) as server,
         closing(WalCommitReader(server.url)) as reader,
         psycopg.connect(server.url, autocommit=True) as connection,
     ):

@@ -10,6 +10,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
+from crossfeed.cluster.source_types import update_source_types
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.pipeline import Config
 from crossfeed.model.access import AccessEstimate
@@ -117,6 +118,8 @@ def _freeze_altered(
             name = mirror.table.name
             if name in schemas and (cause := _describe_alteration(mirror.table, schemas[name])):
                 definition = _freeze(definition, mirror, cause)
+            elif name in schemas:
+                definition = update_source_types(definition, mirror, schemas[name])
             elif name in errors and is_blocked:
                 definition = _freeze(definition, mirror, errors[name])
         results.append(definition)
@@ -126,7 +129,8 @@ def _freeze_altered(
 def _describe_alteration(planned: TableSchema, actual: TableSchema) -> str | None:
     if (planned.name, set(planned.primary_key)) != (actual.name, set(actual.primary_key)):
         return f"the name or the primary key of table {planned.label} has changed"
-    altered = [column.name for column in planned.value_columns if column not in actual.columns]
+    types = {column.name: column.type for column in actual.columns}
+    altered = [column.name for column in planned.value_columns if types.get(column.name) != column.type]
     return (
         f"column {altered[0]!r} of table {planned.label} was dropped or has another type" if altered else None
     )
@@ -205,6 +209,12 @@ class _Reconciliation:
                 source = self._sources.create_source(shard_id)
                 self._definitions = _freeze_altered(self._definitions, source, shard_id in blocked_shards)
         self._plan_missing_builds()
+        self._definitions = [
+            _freeze(item, item.plan.mirrors[0], "the type or the collation of a column has changed")
+            if item.is_outdated and item.name in self._planning_errors
+            else item
+            for item in self._definitions
+        ]
 
         kept = {item.build for name in self._config.views for item in self._list_kept_builds(name)}
         definitions = [
@@ -230,7 +240,7 @@ class _Reconciliation:
     def _is_current(self, definition: ViewDefinition) -> bool:
         if definition.sql_digest != self._sql_digests[definition.name] or definition.is_frozen:
             return False
-        if definition.build in self._outdated_builds:
+        if definition.is_outdated or definition.build in self._outdated_builds:
             return False
         record = self._stored.records.get(definition.build)
         # A mirror cannot become full in place if its log is filtered, or if its store has no pages.

@@ -15,6 +15,7 @@ from crossfeed.model.names import match_name
 from crossfeed.model.plan import Mirror
 from crossfeed.model.predicates import unite_predicates
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
+from crossfeed.model.types import covers_source_type
 from crossfeed.sources.base import Source
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.records import (
@@ -74,10 +75,14 @@ class SourceCatalog:
         key = (source_name, tuple(name_parts))
         if key not in self._descriptions:
             shards = self._query_shards(source_name, lambda source: source.describe_table(name_parts))
+            schema = shards[0].schema
             for shard, description in enumerate(shards):
-                _check_same_schema(shards[0].schema, description.schema, shard)
+                schema = _add_enum_values(schema, description.schema)
+                _check_same_schema(schema, _add_enum_values(description.schema, schema), shard)
             row_count = sum(description.estimated_row_count for description in shards)
-            shards[0] = _add_null_on_error(shards[0], self._config.sources[source_name].tables)
+            shards[0] = _add_null_on_error(
+                replace(shards[0], schema=schema), self._config.sources[source_name].tables
+            )
             self._descriptions[key] = replace(
                 shards[0], estimated_row_count=row_count, shard_count=len(shards)
             )
@@ -126,6 +131,18 @@ def _add_null_on_error(
             )
         names.append(name)
     return replace(description, schema=replace(table, null_on_error=tuple(sorted(set(names)))))
+
+
+def _add_enum_values(table: TableSchema, other: TableSchema) -> TableSchema:
+    """Return `table` with the longer enums of `other`, since a migration reaches one shard at a time."""
+    types = {column.name: column.source_type for column in other.columns}
+    columns = (
+        replace(c, source_type=types.get(c.name))
+        if covers_source_type(types.get(c.name), c.source_type)
+        else c
+        for c in table.columns
+    )
+    return replace(table, columns=tuple(columns))
 
 
 def _check_same_schema(first: TableSchema, other: TableSchema, shard: int) -> None:

@@ -34,7 +34,8 @@ def upgrade_plans(config: Config, storage: PipelineStorage) -> None:
             mirrors.append(_add_error_columns(definition, mirror, sources))
         row_counts = {mirror.name: definition.get_estimate(mirror).row_count for mirror in mirrors}
         plan = rewrite_plan(replace(plan, mirrors=tuple(mirrors)), row_counts)
-        return replace(definition, plan=plan)
+        # Format 1's expressions on JSON columns lose the digits of numbers.
+        return replace(definition, plan=plan, is_outdated=" AS JSON)" in repr(plan))
 
     def upgrade_catalog(stored: Catalog | None) -> Catalog:
         catalog = stored or Catalog()

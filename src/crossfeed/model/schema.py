@@ -88,6 +88,7 @@ class TableDescription(msgspec.Struct, frozen=True):
         estimated_row_count: A cheap estimate, summed over `shard_count` shards.
         unsupported_columns: The reason why each other column cannot be read, by column name.
         fallible_columns: The columns that can have a value which does not fit. See `cell_errors`.
+        varchar_columns: PostgreSQL's `varchar` columns. Unlike `text`, they compare with `char(n)` as one.
     """
 
     schema: TableSchema
@@ -95,6 +96,7 @@ class TableDescription(msgspec.Struct, frozen=True):
     unsupported_columns: dict[str, str] = {}
     shard_count: int = 1
     fallible_columns: frozenset[str] = frozenset()
+    varchar_columns: frozenset[str] = frozenset()
 
 
 class TableProfile(msgspec.Struct, frozen=True):

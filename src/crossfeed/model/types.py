@@ -36,6 +36,8 @@ _FLAT_TYPES = {
 }
 _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
+CaseMapping = Literal["ascii", "simple", "full"]
+
 
 class SourceType(msgspec.Struct, frozen=True, omit_defaults=True):
     """The PostgreSQL type of a column whose DuckDB type alone would lose its equality, order or digits.
@@ -55,13 +57,22 @@ class SourceType(msgspec.Struct, frozen=True, omit_defaults=True):
         case_mapping: How the source's `lower` treats a `citext`: only `ascii` letters, each character by
             itself (`simple`), or with Unicode's rules for context (`full`).
         is_turkic: Whether that `lower` maps `I` to a dotless `i`.
+        length: The `n` of a `char(n)`.
     """
 
     kind: Literal["citext", "enum", "char", "numeric", "collated", "other"]
     name: str = ""
     labels: tuple[str, ...] = ()
-    case_mapping: Literal["ascii", "simple", "full"] = "simple"
+    case_mapping: CaseMapping = "simple"
     is_turkic: bool = False
+    length: int = 0
+
+
+def covers_source_type(planned: SourceType | None, actual: SourceType | None) -> bool:
+    """Return whether a plan for the type `planned` is right for all values of the type `actual`."""
+    if planned and actual and planned.kind == actual.kind == "enum":
+        return tuple(label for label in planned.labels if label in actual.labels) == actual.labels
+    return planned == actual
 
 
 @cache

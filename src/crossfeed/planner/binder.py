@@ -5,7 +5,7 @@ On the right of a left join that would turn `SELECT 1` or `coalesce(x, 0)` into 
 too, so such expressions are guarded by a column that is NULL exactly where the row is unmatched.
 
 DuckDB binds each `SELECT` first, over empty tables. It supplies the error messages and the output names,
-and the result of this module must have the same types.
+and the result of this module must have the same types, except where `source_types` has rewritten it.
 """
 
 from collections import Counter
@@ -20,12 +20,16 @@ from crossfeed.planner.logical import Block, LeftJoin, Predicate, Scan
 from crossfeed.planner.sandbox import Sandbox, build_empty_query
 from crossfeed.planner.scalar import Scalar, Variable, cast_scalar, compose_scalar, guard_scalar
 from crossfeed.planner.scope import Scope, ScopeColumn
+from crossfeed.planner.source_types.numerics import NUMERIC, STAND_IN_TYPE
+from crossfeed.planner.source_types.rewriter import ExpressionRewriter
 from crossfeed.planner.syntax import (
     Node,
+    build_column_reference,
     build_refusal,
     find_view_name,
     get_common_table_expressions,
     get_name_path,
+    join_conjuncts,
     name_view_in_errors,
     split_conjuncts,
 )
@@ -38,10 +42,14 @@ NULL_TYPE = '"NULL"'
 
 @dataclass(frozen=True)
 class Query:
-    """The expressions `outputs`, with their column names, over the rows of `block`."""
+    """The expressions `outputs`, with their column names, over the rows of `block`.
+
+    `syntax` is the same query for DuckDB, with views inlined and the expressions on source types rewritten.
+    """
 
     block: Block
     outputs: tuple[tuple[str, Scalar], ...]
+    syntax: Node
 
 
 @dataclass(frozen=True)
@@ -57,6 +65,7 @@ class _Table:
     block: Block
     scope: Scope
     stub: Node
+    syntax: Node
 
 
 @dataclass(frozen=True)
@@ -78,6 +87,7 @@ class Binder:
         self._describe_table = describe_table
         self._sandbox = sandbox
         self._relation_count = 0
+        self.rewriter = ExpressionRewriter(sandbox)
 
     def bind_view(self, view_name: str) -> Query:
         with name_view_in_errors(view_name):
@@ -92,37 +102,53 @@ class Binder:
         stub = select | {"from_table": tables.stub, "cte_map": {"map": []}}
         columns = self._sandbox.describe_query(self._sandbox.format_query(stub))
 
-        block, scope = self._bind_joins(tables)
-        values = self._bind_select_list(select["select_list"], scope)
-        predicates = self._bind_condition(select["where_clause"], scope, block)
-        # An expression over a constant NULL can lose its type when it is inlined.
-        is_consistent = len(values) == len(columns) and all(
-            value.type in (column.type, NULL_TYPE) for value, column in zip(values, columns, strict=True)
+        block, scope, from_table = self._bind_joins(tables)
+        items = self._bind_select_list(select["select_list"], scope)
+        conjuncts = self._rewrite_conjuncts(split_conjuncts(select["where_clause"]), scope)
+        is_consistent = len(items) == len(columns) and all(
+            value.type in (column.type, NULL_TYPE) or self.rewriter.has_source_types or value.source_type
+            for (value, _), column in zip(items, columns, strict=True)
         )
         if not is_consistent:
             raise build_refusal("this form of select list", "List the columns by name, with explicit casts.")
+        # An expression over a constant NULL can lose its type when it is inlined.
         outputs = tuple(
-            (column.name, value if value.type == column.type else cast_scalar(value, column.type))
-            for value, column in zip(values, columns, strict=True)
+            (
+                column.name,
+                cast_scalar(value, column.type) if column.type != value.type == NULL_TYPE else value,
+            )
+            for (value, _), column in zip(items, columns, strict=True)
         )
-        return Query(Block(block.scans, block.steps + predicates), outputs)
+        syntax = stub | {
+            "from_table": from_table,
+            "select_list": [node | {"alias": c.name} for (_, node), c in zip(items, columns, strict=True)],
+            "where_clause": join_conjuncts(conjuncts),
+        }
+        predicates = self._bind_conjuncts(conjuncts, scope, block)
+        return Query(Block(block.scans, block.steps + predicates), outputs, syntax)
 
-    def _bind_select_list(self, select_list: Sequence[Node], scope: Scope) -> list[Scalar]:
-        """Return the value of each output column, and add the list's aliases to `scope`."""
-        values = []
+    def _bind_select_list(self, select_list: Sequence[Node], scope: Scope) -> list[tuple[Scalar, Node]]:
+        """Return the value and the syntax of each output column, and add the list's aliases to `scope`."""
+        items = []
         for item in select_list:
             if item["class"] == "STAR":
                 for column, replacement in scope.expand_star(item):
-                    values.append(
-                        bind_expression(replacement, scope, self._sandbox)
+                    items.append(
+                        self._bind_output(replacement, scope)
                         if replacement
-                        else column.get_scalar()
+                        else (column.get_scalar(), build_column_reference(*column.path))
                     )
             else:
-                values.append(bind_expression(item, scope, self._sandbox))
+                items.append(self._bind_output(item, scope))
                 if item["alias"]:
-                    scope.aliases[item["alias"].lower()] = values[-1]
-        return values
+                    scope.aliases[item["alias"].lower()] = items[-1][0]
+        return items
+
+    def _bind_output(self, node: Node, scope: Scope) -> tuple[Scalar, Node]:
+        term = self.rewriter.rewrite_expression(node, scope)
+        return replace(
+            bind_expression(term.node, scope, self._sandbox), source_type=term.source_type
+        ), term.node
 
     def _bind_tables(self, node: Node, common_tables: Mapping[str, _CommonTable]) -> _Join | _Table:
         if node["type"] == "JOIN":
@@ -156,11 +182,13 @@ class Binder:
         if len(path) > 3:
             raise ConfigError(f'the table name "{table_name}" has more than 3 parts')
         table = self._describe_table(path[0], tuple(path[1:]))
-        variables = {column.name: Variable(column.name, column.type) for column in table.schema.columns}
+        variables = {
+            c.name: Variable(c.name, c.type, c.name in table.varchar_columns) for c in table.schema.columns
+        }
         values: dict[str, Scalar | ConfigError] = {
-            name: Scalar.from_variable(variable)
-            for name, variable in variables.items()
-            if not name.startswith(HIDDEN_COLUMN_PREFIX)
+            column.name: replace(Scalar.from_variable(variables[column.name]), source_type=column.source_type)
+            for column in table.schema.columns
+            if not column.name.startswith(HIDDEN_COLUMN_PREFIX)
         }
         for name, reason in table.unsupported_columns.items():
             values[name] = ConfigError(
@@ -169,14 +197,16 @@ class Binder:
             )
         values = _merge_case_variants(values, table_name)
         # An unsupported column has a stand-in, so that DuckDB accepts its name in EXCLUDE.
-        columns = [Column(n, v.type if isinstance(v, Scalar) else "VARCHAR") for n, v in values.items()]
+        columns = [
+            Column(n, _get_stub_type(v) if isinstance(v, Scalar) else "VARCHAR") for n, v in values.items()
+        ]
         stub = node | {"qualified_name": {"path": self._sandbox.create_table(path, columns)}}
         qualifier = tuple(name.lower() for name in ([node["alias"]] if node["alias"] else path))
         names = _rename_columns(list(values), node["column_name_alias"])
         scope = Scope(
             tuple(ScopeColumn(qualifier, n, v) for n, v in zip(names, values.values(), strict=True))
         )
-        return _Table(Block((Scan(node["alias"] or table_name, table, variables),)), scope, stub)
+        return _Table(Block((Scan(node["alias"] or table_name, table, variables),)), scope, stub, dict(node))
 
     def _inline_query(self, query: Query, node: Node, name: str, column_names: Sequence[str] = ()) -> _Table:
         """Return `query` as the table reference `node`, which is called `name` unless it has an alias."""
@@ -185,7 +215,7 @@ class Binder:
         alias = node["alias"] or name
         names = _rename_columns([name for name, _ in query.outputs], column_names)
         stub_sql = build_empty_query(
-            [Column(n, v.type) for n, (_, v) in zip(names, query.outputs, strict=True)]
+            [Column(n, _get_stub_type(v)) for n, (_, v) in zip(names, query.outputs, strict=True)]
         )
         stub = {
             "type": "SUBQUERY",
@@ -199,38 +229,43 @@ class Binder:
             # A literal adapts to the type of its context, but a subquery's column does not.
             value = value if value.variables else cast_scalar(value, value.type)
             columns.append(ScopeColumn((alias.lower(),), column.name, replace(value, is_collated=False)))
-        return _Table(query.block, Scope(tuple(columns)), stub)
+        syntax = stub | {"subquery": {"node": query.syntax}, "column_name_alias": [c.name for c in columns]}
+        return _Table(query.block, Scope(tuple(columns)), stub, syntax)
 
-    def _bind_joins(self, tables: _Join | _Table, outer: Scope | None = None) -> tuple[Block, Scope]:
+    def _bind_joins(self, tables: _Join | _Table, outer: Scope | None = None) -> tuple[Block, Scope, Node]:
         if isinstance(tables, _Table):
-            return tables.block, Scope(tables.scope.columns)
-        left, left_scope = self._bind_joins(tables.left, outer)
+            return tables.block, Scope(tables.scope.columns), tables.syntax
+        left, left_scope, left_syntax = self._bind_joins(tables.left, outer)
         right_outer = Scope(left_scope.columns, outer) if tables.node["is_implicit"] else None
-        right, right_scope = self._bind_joins(tables.right, right_outer)
+        right, right_scope, right_syntax = self._bind_joins(tables.right, right_outer)
         product = Block(left.scans + right.scans, left.steps + right.steps)
 
-        using_names = _get_using_names(tables.node, left_scope, right_scope)
         scope = Scope(left_scope.columns + right_scope.columns, outer)
-        predicates = self._bind_condition(tables.node["condition"], scope, product) + tuple(
-            self._build_equality(
-                _get_using_value(left_scope, name), _get_using_value(right_scope, name), product
-            )
-            for name in using_names
-        )
+        conjuncts = self._rewrite_conjuncts(split_conjuncts(tables.node["condition"]), scope)
+        predicates = self._bind_conjuncts(conjuncts, scope, product)
+        using_names = _get_using_names(tables.node, left_scope, right_scope)
+        for name in using_names:
+            pair = (_get_using_column(left_scope, name), _get_using_column(right_scope, name))
+            predicate, conjunct = self._bind_equality(pair, product)
+            predicates, conjuncts = (*predicates, predicate), [*conjuncts, conjunct]
+        syntax = tables.node | {"left": left_syntax, "right": right_syntax}
+        if conjuncts:
+            syntax |= {"condition": join_conjuncts(conjuncts), "ref_type": "REGULAR", "using_columns": []}
         right_scope = right_scope.merge_columns(using_names)
         if tables.node["join_type"] == "INNER":
-            return Block(product.scans, product.steps + predicates), Scope(
-                left_scope.columns + right_scope.columns
-            )
+            block = Block(product.scans, product.steps + predicates)
+        else:
+            is_matched = compose_scalar("BOOLEAN", _choose_match_indicator(right, predicates), " IS NOT NULL")
+            right_scope = right_scope.map_values(lambda v: v if v.variable else guard_scalar(is_matched, v))
+            block = Block(left.scans, (*left.steps, LeftJoin(right, predicates)))
+        return block, Scope(left_scope.columns + right_scope.columns), syntax
 
-        is_matched = compose_scalar("BOOLEAN", _choose_match_indicator(right, predicates), " IS NOT NULL")
-        right_scope = right_scope.map_values(lambda v: v if v.variable else guard_scalar(is_matched, v))
-        block = Block(left.scans, (*left.steps, LeftJoin(right, predicates)))
-        return block, Scope(left_scope.columns + right_scope.columns)
+    def _rewrite_conjuncts(self, conjuncts: Sequence[Node], scope: Scope) -> list[Node]:
+        return [self.rewriter.rewrite_expression(node, scope, is_condition=True).node for node in conjuncts]
 
-    def _bind_condition(self, node: Node | None, scope: Scope, block: Block) -> tuple[Predicate, ...]:
+    def _bind_conjuncts(self, conjuncts: Sequence[Node], scope: Scope, block: Block) -> tuple[Predicate, ...]:
         predicates = []
-        for conjunct in split_conjuncts(node):
+        for conjunct in conjuncts:
             condition = bind_expression(conjunct, scope, self._sandbox)
             if condition.type != "BOOLEAN":
                 condition = cast_scalar(condition, "BOOLEAN", is_fallible=True)
@@ -243,11 +278,19 @@ class Binder:
             predicates.append(Predicate(condition, frozenset(block.scans), keys))
         return tuple(predicates)
 
-    def _build_equality(self, left: Scalar, right: Scalar, block: Block) -> Predicate:
-        keys = build_keys(left, right, self._sandbox)
-        is_fallible = any(key.is_fallible for key in keys) if keys else left.type != right.type
-        condition = compose_scalar("BOOLEAN", "(", left, " = ", right, ")", is_fallible=is_fallible)
-        return Predicate(condition, frozenset(block.scans), keys)
+    def _bind_equality(
+        self, columns: tuple[ScopeColumn, ScopeColumn], block: Block
+    ) -> tuple[Predicate, Node]:
+        """Return the condition of `USING` for a pair of `columns`, and its syntax."""
+        left, right = (build_column_reference(*column.path) for column in columns)
+        scope = Scope(tuple(replace(column, qualifier=tuple(column.path[:-1])) for column in columns))
+        equality = {"class": "COMPARISON", "type": "COMPARE_EQUAL", "alias": "", "left": left, "right": right}
+        conjuncts = self._rewrite_conjuncts([equality], scope)
+        return self._bind_conjuncts(conjuncts, scope, block)[0], conjuncts[0]
+
+
+def _get_stub_type(value: Scalar) -> str:
+    return STAND_IN_TYPE if value.source_type == NUMERIC else value.type
 
 
 def _choose_match_indicator(right: Block, predicates: Sequence[Predicate]) -> Scalar:
@@ -264,10 +307,10 @@ def _get_using_names(join: Node, left: Scope, right: Scope) -> list[str]:
     return list(dict.fromkeys(c.name.lower() for c in left.columns if c.name.lower() in right_names))
 
 
-def _get_using_value(scope: Scope, name: str) -> Scalar:
+def _get_using_column(scope: Scope, name: str) -> ScopeColumn:
     column = scope.find_column([name])
     assert column is not None, "DuckDB has bound the USING clause"
-    return column.get_scalar()
+    return column
 
 
 def _rename_columns(names: Sequence[str], aliases: Sequence[str]) -> list[str]:

@@ -78,7 +78,11 @@ class _Emitter:
             joins=joins,
             filter=_build_expression(row_filter, columns) if row_filter else None,
             outputs=tuple(
-                Output(Column(n, value.type), _build_expression(value, columns)) for n, value in outputs
+                Output(
+                    Column(n, value.type, value.source_type if value.type == "VARCHAR" else None),
+                    _build_expression(value, columns),
+                )
+                for n, value in outputs
             ),
             key_inputs=(0, *(index for index, join in enumerate(pipeline.joins, 1) if not join.is_unique)),
             partition_by=partition_by,

@@ -88,7 +88,7 @@ class _ExpressionBinder:
         if value.get("class") == "COLUMN_REF":
             return self._resolve_reference(value["column_names"], lambda_parameters)
         if value.get("class") == "FUNCTION":
-            value = _normalize_call(value)
+            value = normalize_call(value)
         elif value.get("class") == "COLLATE":
             # The engine defines an expression as a macro, and a macro's parameter has no type to collate.
             cast = self._sandbox.parse_query("SELECT CAST(NULL AS VARCHAR)")["select_list"][0]
@@ -180,7 +180,7 @@ def is_total_conversion(source_type: str, common_type: str) -> bool:
     )
 
 
-def _normalize_call(call: Node) -> Node:
+def normalize_call(call: Node) -> Node:
     """Rewrite `x.f(y)` to `f(x, y)`, and `struct_pack(x)` to `struct_pack(x := x)`."""
     *qualifier, name = get_name_path(call)
     arguments = call["arguments"]

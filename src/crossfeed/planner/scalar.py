@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.types import SourceType
 
 MAX_EXPRESSION_LENGTH = 250_000
 
@@ -13,10 +14,12 @@ class Variable:
     """A stored value: a column of one occurrence of a table, or a computed join key.
 
     Variables compare by identity, so the two sides of a self-join have different ones.
+    `is_varchar` says whether it is one of `TableDescription.varchar_columns`.
     """
 
     name: str
     type: str
+    is_varchar: bool = False
 
 
 @dataclass(frozen=True)
@@ -27,6 +30,7 @@ class Scalar:
         is_fallible: False only if evaluation cannot raise an error for any values of the variables.
         is_collated: Whether the expression contains `COLLATE`, so that it may not compare by bytes.
         conjuncts: Of a conjunction that `conjoin_scalars` has built, in the order of their evaluation.
+        source_type: That of the value, or of a list's elements.
     """
 
     parts: tuple[str | Variable, ...]
@@ -34,6 +38,7 @@ class Scalar:
     is_fallible: bool = False
     is_collated: bool = False
     conjuncts: tuple["Scalar", ...] = ()
+    source_type: SourceType | None = None
 
     @staticmethod
     def from_variable(variable: Variable) -> "Scalar":
@@ -87,7 +92,8 @@ def guard_scalar(condition: Scalar | None, scalar: Scalar) -> Scalar:
     """Return an expression that evaluates `scalar` only where `condition` is true, and is NULL elsewhere."""
     if condition is None:
         return scalar
-    return compose_scalar(scalar.type, "CASE WHEN ", condition, " THEN ", scalar, " END")
+    guarded = compose_scalar(scalar.type, "CASE WHEN ", condition, " THEN ", scalar, " END")
+    return replace(guarded, source_type=scalar.source_type)
 
 
 def conjoin_scalars(conditions: Sequence[Scalar]) -> Scalar | None:

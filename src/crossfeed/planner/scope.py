@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.planner.sandbox import get_catalog_name
 from crossfeed.planner.scalar import Scalar
 from crossfeed.planner.syntax import Node
 
@@ -27,6 +28,12 @@ class ScopeColumn:
         if isinstance(self.value, ConfigError):
             raise self.value
         return self.value
+
+    @property
+    def path(self) -> list[str]:
+        """Its fully qualified name in DuckDB."""
+        catalog = [get_catalog_name(name) for name in self.qualifier[:-1][:1]]
+        return [*catalog, *self.qualifier[len(catalog) :], self.name]
 
     def matches_qualifier(self, names: Sequence[str]) -> bool:
         qualifier = tuple(name.lower() for name in names)
@@ -71,6 +78,13 @@ class Scope:
         if len(names) > 1 and names[0].lower() == "alias":
             names = names[1:]
         return (self.aliases[names[0].lower()], names[1:]) if names[0].lower() in self.aliases else None
+
+    def qualify_merged_name(self, names: list[str]) -> list[str]:
+        """Return a form of `names` that stays unambiguous if `ON` replaces `USING`."""
+        is_merged = any(c.is_merged and c.name.lower() == names[0].lower() for c in self.columns)
+        is_qualified = any(self.find_column(names[:length]) for length in range(2, len(names) + 1))
+        column = self.find_column(names[:1]) if is_merged and not is_qualified else None
+        return [*column.path, *names[1:]] if column else names
 
     def expand_star(self, star: Node) -> list[tuple[ScopeColumn, Node | None]]:
         """Return the columns that `star` selects, each with its `REPLACE` expression if it has one."""

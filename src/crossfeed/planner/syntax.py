@@ -62,6 +62,13 @@ def split_conjuncts(node: Node | None) -> list[Node]:
     return [conjunct for child in node["children"] for conjunct in split_conjuncts(child)]
 
 
+def join_conjuncts(conjuncts: list[Node]) -> Node | None:
+    """The inverse of `split_conjuncts`."""
+    if len(conjuncts) <= 1:
+        return conjuncts[0] if conjuncts else None
+    return {"class": "CONJUNCTION", "type": "CONJUNCTION_AND", "alias": "", "children": conjuncts}
+
+
 def build_column_reference(*names: str) -> Node:
     return {"class": "COLUMN_REF", "type": "COLUMN_REF", "alias": "", "column_names": list(names)}
 

@@ -118,6 +118,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         donors: By mirror name. A mirror with no donors is scanned from its source.
         invalid_mirrors: The mirrors whose table has another schema or configuration now. They are not
             captured any more, and the build is *frozen*: it can be read but not updated.
+        is_outdated: A column's source type has changed. The build runs until a new one replaces it.
         planning_error: Why a frozen build has no successor.
         is_removed: The configuration does not need the build. It stays only as a donor.
         estimates: By mirror name.
@@ -135,6 +136,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     planning_error: str = ""
     is_removed: bool = False
     estimates: dict[str, AccessEstimate] = {}
+    is_outdated: bool = False
 
     @property
     def is_frozen(self) -> bool:

@@ -3,14 +3,14 @@ import itertools
 import pytest
 
 from crossfeed.testbed.servers import PostgresServer
-from tests.sources.postgres.database import FAST_SETTINGS, Database
+from tests.sources.postgres.database import Database
 
 _database_numbers = itertools.count()
 
 
 @pytest.fixture(scope="session")
 def server(tmp_path_factory):
-    with PostgresServer(tmp_path_factory.mktemp("postgres"), FAST_SETTINGS) as server:
+    with PostgresServer(tmp_path_factory.mktemp("postgres")) as server:
         yield server
 
 

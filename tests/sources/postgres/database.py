@@ -6,6 +6,7 @@ import threading
 import time
 
 import psycopg
+import pytest
 
 from crossfeed.config.sources import PostgresConfig
 from crossfeed.model.types import quote_identifier
@@ -14,7 +15,6 @@ from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import PostgresServer, get_executable
 from tests.sources.replica import Replica
 
-FAST_SETTINGS = {"fsync": "off", "autovacuum": "off"}
 LARGE_TEXT = "(SELECT string_agg(md5(random()::text || n), '') FROM generate_series(1, 100) AS n)"
 """An expression whose value is too large to be stored inline."""
 
@@ -29,9 +29,9 @@ def create_standby(primary, directory):
     """Return a server, not yet started, that follows the database `primary` through the slot `standby`."""
     primary.execute("SELECT pg_create_physical_replication_slot('standby')")
     settings = {"primary_conninfo": primary.url, "primary_slot_name": "standby", "hot_standby_feedback": "on"}
-    server = PostgresServer(directory, FAST_SETTINGS | settings)
+    server = PostgresServer(directory, settings)
     options = ["-d", primary.url, "-D", server.data_directory, "--checkpoint=fast", "--no-sync"]
-    subprocess.run([get_executable("pg_basebackup"), *options], check=True)
+    subprocess.run([get_executable("pg_basebackup", server.version), *options], check=True)
     (server.data_directory / "standby.signal").touch()
     return server
 
@@ -64,6 +64,10 @@ class Database:
 
     def fetch_value(self, statement, parameters=None):
         return self.execute(statement, parameters).fetchone()[0]
+
+    def require_version(self, major_version):
+        if self.connection.info.server_version < major_version * 10_000:
+            pytest.skip(f"needs PostgreSQL {major_version}")
 
     def create_orders(self):
         self.execute("CREATE TABLE orders (id bigint PRIMARY KEY, amount int, note text)")

@@ -13,12 +13,11 @@ from tests.sources.checksum_checks import (
     read_table,
     wait_for_checkpoint,
 )
-from tests.sources.postgres.test_types import CASES
+from tests.sources.postgres.test_types import CASES, TYPE_DEFINITIONS
 
 
 def test_every_type_matches_and_distinct_values_do_not(database):
-    database.execute("CREATE TYPE mood AS ENUM ('sad', 'très bien')")
-    database.execute("CREATE DOMAIN amount AS numeric(6,2); CREATE DOMAIN price AS amount")
+    database.execute(TYPE_DEFINITIONS)
     definitions = ", ".join(f"c{index} {case[0]}" for index, case in enumerate(CASES))
     database.execute(f"CREATE TABLE samples (id int PRIMARY KEY, {definitions})")
     for row in range(5):
@@ -66,7 +65,7 @@ def test_one_changed_row_fetches_one_bucket(database, key_type, key, has_ranges)
 @pytest.mark.parametrize(
     ("column_type", "source_text", "stored_value"),
     [
-        ("numeric", "1.0000000000000000001", Decimal(1)),
+        ("numeric(5,2)", "NaN", Decimal(1)),
         ("int[]", "[0:1]={1,2}", "[1, 2]"),
         ("int[]", "{{1},{2}}", "[1, 2]"),
     ],

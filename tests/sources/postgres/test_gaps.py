@@ -7,7 +7,6 @@ from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
 from tests.sources.postgres.database import (
-    FAST_SETTINGS,
     Database,
     create_postgres_source,
     create_standby,
@@ -19,7 +18,7 @@ FILL_LOG = "CREATE TABLE other AS SELECT generate_series(1, 100000)"
 
 @pytest.fixture
 def primary(tmp_path):
-    with PostgresServer(tmp_path / "primary", FAST_SETTINGS) as server, Database(server.url) as database:
+    with PostgresServer(tmp_path / "primary") as server, Database(server.url) as database:
         database.create_orders()
         database.server = server
         yield database
@@ -150,7 +149,7 @@ def test_server_restored_from_an_older_copy_is_a_gap(primary, tmp_path, lost_wri
     with primary.replicate("orders") as replica:
         replica.session.close()
         primary.server.stop()
-        restored = PostgresServer(tmp_path / "restored", FAST_SETTINGS)
+        restored = PostgresServer(tmp_path / "restored")
         shutil.copytree(primary.server.data_directory, restored.data_directory)
         primary.server.start()
         with Database(primary.url) as database:
@@ -162,6 +161,7 @@ def test_server_restored_from_an_older_copy_is_a_gap(primary, tmp_path, lost_wri
             replica.source = database.source
             with pytest.raises(LogGapError, match="diverged"):
                 replica.reopen()
+                replica.read_until(lambda: True)
 
 
 def test_chunk_is_not_read_from_another_primary_than_the_log(primary, standby):
@@ -208,3 +208,14 @@ def test_network_failure_is_transient(orders, server, mode):
             proxy.restore()
             replica.reopen()
             orders.assert_replicated(replica)
+
+
+def test_resumption_writes_no_temporary_file(orders):
+    orders.execute(f"ALTER DATABASE {orders.connection.info.dbname} SET temp_file_limit = '1MB'")
+    with orders.replicate("orders") as replica:
+        replica.acknowledges = False
+        orders.execute("INSERT INTO orders SELECT n, n, repeat('x', 500) FROM generate_series(101, 30000) n")
+        replica.catch_up()
+        replica.reopen()
+        orders.execute("DELETE FROM orders WHERE id % 100 = 0")
+        orders.assert_replicated(replica)

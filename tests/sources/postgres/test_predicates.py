@@ -29,6 +29,7 @@ def samples(database):
     """A session on a table with a column of every type, its position, and the table's schema and rows."""
     database.execute("""
         CREATE EXTENSION citext; CREATE TYPE mood AS ENUM ('sad', 'très bien', 'angry');
+        CREATE EXTENSION hstore; CREATE TYPE pair AS (n int, m mood);
         CREATE DOMAIN feeling AS mood; CREATE DOMAIN price AS numeric(6,2) CHECK (VALUE > 0);
         CREATE COLLATION ignore_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false)""")
     definitions = ", ".join(f"c{index} {case[0]}" for index, case in enumerate(ALL_CASES))
@@ -48,6 +49,10 @@ def samples(database):
     session.close()
 
 
+def is_unmapped(column):
+    return column.source_type and column.source_type.kind == "other"
+
+
 def list_ids(rows):
     return sorted(rows["id"].to_pylist())
 
@@ -64,7 +69,11 @@ def test_comparisons_have_the_meaning_that_they_have_in_duckdb(samples):
                 is_skipped = (
                     column.type in UNPUSHED_TYPES or "[" in column.type or "BC" in str(comparison.values)
                 )
-                expected = rows if is_skipped and comparison.values else select_passing_rows(filtered, rows)
+                expected = (
+                    rows
+                    if (is_skipped and comparison.values) or is_unmapped(column)
+                    else select_passing_rows(filtered, rows)
+                )
                 assert list_ids(session.read_page(filtered, b"", position).rows) == list_ids(expected), (
                     comparison
                 )
@@ -78,14 +87,19 @@ def test_keys_of_every_type_find_their_rows(samples):
             if keys.num_rows:
                 found = list_ids(session.look_up_rows(table.select_columns([column.name]), keys, position))
                 assert rows["id"][row].as_py() in found, column
-                assert len(found) <= 2 or column.type in ("INTERVAL", "JSON") or "[" in column.type, column
+                assert (
+                    len(found) <= 2
+                    or is_unmapped(column)
+                    or column.type in ("INTERVAL", "JSON")
+                    or "[" in column.type
+                ), column
 
 
 def test_keys_that_a_column_cannot_hold_match_nothing(samples):
     session, position, table, _ = samples
     values = {"VARCHAR": "no such value" * 9, "DATE": -(2**31) + 5, "TIMESTAMP": -(2**62), "DECIMAL(6,2)": -1}
     for column in table.columns:
-        if column.type in values:
+        if column.type in values and not is_unmapped(column):
             keys = pa.table(
                 {column.name: pa.array([values[column.type]], table.arrow_schema.field(column.name).type)}
             )

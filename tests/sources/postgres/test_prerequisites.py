@@ -10,7 +10,7 @@ from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.postgres.names import get_object_name
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import PortReservation
-from tests.sources.postgres.database import FAST_SETTINGS, Database, create_postgres_source
+from tests.sources.postgres.database import Database, create_postgres_source
 
 
 def assert_refused(database, source, table, cause):
@@ -64,7 +64,10 @@ def test_row_count_is_estimated_with_and_without_statistics(orders):
         ("ALTER TABLE orders SET UNLOGGED", "unlogged"),
         ("CREATE TABLE child () INHERITS (orders)", "inheritance"),
         ("ALTER TABLE orders RENAME TO base; CREATE VIEW orders AS SELECT * FROM base", "is a view"),
-        ("DROP TABLE orders; CREATE TABLE orders (id inet PRIMARY KEY, amount int)", "inet is not supported"),
+        (
+            "DROP TABLE orders; CREATE TABLE orders (id pg_am PRIMARY KEY, amount int)",
+            "pg_am is not supported",
+        ),
     ],
 )
 def test_unsuitable_table_is_refused_and_stays_writable(orders, statement, cause):
@@ -136,7 +139,7 @@ def test_existing_publication_that_omits_changes_is_refused(orders, clause, caus
     ],
 )
 def test_wrong_server_setting_is_reported(tmp_path, settings, cause):
-    with PostgresServer(tmp_path, FAST_SETTINGS | settings) as server, Database(server.url) as database:
+    with PostgresServer(tmp_path, settings) as server, Database(server.url) as database:
         database.create_orders()
         assert "ALTER SYSTEM SET" in assert_refused(
             database, database.source, database.describe("orders"), cause
@@ -144,7 +147,7 @@ def test_wrong_server_setting_is_reported(tmp_path, settings, cause):
 
 
 def test_tls_and_password_authentication(tmp_path):
-    server = PostgresServer(tmp_path, FAST_SETTINGS)
+    server = PostgresServer(tmp_path)
     with server, Database(server.url) as database:
         database.execute("ALTER ROLE postgres PASSWORD 's3cr@t/x'")
     data_directory = server.data_directory
@@ -205,3 +208,14 @@ def test_any_source_name_gives_a_valid_and_distinct_slot_name():
     names = {get_object_name(create_postgres_source("unused", name).context) for name in source_names}
     assert len(names) == len(source_names)
     assert all(re.fullmatch(r"[a-z0-9_]{1,63}", name) for name in names)
+
+
+def test_release_that_loses_changes_to_a_newly_published_table_is_refused(tmp_path):
+    server = PostgresServer(tmp_path)
+    server.version = "17.4"
+    with server, Database(server.url) as database:
+        database.create_orders()
+        with pytest.raises(ConfigError, match=r"(?s)PostgreSQL 17\.4 loses changes.*17\.5 or later"):
+            database.source.check_prerequisites([database.describe("orders")])
+        with pytest.raises(ConfigError, match=r"PostgreSQL 17\.4"), database.replicate("orders"):
+            pass

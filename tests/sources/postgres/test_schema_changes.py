@@ -1,6 +1,6 @@
 import pytest
 
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import ConfigError, DataError
 from tests.sources.postgres.database import wait_until
 
 INSERT_ROW = "INSERT INTO parts (id) VALUES (15)"
@@ -60,6 +60,13 @@ def test_unrelated_ddl_has_no_effect(database, replica):
         database.execute("UPDATE orders SET amount = amount + 1 WHERE id = 1")
         database.execute(statement)
         database.execute(f"INSERT INTO orders (id, amount, mood) VALUES ({key}, 0, 'sad')")
+        if "ADD VALUE" in statement:
+            with pytest.raises(ConfigError, match="until the coordinator has updated the views"):
+                replica.catch_up()
+            replica.tables["orders"] = database.describe("orders").select_columns(
+                replica.tables["orders"].arrow_schema.names
+            )
+            replica.reopen()
         database.assert_replicated(replica)
 
 
@@ -169,6 +176,7 @@ def test_enum_value_that_is_added_and_renamed_between_sessions_is_detected(datab
     replica.session.close()
     database.execute("ALTER TYPE mood ADD VALUE 'clam'")
     database.execute("UPDATE orders SET mood = 'clam'; ALTER TYPE mood RENAME VALUE 'clam' TO 'calm'")
+    replica.tables["orders"] = database.describe("orders").select_columns(["mood"])
     replica.reopen()
     with pytest.raises(DataError, match="enum value 'clam'"):
         replica.catch_up()

@@ -5,9 +5,13 @@ import duckdb
 import pyarrow as pa
 import pytest
 
-from crossfeed.model.errors import ConfigError, DataError
+from crossfeed.model.errors import ConfigError, DataError, LogGapError
 from tests.sources.postgres.database import create_postgres_source
 
+TYPE_DEFINITIONS = """
+CREATE EXTENSION hstore; CREATE TYPE mood AS ENUM ('sad', 'très bien'); CREATE TYPE pair AS (n int, m mood);
+CREATE DOMAIN amount AS numeric(6,2); CREATE DOMAIN price AS amount
+"""
 # PostgreSQL type, DuckDB type, and values. A value is text that both parse, or a pair of texts.
 CASES = [
     ("boolean", "BOOLEAN", ["true", "false"]),
@@ -19,11 +23,23 @@ CASES = [
     ("double precision", "DOUBLE", ["NaN", "-Infinity", "1e-300", "0.1"]),
     ("numeric(12,2)", "DECIMAL(12,2)", ["0", "-0.01", "9999999999.99", "10000"]),
     ("numeric(38)", "DECIMAL(38,0)", ["9" * 38, "-" + "9" * 38, "1" + "0" * 37]),
-    ("numeric(3,-2)", "DECIMAL(5,0)", ["99900"]),
-    ("numeric(2,6)", "DECIMAL(6,6)", ["0.000099"]),
-    ("numeric(50,30)", "DECIMAL(38,18)", ["1.5"]),
-    ("numeric(78)", "DECIMAL(38,0)", ["1"]),
-    ("numeric", "DECIMAL(38,18)", ["-0.000000000000000001", "9" * 20, "1.5" + "0" * 30]),
+    ("numeric(6,6)", "DECIMAL(6,6)", ["0.000099"]),
+    ("numeric(50,30)", "VARCHAR", [("1.5", "1.5" + "0" * 29)]),
+    ("numeric(78)", "VARCHAR", [str(2**256)]),
+    ("numeric", "VARCHAR", ["-0.000000000000000000010", "1" + "0" * 40, "0", "0.00", "19.90"]),
+    ("numeric", "VARCHAR", ["NaN", "Infinity", "-Infinity"]),
+    ("numeric[]", "DECIMAL(38,18)[]", [("{1.5}", "[1.5]")]),
+    ("inet", "VARCHAR", ["10.0.0.1", "2001:db8::/32"]),
+    ("money", "VARCHAR", ["$1,234.50"]),
+    ("int4range", "VARCHAR", ["[1,5)", "empty"]),
+    ("tstzmultirange", "VARCHAR", [("{[2020-01-01 01:00+01,)}", '{["2020-01-01 00:00:00+00",)}')]),
+    ("timetz", "VARCHAR", ["12:00:00+05:45"]),
+    ("point", "VARCHAR", ["(0.1,2)"]),
+    ("inet[]", "VARCHAR", ["{10.0.0.1,NULL}", "{}"]),
+    ("int[][]", "VARCHAR", ["{{1},{2}}"]),
+    ("aclitem", "VARCHAR", ["postgres=r/postgres"]),
+    ("hstore", "VARCHAR", ['"a"=>"é", "b"=>NULL', ""]),
+    ("pair", "VARCHAR", ['(1,"très bien")', "(,)"]),
     ("text", "VARCHAR", ["", " a ", "Grüße 日本語 🚚", "x" * 3_000_000]),
     ("varchar(5)", "VARCHAR", ["ab "]),
     ("char(5)", "VARCHAR", [" é", "", "a\t"]),
@@ -76,8 +92,7 @@ def read_both_paths(database, insert_rows):
 
 
 def test_log_and_backfill_decode_every_type_to_the_expected_value(database):
-    database.execute("CREATE TYPE mood AS ENUM ('sad', 'très bien')")
-    database.execute("CREATE DOMAIN amount AS numeric(6,2); CREATE DOMAIN price AS amount")
+    database.execute(TYPE_DEFINITIONS)
     definitions = ", ".join(f"c{index} {case[0]}" for index, case in enumerate(CASES))
     database.execute(f"CREATE TABLE samples (id int PRIMARY KEY, {definitions})")
     row_count = 1 + max(len(values) for _, _, values in CASES)
@@ -108,6 +123,37 @@ def test_log_and_backfill_decode_every_type_to_the_expected_value(database):
                 assert actual == expected, postgres_type
 
 
+def test_numeric_scale_may_be_negative_or_exceed_the_precision(database):
+    database.require_version(15)
+    database.execute("CREATE TABLE samples (id numeric(3,-2) PRIMARY KEY, value numeric(2,6))")
+    assert [column.type for column in database.describe("samples").columns] == [
+        "DECIMAL(5,0)",
+        "DECIMAL(6,6)",
+    ]
+    with database.replicate("samples") as replica:
+        database.execute("INSERT INTO samples VALUES (99900, 0.000099)")
+        database.assert_replicated(replica)
+
+
+def test_key_of_an_extension_type_is_loaded_in_ranges(database):
+    database.execute("CREATE EXTENSION ltree; CREATE TABLE samples (path ltree PRIMARY KEY, n int)")
+    database.execute("INSERT INTO samples SELECT ('a.n' || n)::ltree, n FROM generate_series(1, 25000) n")
+    with database.replicate("samples", chunk_row_count=5000) as replica:
+        database.execute("UPDATE samples SET path = path || 'b'")
+        database.assert_replicated(replica)
+
+
+@pytest.mark.parametrize(
+    "statement", ["ALTER TYPE pair ADD ATTRIBUTE x int", "ALTER TYPE mood RENAME VALUE 'sad' TO 'low'"]
+)
+def test_ddl_that_changes_the_text_of_a_composite_is_a_gap(database, statement):
+    database.execute(f"{TYPE_DEFINITIONS}; CREATE TABLE samples (id int PRIMARY KEY, value pair[])")
+    with database.replicate("samples") as replica:
+        database.execute(statement)
+        with pytest.raises(LogGapError, match="column 'value'"):
+            replica.catch_up()
+
+
 def test_random_numerics_are_exact(database):
     scales, generator = [0, 1, 2, 3, 4, 5, 17, 37, 38], random.Random(2)
     definitions = ", ".join(f"s{scale} numeric(38,{scale})" for scale in scales)
@@ -132,9 +178,9 @@ def test_random_numerics_are_exact(database):
     ("postgres_type", "value"),
     [
         ("numeric(5,2)", "NaN"),
-        ("numeric", "Infinity"),
-        ("numeric", "1e20"),
-        ("numeric", "1e-19"),
+        ("numeric[]", "{Infinity}"),
+        ("numeric[]", "{1e20}"),
+        ("numeric[]", "{1e-19}"),
         ("timestamp", "294276-01-01"),
         ("interval", "infinity"),
         ("interval", "-infinity"),
@@ -162,15 +208,15 @@ def test_invalid_text_in_an_sql_ascii_database_stops_capture(create_database):
 
 
 def test_unsupported_columns_are_reported_and_do_not_affect_the_others(database):
+    database.require_version(18)
     database.execute("""
-        CREATE TABLE samples (id int PRIMARY KEY, location point, grants aclitem, matrix int[][],
+        CREATE TABLE samples (id int PRIMARY KEY,
             virtual int GENERATED ALWAYS AS (id + 1) VIRTUAL,
             stored int GENERATED ALWAYS AS (id * 2) STORED)""")
     description = database.source.describe_table(["samples"])
-    assert list(description.unsupported_columns) == ["location", "grants", "matrix", "virtual"]
-    assert "point" in description.unsupported_columns["location"]
+    assert list(description.unsupported_columns) == ["virtual"]
     with database.replicate("samples") as replica:
-        database.execute("INSERT INTO samples VALUES (4, '(1,2)', 'postgres=r/postgres', '{{1}}')")
+        database.execute("INSERT INTO samples VALUES (4)")
         replica.catch_up()
         assert replica.rows["samples"] == {(4,): {"id": 4, "stored": 8}}
 
@@ -178,8 +224,6 @@ def test_unsupported_columns_are_reported_and_do_not_affect_the_others(database)
 def test_declared_type_replaces_the_default_one_of_a_numeric_column(database):
     database.execute("CREATE TABLE samples (id int PRIMARY KEY, ratio numeric)")
     database.execute("INSERT INTO samples VALUES (1, 1 / 3.0)")
-    with pytest.raises(DataError, match=r'"ratio" = "DECIMAL\(38,28\)"'), database.replicate("samples"):
-        pass
 
     def declare_columns(**columns):
         database.source = create_postgres_source(database.url, tables={"samples": {"columns": columns}})

@@ -132,6 +132,8 @@ class _ActiveCoordinator:
             task.cancel()
         maintainers = {build: item for build, item in maintainers.items() if build in definitions}
         for build, maintainer in maintainers.items():
+            if maintainer.definition.plan != definitions[build].plan:
+                maintainer.store.update_plan(definitions[build].plan)
             maintainer.definition = definitions[build]
         self._builds.set_maintainers(maintainers)
         stores = await asyncio.to_thread(open_stores)

@@ -84,6 +84,7 @@ class ViewStore:
         self._objects = storage.objects
         self._metadata = storage.metadata
         self._record = record
+        self.update_plan(plan)
         self._membership = membership
         self._build = record.value.build
         self._manifest: Manifest = read_manifest(storage.objects, record.value.manifest)
@@ -104,7 +105,11 @@ class ViewStore:
 
     def get_published_record(self, latest: ViewRecord) -> ViewRecord:
         """Return `latest` as it is stored and reported to readers."""
-        return self._record.value.advance(latest)
+        return self._record.value.advance(replace(latest, stored_view=self._stored_view))
+
+    def update_plan(self, plan: Plan) -> None:
+        """Publish the columns of `plan` with the next version. An enum can gain values while a build runs."""
+        self._stored_view = build_stored_view(plan)
 
     @contextmanager
     def start_attempt(self) -> Iterator[Attempt]:

@@ -2,7 +2,8 @@
 
 The plan is not used, so this checks the planner as well as the engine. Each source table becomes a DuckDB
 view with all of the table's columns, because the SQL may name some that the result does not depend on.
-Those have no mirror, and are NULL.
+Those have no mirror, and are NULL. DuckDB lacks types such as `citext`, so SQL that operates on one is run
+with the planner's rewrite of its expressions.
 """
 
 import itertools
@@ -17,7 +18,7 @@ from crossfeed.cluster.verification.version_copy import VersionCopy
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableDescription
 from crossfeed.model.types import get_carried_type, quote_identifier
-from crossfeed.planner.binder import DescribeTable
+from crossfeed.planner.binder import Binder, DescribeTable
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import Sandbox, get_catalog_name
 from crossfeed.planner.syntax import get_name_path, iterate_nodes
@@ -69,7 +70,10 @@ def _create_views(
     """Create the configured view, the views that it reads, and the source tables that they name."""
     table_names: dict[str, str] = {}
     with closing(Sandbox()) as sandbox:
-        for view_name, query in parse_views(definition.name, view_sql, sandbox).items():
+        queries = parse_views(definition.name, view_sql, sandbox)
+        binder = Binder(queries, describe_table, sandbox)
+        rewritten = {definition.name: binder.bind_view(definition.name).syntax}
+        for view_name, query in (rewritten if binder.rewriter.has_source_types else queries).items():
             for node in iterate_nodes(query):
                 if node["type"] != "BASE_TABLE" or len(path := get_name_path(node)) == 1:
                     continue

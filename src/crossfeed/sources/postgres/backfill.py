@@ -101,7 +101,7 @@ def copy_rows(
     # COPY takes its snapshot before its locks. A table that is rewritten in between would appear empty.
     connection.query(f"BEGIN; SELECT FROM {quote_table_name(table.name)} LIMIT 0")
     connection.start_copy(
-        f"COPY (SELECT {', '.join(quote_identifier(column.name) for column in table.columns)} "
+        f"COPY (SELECT {decoder.format_select_list()} "
         f"FROM {quote_table_name(table.name)} WHERE {condition}) "
         "TO STDOUT (FORMAT binary)",
         silence_timeout,

@@ -6,11 +6,22 @@ from dataclasses import dataclass
 
 import msgspec
 
+from crossfeed.model.schema import Column
+from crossfeed.model.types import CaseMapping, SourceType
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.names import get_object_name, parse_table_name
 from crossfeed.sources.postgres.transactions import Snapshot
-from crossfeed.sources.postgres.types import CatalogType, ColumnType, is_decimal_type, resolve_type
+from crossfeed.sources.postgres.types import (
+    CatalogType,
+    ColumnType,
+    is_decimal_type,
+    resolve_as_text,
+    resolve_source_type,
+    resolve_type,
+)
 
+_UPPERCASE_SAMPLE = "I\u03a3"
+_CASE_MAPPINGS: dict[str, CaseMapping] = {"\u03a3": "ascii", "\u03c3": "simple", "\u03c2": "full"}
 # Columns that only some server versions have are read through to_jsonb.
 _CATALOG_QUERY = """
 WITH RECURSIVE roots AS (
@@ -24,13 +35,16 @@ WITH RECURSIVE roots AS (
     UNION ALL
     SELECT root, inhrelid, i.xmin, i.xmax FROM tree JOIN pg_inherits i ON inhparent = tree.oid
 ), attributes AS (
-    SELECT a.xmin, a.xmax, attrelid, attname, attnum, atttypid, atttypmod, attndims, attgenerated
+    SELECT a.xmin, a.xmax, attrelid, attname, attnum, atttypid, atttypmod, attndims, attgenerated,
+        attcollation
     FROM roots JOIN pg_attribute a ON attrelid = roots.oid AND attnum > 0 AND NOT attisdropped
 ), type_oids AS (
     SELECT atttypid AS oid FROM attributes
     UNION
-    SELECT (SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE typelem END
-            FROM pg_type t WHERE t.oid = o.oid)
+    SELECT unnest((
+        SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE typelem END
+            || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+        FROM pg_type t WHERE t.oid = o.oid))
     FROM type_oids o WHERE o.oid <> 0
 ), document AS MATERIALIZED (SELECT json_build_object(
     'tables', (SELECT coalesce(json_object_agg(name, json_build_object(
@@ -39,6 +53,12 @@ WITH RECURSIVE roots AS (
             'type_name', format_type(atttypid, atttypmod), 'dimension_count', attndims,
             'generated', attgenerated, 'xmin', a.xmin::text::int8, 'xmax', a.xmax::text::int8,
             'declared_type', coalesce(%(declared)s::jsonb -> name ->> attname::text, ''),
+            'collation', coalesce((
+                SELECT concat_ws(' ',
+                    coalesce(c ->> 'colllocale', c ->> 'colliculocale', c ->> 'collcollate'),
+                    c ->> 'collicurules')
+                FROM pg_collation, to_jsonb(pg_collation) AS c
+                WHERE oid = attcollation AND NOT collisdeterministic), ''),
             'default_oid', (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
         ) ORDER BY attnum), '{}') FROM attributes a WHERE attrelid = roots.oid),
         'relations', (SELECT json_agg(json_build_object(
@@ -65,12 +85,18 @@ WITH RECURSIVE roots AS (
         'oid', oid::int8, 'name', typname, 'kind', typtype, 'base_oid', typbasetype::int8,
         'base_modifier', typtypmod, 'qualified_name', format_type(oid, -1),
         'element_oid', CASE WHEN typreceive = 'array_recv'::regproc THEN typelem::int8 ELSE 0 END,
+        'has_binary_format', typsend::oid <> 0,
+        'member_oids', (SELECT coalesce(json_object_agg(attnum, atttypid::int8 ORDER BY attnum), '{}')
+                        FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0),
         'enum_xmaxes', ARRAY(SELECT e.xmax::text::int8 FROM pg_enum e WHERE enumtypid = t.oid ORDER BY e.oid),
         'enum_xmins', (SELECT coalesce(json_object_agg(e.oid, e.xmin::text::int8 ORDER BY e.oid), '{}')
                        FROM pg_enum e WHERE enumtypid = t.oid),
-        'enum_labels', (SELECT coalesce(json_object_agg(e.oid, enumlabel ORDER BY e.oid), '{}')
+        'enum_labels', (SELECT coalesce(json_object_agg(e.oid, enumlabel ORDER BY enumsortorder), '{}')
                         FROM pg_enum e WHERE enumtypid = t.oid)
     ) ORDER BY oid), '{}') FROM pg_type t WHERE oid = ANY(ARRAY(SELECT oid FROM type_oids))),
+    'lowercase_sample', CASE WHEN getdatabaseencoding() = 'UTF8'
+        THEN lower(convert_from(%(sample)s, 'UTF8') COLLATE "default") END,
+    'has_c_locale', (SELECT datcollate IN ('C', 'POSIX') FROM pg_database WHERE datname = current_database()),
     'publication', (SELECT json_build_object(
         'xmin', p.xmin::text::int8, 'xmax', p.xmax::text::int8, 'is_owned', pg_has_role(pubowner, 'USAGE'),
         'comment', coalesce(obj_description(p.oid, 'pg_publication'), ''),
@@ -86,7 +112,8 @@ FROM document
 class CatalogColumn(msgspec.Struct, frozen=True):
     """A row of `pg_attribute`. `xmin` wrote the row, and `xmax` has tried to replace it.
 
-    `declared_type` is the column's type in the configuration, or empty.
+    `declared_type` is the column's type in the configuration, or empty. `collation` is the ICU locale and
+    the rules of a nondeterministic collation, or empty.
     """
 
     number: int
@@ -99,6 +126,7 @@ class CatalogColumn(msgspec.Struct, frozen=True):
     xmax: int
     default_oid: int | None
     declared_type: str
+    collation: str = ""
 
 
 class CatalogIndex(msgspec.Struct, frozen=True):
@@ -194,11 +222,16 @@ class CatalogTable(msgspec.Struct, frozen=True):
 
 
 class Catalog(msgspec.Struct, frozen=True):
-    """The tables that exist among those requested, by canonical name, and the pipeline's publication."""
+    """The tables that exist among those requested, by canonical name, and the pipeline's publication.
+
+    `lowercase_sample` is the result of `lower` for `_UPPERCASE_SAMPLE`, if the database's encoding has it.
+    """
 
     tables: dict[str, CatalogTable] = {}
     types: dict[int, CatalogType] = {}
     publication: CatalogPublication | None = None
+    lowercase_sample: str | None = None
+    has_c_locale: bool = False
 
     def get_filter(self, table_name: str) -> PublishedFilter:
         """Return what `publication_filters` has recorded. `first_oid` is 0 if the table is not published."""
@@ -211,19 +244,29 @@ class Catalog(msgspec.Struct, frozen=True):
         except (msgspec.DecodeError, KeyError):
             return PublishedFilter(membership.oid)
 
-    def resolve_column_type(self, column: CatalogColumn) -> ColumnType | None:
+    def resolve_column_type(self, column: CatalogColumn) -> ColumnType:
+        if column.dimension_count > 1:
+            return resolve_as_text(column.type_oid, self.types)
         resolved = resolve_type(column.type_oid, column.type_modifier, self.types)
-        if resolved and resolved.wire_format == "numeric" and is_decimal_type(column.declared_type):
+        if resolved.wire_format == "numeric" and is_decimal_type(column.declared_type):
             return ColumnType(column.declared_type, "numeric")
         return resolved
 
     def resolve_column_types(self, table_name: str) -> dict[str, ColumnType]:
-        """Return the type of each supported column of a table."""
-        return {
-            name: column_type
-            for name, column in self.tables[table_name].columns.items()
-            if (column_type := self.resolve_column_type(column))
-        }
+        columns = self.tables[table_name].columns
+        return {name: self.resolve_column_type(column) for name, column in columns.items()}
+
+    def describe_column(self, table_name: str, name: str) -> Column:
+        column = self.tables[table_name].columns[name]
+        column_type = self.resolve_column_type(column)
+        sample = self.lowercase_sample or ("i\u03a3" if self.has_c_locale else "i\u03c3")
+        citext = SourceType("citext", case_mapping=_CASE_MAPPINGS[sample[1]], is_turkic=sample[0] != "i")
+        source_type = resolve_source_type(
+            column.type_oid, column.type_modifier, column_type, self.types, citext
+        )
+        if column.collation and (source_type is None or source_type.kind == "char"):
+            source_type = SourceType("collated", column.collation)
+        return Column(name, column_type.sql_type, source_type)
 
 
 @dataclass(frozen=True)
@@ -248,6 +291,7 @@ def fetch_catalog(
         "declared": msgspec.json.encode(
             {name: table.columns for name, table in connection.context.config.tables.items()}
         ).decode(),
+        "sample": _UPPERCASE_SAMPLE.encode(),
         "digest": previous.digest if previous else b"",
     }
     [(snapshot_text, document)] = connection.query(_CATALOG_QUERY, parameters)

@@ -47,6 +47,8 @@ from crossfeed.sources.postgres.types import (
     INTEGER_FORMATS,
     TEXT_OID,
     ColumnType,
+    format_text,
+    is_decimal_type,
 )
 from crossfeed.sources.warehouse import check_column_types
 
@@ -169,7 +171,9 @@ def _format_field(value: str, column_type: ColumnType) -> str:
         return f"{value}::{FIXED_WIDTH_TYPES[column_type.sql_type][0]}"
     if column_type.wire_format in ("bytea", "interval"):
         return f"{value}::{column_type.wire_format}"
-    return f"trim_scale({value})::text" if column_type.wire_format == "numeric" else f"{value}::text"
+    return format_text(
+        f"trim_scale({value})" if is_decimal_type(column_type.sql_type) else value, column_type
+    )
 
 
 def _encode_record(columns: Sequence[pa.Array], types: Sequence[ColumnType]) -> list[pa.Array | bytes]:
@@ -197,7 +201,7 @@ def _encode_field(values: pa.Array, column_type: ColumnType) -> tuple[int, pa.Ar
             for field, dtype in zip(fields, (">u8", ">u4", ">u4"), strict=True)
         ]
         return _INTERVAL_OID, _mark_unparsed(values, join_bytes(parts))
-    if column_type.wire_format == "numeric":
+    if is_decimal_type(column_type.sql_type):
         # DuckDB omits the zero before the point if the type has no integer digits.
         values = evaluate_expression("value::VARCHAR", values)
         if get_arrow_type(column_type.sql_type).scale:

@@ -23,14 +23,15 @@ LONG_TIMEOUT_SECONDS = 600
 """For requests that scan a sample of a table or wait for the application's open transactions."""
 
 # Keys are stored as text in chunk descriptors, so their format must not depend on the role's settings.
-# The search path includes the schema of citext, because its operators must agree with its sort order.
+# The search path includes the schemas of types such as citext, whose operators must agree with their order.
 _SESSION_SETTINGS = """
 SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET extra_float_digits = 3;
 SET bytea_output = hex; SET row_security = off; SET synchronous_commit = local; SET jit = off;
 SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
 SET statement_timeout = 0; SET lock_timeout = '5s'; SET idle_in_transaction_session_timeout = '10min';
 SELECT pg_catalog.set_config('search_path', pg_catalog.concat_ws(',', 'pg_catalog',
-    (SELECT extnamespace::regnamespace FROM pg_catalog.pg_extension WHERE extname = 'citext')), false);
+    (SELECT pg_catalog.string_agg(DISTINCT opcnamespace::regnamespace::text, ',') FROM pg_catalog.pg_opclass
+     JOIN pg_catalog.pg_am ON pg_am.oid = opcmethod WHERE opcdefault AND amname = 'btree')), false);
 SELECT set_config(name, '0', false) FROM pg_settings
 WHERE name IN ('transaction_timeout', 'idle_session_timeout')
 """

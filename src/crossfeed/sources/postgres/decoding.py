@@ -13,10 +13,10 @@ from numpy.typing import NDArray
 from crossfeed.model.errors import DataError
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import TableSchema
-from crossfeed.model.types import get_arrow_type
+from crossfeed.model.types import get_arrow_type, quote_identifier
 from crossfeed.sources.postgres import kernels
 from crossfeed.sources.postgres.kernels import Bytes, Integers
-from crossfeed.sources.postgres.types import ColumnType
+from crossfeed.sources.postgres.types import ColumnType, format_text
 
 _EPOCH_DAYS = 10_957  # From 1970-01-01 to PostgreSQL's epoch, 2000-01-01.
 EPOCH_OFFSETS = {"date": _EPOCH_DAYS, "timestamp": _EPOCH_DAYS * 86_400_000_000}
@@ -61,17 +61,33 @@ class Fields:
 
 @dataclass(frozen=True)
 class RowDecoder:
-    """Decodes the columns of `table`, whose types are in `column_types`."""
+    """Decodes the columns of `table`, whose types are in `column_types`.
+
+    `print_values(values, type_oid)` converts binary values of an unmapped type to text. Without it, such
+    values must be text already.
+    """
 
     label: str
     table: TableSchema
     column_types: dict[str, ColumnType]
+    print_values: Callable[[pa.Array, int], pa.Array] | None = None
+
+    def format_select_list(self) -> str:
+        """Return the SQL expressions whose binary results `decode` reads."""
+        text_formats = ("printed",) if self.print_values else ("printed", "opaque")
+        types = {
+            quote_identifier(column.name): self.column_types[column.name] for column in self.table.columns
+        }
+        return ", ".join(format_text(n, t) if t.wire_format in text_formats else n for n, t in types.items())
 
     def decode(self, fields_by_column: dict[str, Fields]) -> pa.Table:
         """Return the columns in `fields_by_column`, in its order. The result shares no memory with them."""
         arrays = {}
         for name, fields in fields_by_column.items():
             column_type = self.column_types[name]
+            if self.print_values and column_type.wire_format == "opaque":
+                arrays[name] = self.print_values(fields.gather_binary(), column_type.oid)
+                continue
             try:
                 arrays[name] = _decode_column(fields, column_type)
             except _ValueOutOfRangeError as error:
@@ -165,6 +181,12 @@ def _decode_jsonb(fields: Fields, column_type: ColumnType) -> pa.Array:
 
 def _decode_numeric(fields: Fields, column_type: ColumnType) -> pa.Array:
     arrow_type = get_arrow_type(column_type.sql_type)
+    if column_type.sql_type == "VARCHAR":
+        return _build_array(
+            arrow_type,
+            fields.lengths >= 0,
+            *kernels.format_numerics(fields.data, fields.starts, fields.lengths),
+        )
     limbs = np.zeros((len(fields.starts), 4), np.uint32)
     error = _ValueOutOfRangeError("a value is NaN or infinite, or has too many digits")
     if kernels.read_numerics(fields.data, fields.starts, fields.lengths, arrow_type.scale, limbs) >= 0:
@@ -249,6 +271,8 @@ _DECODERS: dict[str, Callable[[Fields, ColumnType], pa.Array]] = {
     "interval": _decode_interval,
     "jsonb": _decode_jsonb,
     "numeric": _decode_numeric,
+    "opaque": _decode_bytes,
+    "printed": _decode_bytes,
     "text": _decode_bytes,
     "uuid": _decode_uuid,
 }

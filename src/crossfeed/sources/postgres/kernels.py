@@ -18,7 +18,8 @@ UNCHANGED = -2
 
 _compile = numba.njit(cache=True, nogil=True)
 _NEW_TUPLE, _BINARY_VALUE, _TEXT_VALUE, _UNCHANGED_VALUE, _UPDATE = b"NbtuU"
-_NUMERIC_NEGATIVE = 0x4000
+_NUMERIC_NEGATIVE, _NUMERIC_NAN, _NUMERIC_NEGATIVE_INFINITY = 0x4000, 0xC000, 0xF000
+_NAN_TEXT, _INFINITY_TEXT = np.array(list(b"NaN"), np.uint8), np.array(list(b"Infinity"), np.uint8)
 _POWERS_OF_TEN = np.array([1, 10, 100, 1000, 10000])
 _MAX_DECIMAL_DIGITS = 38
 _PREFETCH_DISTANCE = 24
@@ -142,6 +143,44 @@ def read_numerics(
 
 
 @_compile
+def format_numerics(data: Bytes, starts: Integers, lengths: Integers) -> tuple[Integers, Bytes]:
+    """Return the offsets and the bytes of each value's text, with the decimal places that it displays."""
+    capacity = 0
+    for start in starts[lengths >= 8]:
+        capacity += 16 + 4 * max(_read_int16(data, start + 2), 0) + max(_read_int16(data, start + 6), 0)
+    offsets, text, size = np.zeros(len(starts) + 1, np.int64), np.empty(capacity, np.uint8), 0
+    for row in range(len(starts)):
+        if lengths[row] >= 8:
+            size = _write_numeric(data, starts[row], (lengths[row] - 8) // 2, text, size)
+        offsets[row + 1] = size
+    return offsets, text[:size]
+
+
+@_compile
+def _write_numeric(data: Bytes, start: int, digit_count: int, text: Bytes, size: int) -> int:
+    weight, sign = _read_int16(data, start + 2), _read_int16(data, start + 4) & 0xFFFF
+    if sign == _NUMERIC_NEGATIVE or sign == _NUMERIC_NEGATIVE_INFINITY:  # noqa: SIM109
+        text[size] = ord("-")
+        size += 1
+    if sign >= _NUMERIC_NAN:
+        word = _NAN_TEXT if sign == _NUMERIC_NAN else _INFINITY_TEXT
+        text[size : size + len(word)] = word
+        return size + len(word)
+    first = size
+    for exponent in range(4 * max(weight, 0) + 3, -_read_int16(data, start + 6) - 1, -1):
+        index = weight - (exponent >> 2)
+        group = _read_int16(data, start + 8 + 2 * index) if 0 <= index < digit_count else 0
+        digit = group // _POWERS_OF_TEN[exponent & 3] % 10
+        if exponent == -1:
+            text[size] = ord(".")
+            size += 1
+        if digit or size > first or exponent == 0:
+            text[size] = ord("0") + digit
+            size += 1
+    return size
+
+
+@_compile
 def split_fields(
     data: Bytes,
     starts: Integers,
@@ -230,6 +269,7 @@ def compile_kernels() -> None:
     read_integers(data, integers, flags, 0, integers)
     gather_bytes(data, integers, integers, data)
     read_numerics(data, integers, integers, 0, np.empty((0, 4), np.uint32))
+    format_numerics(data, integers, integers)
     format_uuids(data, integers)
     split_fields(data, integers, integers, integers, integers, integers)
     split_tuples(data, integers, data, integers, matrix, 0, matrix, matrix, flags)

@@ -17,19 +17,23 @@ from crossfeed.sources.postgres.types import (
     BYTEA_OID,
     FIXED_WIDTH_TYPES,
     TEXT_OID,
+    VARCHAR_OID,
     CatalogType,
     ColumnType,
     find_base_type,
 )
 
-_TEXT_OIDS = (TEXT_OID, 1043)  # And varchar.
+_TEXT_OIDS = (TEXT_OID, VARCHAR_OID)
 _FIRST_DAY = -2_440_588  # 4714-11-24 BC, in days from 1970.
 _MIN_VALUES = {"date": _FIRST_DAY, "timestamp": _FIRST_DAY * 86_400_000_000}
 
 
 def is_key_type(column_type: ColumnType) -> bool:
     """Return whether values of the type can be sent, and are equal only if their carried forms are."""
-    return column_type.wire_format not in ("array", "interval") and column_type.sql_type != "JSON"
+    return (
+        column_type.wire_format not in ("array", "interval", "opaque", "printed")
+        and column_type.sql_type != "JSON"
+    )
 
 
 def encode_fixed_width(values: pa.Array, column_type: ColumnType) -> pa.Array:
@@ -131,6 +135,8 @@ def _find_storable_values(
     """Return which of `values` a column of the type can hold, or None if it can hold any."""
     if base_type.kind == "e":
         return pc.is_in(values, pa.array(base_type.enum_labels.values(), values.type))
+    if column_type == ColumnType("VARCHAR", "numeric"):
+        return pc.match_substring_regex(values, r"^(-?\d+(\.\d+)?|-?Infinity|NaN)$")
     if column_type.sql_type == "VARCHAR":
         return pc.invert(pc.match_substring(values, "\0"))
     if column_type.wire_format in _MIN_VALUES and len(values):

@@ -161,7 +161,7 @@ class MovedRows:
             for row in range(len(keys))
         )
         results = connection.query_binary(
-            f"SELECT {', '.join(map(quote_identifier, names))} FROM {quote_table_name(schema.name)} "
+            f"SELECT {self._decoder.format_select_list()} FROM {quote_table_name(schema.name)} "
             f"WHERE ({', '.join(map(quote_identifier, schema.primary_key))}) IN (VALUES {placeholders})",
             [value for key in keys for value in key],
             [table.columns[name].type_oid for name in schema.primary_key] * len(keys),

@@ -17,6 +17,11 @@ BEGIN, COMMIT, INSERT, UPDATE, DELETE, RELATION, TRUNCATE, KEEPALIVE = b"BCIUDRT
 _BODY_OFFSET = 26  # After the XLogData header and the pgoutput message's type.
 
 
+def get_commit_lsn(begin: bytes) -> int:
+    """Return where the commit record of the transaction with the Begin message `begin` starts."""
+    return int.from_bytes(begin[1:9])
+
+
 @dataclass(frozen=True)
 class RelationColumn:
     name: str
@@ -72,12 +77,14 @@ class Messages:
         """Return the 32-bit transaction id of each Begin message."""
         return self._read_uint32(np.flatnonzero(self.kinds == BEGIN), 16)
 
-    def read_last_begin(self) -> bytes | None:
-        """Return the last Begin message, whose commit LSN, time and xid identify its transaction."""
+    def read_begin(self, rank: int) -> bytes | None:
+        """Return the first (0) or last (-1) Begin message. Its LSN, time and xid identify a transaction."""
         begins = np.flatnonzero(self.kinds == BEGIN)
         if not len(begins):
             return None
-        return self.data[self.offsets[begins[-1]] + _BODY_OFFSET - 1 : self.offsets[begins[-1] + 1]].tobytes()
+        return self.data[
+            self.offsets[begins[rank]] + _BODY_OFFSET - 1 : self.offsets[begins[rank] + 1]
+        ].tobytes()
 
     def read_row_changes(self) -> tuple[Integers, Integers]:
         """Return the indexes of the Insert, Update and Delete messages, and their relations' OIDs."""

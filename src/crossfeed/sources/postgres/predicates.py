@@ -56,8 +56,9 @@ def _format_comparison(connection: Connection, comparison: Comparison, column_ty
     operand, operator, values = quote_identifier(comparison.column), comparison.operator, comparison.values
     wire_format = column_type.wire_format
     if operator in ("IS NULL", "IS NOT NULL"):
-        return f"{operand} {operator}"
-    if not values or (comparison.modulus and wire_format not in INTEGER_FORMATS):
+        # A composite value IS NULL also if all of its fields are.
+        return "" if column_type.is_unmapped else f"{operand} {operator}"
+    if not values or column_type.is_unmapped or (comparison.modulus and wire_format not in INTEGER_FORMATS):
         return ""
     if column_type.sql_type == "VARCHAR":
         # Every server encoding has ASCII, and orders all other characters after it.

@@ -10,8 +10,10 @@ from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.names import get_object_name, parse_table_name, quote_table_name
 from crossfeed.sources.postgres.publication import build_publication_statement
 from crossfeed.sources.postgres.publication_filters import FILTERS_VERSION
-from crossfeed.sources.postgres.tables import check_table, get_unsupported_reason
+from crossfeed.sources.postgres.tables import check_source_types, check_table, get_unsupported_reason
 
+# Earlier releases of these major versions decode concurrent transactions with stale catalog caches.
+_MIN_MINOR_VERSIONS = {14: 18, 15: 13, 16: 9, 17: 5}
 # Amazon RDS grants replication through a role instead of the role attribute.
 _SERVER_QUERY = """
 SELECT current_setting('wal_level'), current_setting('max_replication_slots')::int,
@@ -68,6 +70,13 @@ def _find_server_problems(connection: Connection) -> Iterator[ConfigError]:
     [(wal_level, slot_limit, sender_limit, other_slot_count, can_replicate)] = connection.query(
         _SERVER_QUERY, [get_object_name(connection.context)]
     )
+    major, minor = divmod(connection.info.server_version, 10_000)
+    if minor < _MIN_MINOR_VERSIONS.get(major, 0):
+        yield ConfigError(
+            f"{label}: PostgreSQL {major}.{minor} loses changes to a table that is published while a "
+            "transaction writes to it",
+            f"Upgrade the server to PostgreSQL {major}.{_MIN_MINOR_VERSIONS[major]} or later.",
+        )
     if wal_level != "logical":
         yield ConfigError(
             f"{label}: wal_level is {wal_level!r}, and capture needs 'logical'",
@@ -97,15 +106,16 @@ def _check_columns(connection: Connection, catalog: Catalog, table: TableSchema)
     for column in table.columns:
         if (catalog_column := catalog_table.columns.get(column.name)) is None:
             raise ConfigError(f"{prefix} has no column {column.name!r}", hint)
-        if reason := get_unsupported_reason(connection, catalog, catalog_column):
+        if reason := get_unsupported_reason(connection, catalog_column):
             raise ConfigError(
                 f"{prefix} has the column {column.name!r}, which cannot be read: {reason}", hint
             )
         column_type = catalog.resolve_column_type(catalog_column)
-        if column_type and column_type.sql_type != column.type:
+        if column_type.sql_type != column.type:
             raise ConfigError(
                 f"{prefix} has {column.name!r} as {column_type.sql_type}, not {column.type}", hint
             )
+    check_source_types(connection.context.label, catalog, table)
     membership = catalog_table.membership
     if membership and membership.is_filtered and catalog.get_filter(table.name).first_oid == membership.oid:
         name, quoted_table = get_object_name(connection.context), quote_table_name(table.name)

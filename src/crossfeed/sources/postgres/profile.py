@@ -8,7 +8,13 @@ from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.key_arrays import is_key_type
 from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.tables import check_table
-from crossfeed.sources.postgres.types import FIXED_WIDTH_TYPES, CatalogType, ColumnType, find_base_type
+from crossfeed.sources.postgres.types import (
+    FIXED_WIDTH_TYPES,
+    CatalogType,
+    ColumnType,
+    find_base_type,
+    is_decimal_type,
+)
 
 _SAMPLE_PAGE_COUNT = 500
 _SAMPLE_TIMEOUT_SECONDS = 60
@@ -76,7 +82,7 @@ def _can_be_out_of_line(column_type: ColumnType, base_type: CatalogType) -> bool
 
     A length limit, a storage mode or a replica identity is no guarantee, since it can change without a gap.
     """
-    if column_type.wire_format == "numeric":
+    if is_decimal_type(column_type.sql_type):
         return get_arrow_type(column_type.sql_type).precision > _MAX_INLINE_PRECISION
     has_fixed_width = column_type.sql_type in (*FIXED_WIDTH_TYPES, "UUID", "INTERVAL")
     return not (has_fixed_width or base_type.kind == "e")

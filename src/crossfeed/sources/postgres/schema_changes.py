@@ -27,7 +27,7 @@ from crossfeed.sources.postgres.catalog import (
 )
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.pgoutput import Relation
-from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION
+from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_source_types
 from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
 from crossfeed.sources.postgres.types import find_enum_type
 
@@ -110,7 +110,10 @@ class SchemaMonitor:
         # Locks are released after the commit is visible, so they must be read before the catalog.
         if parent_oids and connection.query(_PARTITION_LOCKS_QUERY, [parent_oids]):
             return None
+        previous = self.schema.catalog
         self._refresh_catalog(connection)
+        for table in self._tables if self.schema.catalog is not previous else ():
+            check_source_types(connection.context.label, self.schema.catalog, table)
         snapshot = self._reading.snapshot
         xids = snapshot.widen_xids([xid for xid in self._list_modifying_xids() if xid])
         recent_xids = [str(xid) for xid in xids if xid >= snapshot.xmin]

@@ -28,7 +28,8 @@ from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits, SnapshotKeeper
 from crossfeed.sources.postgres.lookups import Lookups
 from crossfeed.sources.postgres.moved_rows import Key, MovedRows
-from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, Messages
+from crossfeed.sources.postgres.opaque_values import print_values
+from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, Messages, get_commit_lsn
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import is_published, update_publication
 from crossfeed.sources.postgres.publication_filters import update_filters
@@ -45,6 +46,7 @@ from crossfeed.sources.postgres.transactions import (
 from crossfeed.sources.snapshot_history import LoggedChanges
 
 _FORMAT_VERSION = 1
+_DDL_WAIT_SUBJECT = "a transaction that alters a captured table or its publication to end"
 
 
 class ResumeToken(msgspec.Struct, frozen=True):
@@ -106,11 +108,14 @@ class PostgresSession(SourceSession):
             if boundary is None and buffer.byte_count < MAX_BATCH_BYTES:
                 return LogBatch({}, self._checkpoint)
             count, lsn = boundary or (len(messages), self._lsn)
-            if boundary and self._checkpoint and lsn <= self._lsn:
+            if (begin := messages.read_begin(0)) and get_commit_lsn(begin) < self._lsn:
+                raise slot.build_divergence_error(self._context.label, self._lsn)
+            if boundary and (lsn < self._lsn or (self._checkpoint and lsn == self._lsn)):
                 buffer.discard(count)
                 return LogBatch({}, self._checkpoint)
             with self._pool.acquire_reserved() as connection:
                 snapshot = self._monitor.check_catalog(connection)
+            self._context.waits.set_wait("ddl", None if snapshot else _DDL_WAIT_SUBJECT)
             if snapshot is None:
                 time.sleep(duration if buffer.byte_count >= MAX_BATCH_BYTES else 0)
                 return LogBatch({}, self._checkpoint)
@@ -200,7 +205,8 @@ class PostgresSession(SourceSession):
                 self._table_logs[name].decoder, state.inexact_keys.get(name, [])
             )
             self._resources.callback(self._moved_rows[name].close)
-        self._stream = ReplicationStream(replication, self._pool, self._lsn)
+        # Starting before the checkpoint reveals a log that has other transactions there.
+        self._stream = ReplicationStream(replication, self._pool, get_commit_lsn(self._last_begin) + 1)
         self._resources.callback(self._stream.close)
         # Only now can no other client advance the slot.
         slot.check_slot(connection, self._lsn)
@@ -231,7 +237,7 @@ class PostgresSession(SourceSession):
         self._monitor = SchemaMonitor(connection, self._request.tables, state.schema)
         check_prerequisites(connection, state.schema.catalog, self._request.tables)
         slot.release_slot(connection)
-        slot.check_last_transaction(connection, self._lsn, self._last_begin)
+        slot.check_last_transaction(self._pool, connection, self._lsn, self._last_begin)
         self._publish_tables(connection)
         return replication
 
@@ -243,7 +249,11 @@ class PostgresSession(SourceSession):
     def _create_table_log(self, table: TableSchema, stored_columns: dict[str, list[str]]) -> TableLog:
         column_types = self._monitor.schema.catalog.resolve_column_types(table.name)
         new_columns = {column.name for column in table.columns} - set(stored_columns.get(table.name, ()))
-        return TableLog(RowDecoder(self._context.label, table, column_types), new_columns)
+        return TableLog(RowDecoder(self._context.label, table, column_types, self._print_values), new_columns)
+
+    def _print_values(self, values: pa.Array, type_oid: int) -> pa.Array:
+        with self._pool.acquire_reserved() as connection:
+            return print_values(connection, values, type_oid)
 
     def _decode_changes(
         self, messages: Messages, snapshot: Snapshot
@@ -254,7 +264,7 @@ class PostgresSession(SourceSession):
         self._invisible_xids = candidates[~snapshot.is_visible(candidates)].tolist()
         xids = np.concatenate([[self._current_xid], xids])
         self._current_xid = int(xids[-1])
-        self._last_begin = messages.read_last_begin() or self._last_begin
+        self._last_begin = messages.read_begin(-1) or self._last_begin
         indexed, schema = IndexedMessages.build(messages), self._monitor.schema
         self._check_relations(indexed)
         self._check_altered_tables(indexed)

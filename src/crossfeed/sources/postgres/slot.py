@@ -6,12 +6,20 @@ server restored from a file system snapshot keeps both, and its slot, and then r
 """
 
 import time
+from contextlib import closing
 
 import msgspec
 
 from crossfeed.model.errors import LogGapError
-from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, RESPONSE_TIMEOUT_SECONDS, Connection
+from crossfeed.sources.postgres.connection import (
+    LONG_TIMEOUT_SECONDS,
+    RESPONSE_TIMEOUT_SECONDS,
+    Connection,
+    ConnectionPool,
+)
 from crossfeed.sources.postgres.names import get_object_name
+from crossfeed.sources.postgres.pgoutput import Messages, get_commit_lsn
+from crossfeed.sources.postgres.replication import ReplicationStream, connect_replication
 from crossfeed.sources.postgres.transactions import format_lsn, parse_lsn
 
 _FAILOVER_SLOTS_VERSION = 170000
@@ -19,14 +27,6 @@ _FAILOVER_HINT = (
     "To survive a failover, set sync_replication_slots on the standby and "
     "synchronized_standby_slots on the primary (PostgreSQL 17 or later)."
 )
-
-_LAST_BEGIN_QUERY = """
-SELECT data FROM pg_logical_slot_peek_binary_changes(
-    %(name)s::name, %(lsn)s::pg_lsn, NULL,
-    'proto_version', '1', 'publication_names', %(name)s::text, 'binary', 'true')
-WHERE substr(data, 1, 1) = 'B' AND substr(data, 2, 8) < pg_lsn_send(%(lsn)s::pg_lsn)
-ORDER BY data DESC LIMIT 1
-"""
 
 
 class LogIdentity(msgspec.Struct, frozen=True):
@@ -92,21 +92,37 @@ def check_slot(connection: Connection, lsn: int) -> int:
     return parse_lsn(confirmed_lsn)
 
 
-def check_last_transaction(connection: Connection, lsn: int, last_begin: bytes) -> None:
-    """Raise `LogGapError` unless the inactive slot's last transaction before `lsn` has `last_begin`.
+def check_last_transaction(pool: ConnectionPool, connection: Connection, lsn: int, last_begin: bytes) -> None:
+    """Raise `LogGapError` unless the log has `last_begin`, the last transaction before the checkpoint `lsn`.
 
     Only the log after the confirmed LSN can differ, because a snapshot has the log that its slot confirmed.
+    The SQL functions would write the whole transaction to a temporary file, so this reads it from a stream.
     """
-    confirmed_lsn = check_slot(connection, lsn)
-    if confirmed_lsn == lsn:
+    commit_lsn, first_begin = get_commit_lsn(last_begin), None
+    if commit_lsn < check_slot(connection, lsn):
         return
-    expected = [(last_begin,)] if int.from_bytes(last_begin[1:9]) >= confirmed_lsn else []
-    parameters = {"name": get_object_name(connection.context), "lsn": format_lsn(lsn)}
-    if connection.query(_LAST_BEGIN_QUERY, parameters, LONG_TIMEOUT_SECONDS) != expected:
-        raise LogGapError(
-            f"{connection.context.label}: the server's log has diverged between {format_lsn(confirmed_lsn)} "
-            f"and the checkpoint {format_lsn(lsn)}, as it does when a snapshot is restored"
-        )
+    deadline = time.monotonic() + LONG_TIMEOUT_SECONDS
+    with (
+        closing(connect_replication(pool)) as replication,
+        closing(ReplicationStream(replication, pool, commit_lsn)) as stream,
+    ):
+        while first_begin is None:
+            connection.check_deadline(deadline)
+            stream.receive(0.02)
+            messages = Messages.parse(stream.messages.data, stream.messages.offsets)
+            first_begin = messages.read_begin(0)
+            if (messages.find_last_boundary(False) or (0, 0))[1] > commit_lsn:
+                break
+    release_slot(connection)
+    if first_begin != last_begin:
+        raise build_divergence_error(connection.context.label, lsn)
+
+
+def build_divergence_error(label: str, lsn: int) -> LogGapError:
+    return LogGapError(
+        f"{label}: the server's log has diverged before the checkpoint {format_lsn(lsn)}, as it does when a "
+        "snapshot is restored"
+    )
 
 
 def release_slot(connection: Connection) -> None:
@@ -133,4 +149,8 @@ def create_slot(replication: Connection) -> int:
     has_failover = replication.info.server_version >= _FAILOVER_SLOTS_VERSION
     options = "(SNAPSHOT 'nothing', FAILOVER true)" if has_failover else "NOEXPORT_SNAPSHOT"
     statement = f"CREATE_REPLICATION_SLOT {get_object_name(replication.context)} LOGICAL pgoutput {options}"
-    return parse_lsn(replication.query(statement, timeout=LONG_TIMEOUT_SECONDS)[0][1])
+    subject = (
+        "open write transactions to end, to create the slot (see pg_stat_activity and pg_prepared_xacts)"
+    )
+    with replication.context.waits.track(subject):
+        return parse_lsn(replication.query(statement, timeout=LONG_TIMEOUT_SECONDS)[0][1])

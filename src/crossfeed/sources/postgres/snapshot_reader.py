@@ -16,7 +16,6 @@ from crossfeed.columnar.arrays import Mask
 from crossfeed.model.errors import TransientError
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
-from crossfeed.sources.compensation import select_comparable_keys
 from crossfeed.sources.postgres.backfill import KeyRange, format_range
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.connection import Connection
@@ -74,7 +73,8 @@ class SnapshotReader:
 
     def fetch_rows(self, keys: pa.Table, is_filtered: bool = False) -> pa.Table:
         """Return at least the rows that have one of `keys` and, if `is_filtered`, pass the predicate."""
-        arrays = KeyArrays(self._catalog, self._table.name, select_comparable_keys(self._table, keys))
+        names = [name for name in keys.column_names if is_key_type(self._decoder.column_types[name])]
+        arrays = KeyArrays(self._catalog, self._table.name, keys.select(names))
         if not arrays.keys.num_rows:
             return self._table.arrow_schema.empty_table()
         condition, parameters = arrays.format_match(self._connection)
@@ -100,7 +100,8 @@ class SnapshotReader:
         return msgspec.structs.replace(key_range, upper=bounds[0][0] if bounds else None)
 
     def _select_rows(self, condition: str, parameters: Sequence[bytes] = ()) -> pa.Table:
-        statement = f"{self._selection} WHERE {self._scope} AND {condition}"
+        columns_sql = self._decoder.format_select_list()
+        statement = f"SELECT {columns_sql} FROM {self._quoted_table} WHERE {self._scope} AND {condition}"
         result = self._connection.fetch_binary_result(statement, parameters, None, _TIMEOUT_SECONDS)
         columns = enumerate(self._table.columns)
         return self._decoder.decode({column.name: read_column(result, index) for index, column in columns})

@@ -13,7 +13,7 @@ from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, list_distinct_texts
 from crossfeed.sources.postgres.kernels import Integers
 from crossfeed.sources.postgres.pgoutput import DELETE, Messages, Relation
-from crossfeed.sources.postgres.types import CatalogType, find_enum_type, resolve_type
+from crossfeed.sources.postgres.types import CatalogType, find_enum_type
 
 
 @dataclass(frozen=True)
@@ -155,10 +155,9 @@ class TableLog:
         fields = {column.name: field for field, column in enumerate(relation.columns)}
         for column_index, name in enumerate(self._column_names):
             column = relation.columns[fields[name]] if name in fields else None
-            column_type = column and resolve_type(column.type_oid, column.type_modifier, types)
             if column is None:
                 problem = "was dropped or renamed"
-            elif not (column_type and column_type.has_same_wire_format(self.decoder.column_types[name])):
+            elif not self.decoder.column_types[name].can_decode(column.type_oid, column.type_modifier, types):
                 problem = "changed its type"
             elif name in self.decoder.table.primary_key and not column.is_identity:
                 problem = "is in the key, and no longer in the replica identity"

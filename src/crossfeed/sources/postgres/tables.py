@@ -4,10 +4,12 @@ import difflib
 from collections.abc import Sequence
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.model.schema import Column, TableDescription, TableSchema
+from crossfeed.model.schema import TableDescription, TableSchema
+from crossfeed.model.types import covers_source_type
 from crossfeed.sources.postgres.catalog import Catalog, CatalogColumn, CatalogTable, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.names import DEFAULT_SCHEMA, format_table_name, quote_table_name
+from crossfeed.sources.postgres.types import VARCHAR_OID, find_base_type
 
 GENERATED_COLUMNS_VERSION = 180000
 """The first server version that can publish stored generated columns."""
@@ -35,25 +37,24 @@ def describe_table(connection: Connection, name_parts: Sequence[str]) -> TableDe
     table = check_table(connection, catalog, name)
     columns, unsupported_columns = [], {}
     for column_name, column in table.columns.items():
-        if reason := get_unsupported_reason(connection, catalog, column):
+        if reason := get_unsupported_reason(connection, column):
             unsupported_columns[column_name] = reason
-        elif column_type := catalog.resolve_column_type(column):
-            columns.append(Column(column_name, column_type.sql_type))
+        else:
+            columns.append(catalog.describe_column(name, column_name))
     [(row_count,)] = connection.query(_ROW_COUNT_QUERY, [[leaf.oid for leaf in table.leaves]])
     schema = TableSchema(connection.context.source_name, name, tuple(columns), table.key)
-    return TableDescription(schema, row_count, unsupported_columns)
+    varchar_columns = frozenset(
+        n for n, c in table.columns.items() if find_base_type(c.type_oid, catalog.types).oid == VARCHAR_OID
+    )
+    return TableDescription(schema, row_count, unsupported_columns, varchar_columns=varchar_columns)
 
 
-def get_unsupported_reason(connection: Connection, catalog: Catalog, column: CatalogColumn) -> str | None:
+def get_unsupported_reason(connection: Connection, column: CatalogColumn) -> str | None:
     """Return why `column` cannot be captured, if it cannot."""
     if column.generated == "v":
         return "virtual generated columns are not in PostgreSQL's log"
     if column.generated and connection.info.server_version < GENERATED_COLUMNS_VERSION:
         return "generated columns are not in the log before PostgreSQL 18"
-    if column.dimension_count > 1:
-        return "multidimensional arrays are not supported"
-    if catalog.resolve_column_type(column) is None:
-        return f"PostgreSQL type {column.type_name} is not supported"
     return None
 
 
@@ -86,7 +87,14 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
             "USING INDEX to a unique index on NOT NULL columns.",
         )
     for column_name in table.key:
-        if reason := get_unsupported_reason(connection, catalog, table.columns[column_name]):
+        column = table.columns[column_name]
+        base_type, reason = (
+            find_base_type(column.type_oid, catalog.types),
+            get_unsupported_reason(connection, column),
+        )
+        if base_type.kind == "c" or not base_type.has_binary_format:
+            reason = f"the type {column.type_name} is not supported in a key"
+        if reason:
             raise ConfigError(
                 f"{prefix} has the key column {column_name!r}, which cannot be read: {reason}",
                 "Set REPLICA IDENTITY USING INDEX to a unique index on other NOT NULL columns.",
@@ -101,6 +109,17 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
             )
     _check_replica_identity(prefix, table)
     return table
+
+
+def check_source_types(label: str, catalog: Catalog, table: TableSchema) -> None:
+    """Raise `ConfigError` if the views that read `table` must learn of a change, such as a new enum value."""
+    for column in table.columns:
+        actual = catalog.describe_column(table.name, column.name)
+        if not covers_source_type(column.source_type, actual.source_type):
+            raise ConfigError(
+                f"{label}: the type or the collation of column {column.name!r} of table {table.name!r} has "
+                "changed, and capture waits until the coordinator has updated the views"
+            )
 
 
 def _check_replica_identity(prefix: str, table: CatalogTable) -> None:

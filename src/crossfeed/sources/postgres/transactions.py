@@ -81,12 +81,16 @@ def wait_until_visible(connection: Connection, xids: Sequence[int]) -> None:
     """Wait until the transactions with the 64-bit `xids` have ended for every new snapshot."""
     deadline = time.monotonic() + LONG_TIMEOUT_SECONDS
     remaining = np.array(xids, np.int64)
-    while len(remaining) and len(remaining := remaining[~fetch_snapshot(connection).is_visible(remaining)]):
-        if time.monotonic() > deadline or connection.cancelled.wait(0.05):
-            raise TransientError(
-                f"{connection.context.label}: transaction {remaining[0] & 0xFFFFFFFF} has not ended",
-                "Find it by backend_xid in pg_stat_activity, or in pg_prepared_xacts, and end it.",
-            )
+    with connection.context.waits.track("transactions to end") as wait:
+        while len(remaining) and len(
+            remaining := remaining[~fetch_snapshot(connection).is_visible(remaining)]
+        ):
+            wait.subject = f"transaction {remaining[0] & 0xFFFFFFFF} to end (backend_xid in pg_stat_activity)"
+            if time.monotonic() > deadline or connection.cancelled.wait(0.05):
+                raise TransientError(
+                    f"{connection.context.label}: transaction {remaining[0] & 0xFFFFFFFF} has not ended",
+                    "Find it by backend_xid in pg_stat_activity, or in pg_prepared_xacts, and end it.",
+                )
 
 
 def wait_for_writers(connection: Connection, relation_oids: Sequence[int]) -> None:

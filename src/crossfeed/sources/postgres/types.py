@@ -1,12 +1,12 @@
 """The mapping from PostgreSQL types to DuckDB types."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import msgspec
 
-from crossfeed.model.types import normalize_type
+from crossfeed.model.types import SourceType, normalize_type
 
-BYTEA_OID, TEXT_OID = 17, 25
+BYTEA_OID, TEXT_OID, VARCHAR_OID = 17, 25, 1043
 # DuckDB type -> the PostgreSQL type to which it is cast, and that type's OID.
 FIXED_WIDTH_TYPES = {
     "BOOLEAN": ("bool", 16),
@@ -28,7 +28,10 @@ _NUMERIC_OID = 1700
 
 
 class CatalogType(msgspec.Struct, frozen=True):
-    """A row of `pg_type`. `kind` is `typtype`, and `enum_labels` and `enum_xmins` are by `pg_enum.oid`."""
+    """A row of `pg_type`. `kind` is `typtype`, and `enum_labels` and `enum_xmins` are by `pg_enum.oid`.
+
+    `enum_labels` is in sort order. `member_oids` has the types of a composite's fields, by their numbers.
+    """
 
     oid: int
     name: str
@@ -40,18 +43,34 @@ class CatalogType(msgspec.Struct, frozen=True):
     enum_labels: dict[int, str]
     enum_xmaxes: tuple[int, ...]
     enum_xmins: dict[int, int] = {}
+    member_oids: dict[int, int] = {}
+    has_binary_format: bool = True
 
 
 class ColumnType(msgspec.Struct, frozen=True):
-    """A DuckDB type, and the binary wire format in which PostgreSQL sends its values."""
+    """A DuckDB type, and the binary wire format in which PostgreSQL sends its values.
+
+    A type without a mapping has the format `opaque`, which only the server can convert to text, or `printed`
+    if it has no binary format. Its `definition` changes whenever DDL may change the text of its values.
+    """
 
     sql_type: str
     wire_format: str
     element: "ColumnType | None" = None
+    oid: int = 0
+    definition: str = ""
 
-    def has_same_wire_format(self, other: "ColumnType") -> bool:
+    @property
+    def is_unmapped(self) -> bool:
+        return self.wire_format in ("opaque", "printed")
+
+    def can_decode(self, oid: int, modifier: int, types: Mapping[int, CatalogType]) -> bool:
+        """Return whether values of the type `oid` have this wire format."""
+        if self.is_unmapped:
+            return oid in types and find_base_type(oid, types).oid == self.oid
+        other = resolve_type(oid, modifier, types)
         if self.element and other.element:
-            return self.element.has_same_wire_format(other.element)
+            return self.element.wire_format == other.element.wire_format
         return self.wire_format == other.wire_format
 
 
@@ -80,24 +99,71 @@ _BUILT_IN_TYPES = {
 }
 
 
-def resolve_type(oid: int, modifier: int, types: Mapping[int, CatalogType]) -> ColumnType | None:
-    """Return how to read the type `oid` with the type modifier `modifier`, or None if it is unsupported."""
+def resolve_type(oid: int, modifier: int, types: Mapping[int, CatalogType]) -> ColumnType:
+    """Return how to read the type `oid` with the type modifier `modifier`."""
     if oid == _NUMERIC_OID:
-        return ColumnType(_get_decimal_type(modifier), "numeric")
+        integer_digit_count, scale = _count_digits(modifier)
+        precision = integer_digit_count + scale
+        return ColumnType(
+            f"DECIMAL({precision},{scale})" if precision <= _MAX_PRECISION else "VARCHAR", "numeric"
+        )
     if oid in _BUILT_IN_TYPES or oid not in types:
-        return _BUILT_IN_TYPES.get(oid)
+        return _BUILT_IN_TYPES.get(oid) or ColumnType("VARCHAR", "opaque", oid=oid)
     catalog_type = types[oid]
     if catalog_type.kind == "d":
         return resolve_type(catalog_type.base_oid, catalog_type.base_modifier, types)
-    if catalog_type.kind == "e" or (catalog_type.kind, catalog_type.name) == ("b", "citext"):
+    if catalog_type.kind == "e" or _is_citext(catalog_type):
         return _TEXT
     element = resolve_type(catalog_type.element_oid, modifier, types)
-    if element is None:
-        return None
+    if element.is_unmapped:
+        return resolve_as_text(oid, types)
     if element.sql_type == "JSON":
         # The text form of DuckDB's JSON[] does not distinguish NULL from JSON's null.
         element = ColumnType("VARCHAR", element.wire_format)
+    elif element == ColumnType("VARCHAR", "numeric"):
+        integer_digit_count, scale = _count_digits(modifier)
+        scale = min(scale, max(_DEFAULT_SCALE, _MAX_PRECISION - integer_digit_count))
+        element = ColumnType(f"DECIMAL({_MAX_PRECISION},{scale})", "numeric")
     return ColumnType(normalize_type(f"{element.sql_type}[]"), "array", element)
+
+
+def resolve_as_text(oid: int, types: Mapping[int, CatalogType]) -> ColumnType:
+    """Return how to read the text of the type `oid`."""
+    base_type = find_base_type(oid, types)
+    members = [
+        (item.oid, item.member_oids, item.enum_xmins) for item in _iterate_members(base_type.oid, types)
+    ]
+    wire_format = "opaque" if base_type.has_binary_format else "printed"
+    return ColumnType("VARCHAR", wire_format, oid=base_type.oid, definition=repr(members))
+
+
+def resolve_source_type(
+    oid: int, modifier: int, column_type: ColumnType, types: Mapping[int, CatalogType], citext: SourceType
+) -> SourceType | None:
+    """Return what `column_type` omits of the meaning of the type `oid`, or of its elements."""
+    base_type = types[oid]
+    if base_type.kind == "d":
+        return resolve_source_type(base_type.base_oid, base_type.base_modifier, column_type, types, citext)
+    if column_type.element:
+        return resolve_source_type(base_type.element_oid, modifier, column_type.element, types, citext)
+    if column_type.is_unmapped:
+        return SourceType("other", base_type.name)
+    if base_type.kind == "e":
+        return SourceType("enum", base_type.name, tuple(base_type.enum_labels.values()))
+    if column_type == ColumnType("VARCHAR", "numeric"):
+        return SourceType("numeric")
+    if column_type.wire_format == "bpchar":
+        return SourceType("char", length=max(modifier - 4, 0))
+    return citext if _is_citext(base_type) else None
+
+
+def format_text(value: str, column_type: ColumnType) -> str:
+    """Return the SQL for the text of `value`. A cast of an unmapped type can differ from its output."""
+    return (
+        f"CASE WHEN num_nulls({value}) = 0 THEN concat({value}) END"
+        if column_type.is_unmapped
+        else f"{value}::text"
+    )
 
 
 def is_decimal_type(sql_type: str) -> bool:
@@ -117,13 +183,22 @@ def find_enum_type(oid: int, types: Mapping[int, CatalogType]) -> CatalogType | 
     return find_enum_type(found.base_oid or found.element_oid, types)
 
 
-def _get_decimal_type(modifier: int) -> str:
+def _is_citext(catalog_type: CatalogType) -> bool:
+    return (catalog_type.kind, catalog_type.name) == ("b", "citext")
+
+
+def _iterate_members(oid: int, types: Mapping[int, CatalogType]) -> Iterator[CatalogType]:
+    """Yield the type `oid` and every type that it contains."""
+    if found := types.get(oid):
+        yield found
+        for member_oid in (found.base_oid, found.element_oid, *found.member_oids.values()):
+            yield from _iterate_members(member_oid, types)
+
+
+def _count_digits(modifier: int) -> tuple[int, int]:
+    """Return how many digits a numeric with the type `modifier` can have before and after the point."""
     if modifier < 0:
-        return f"DECIMAL({_MAX_PRECISION},{_DEFAULT_SCALE})"
+        return 131_072, 16_383
     precision = (modifier - 4) >> 16
     scale = (((modifier - 4) & 0x7FF) ^ 0x400) - 0x400  # 11 bits, signed.
-    integer_digit_count, scale = max(precision - scale, 0), max(scale, 0)
-    if integer_digit_count + scale <= _MAX_PRECISION:
-        return f"DECIMAL({integer_digit_count + scale},{scale})"
-    scale = min(scale, max(_DEFAULT_SCALE, _MAX_PRECISION - integer_digit_count))
-    return f"DECIMAL({_MAX_PRECISION},{scale})"
+    return max(precision - scale, 0), max(scale, 0)

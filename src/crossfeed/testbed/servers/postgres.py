@@ -24,12 +24,7 @@ class PostgresServer(Server):
     PostgreSQL refuses to run as root, so root runs it as `nobody`.
     """
 
-    default_settings = {
-        "wal_level": "logical",
-        "max_replication_slots": 100,
-        "max_wal_senders": 100,
-        "max_connections": 200,
-    }
+    default_settings = {"wal_level": "logical"}
     stop_signal = signal.SIGINT  # Fast shutdown. SIGTERM waits until all clients have disconnected.
 
     @property
@@ -62,7 +57,7 @@ class PostgresServer(Server):
             self._run_initdb()
 
     def _run_initdb(self) -> None:
-        executable = get_executable("initdb")
+        executable = get_executable("initdb", self.version)
         options = ["--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync"]
         try:
             process = self._spawn_process([executable, "-D", self._get_data_path(), *options])
@@ -83,11 +78,10 @@ class PostgresServer(Server):
             "listen_addresses": LOOPBACK_HOST,
             "port": self.port,
             "unix_socket_directories": "",
-            "timezone": "UTC",
             **self.settings,
         }
         options = [f"--{name}={value}" for name, value in settings.items()]
-        return [get_executable("postgres"), "-D", self._get_data_path(), *options]
+        return [get_executable("postgres", self.version), "-D", self._get_data_path(), *options]
 
     def _probe_readiness(self) -> bool:
         return psycopg.pq.PGconn.ping(f"{self.url}?connect_timeout=2".encode()) == psycopg.pq.Ping.OK

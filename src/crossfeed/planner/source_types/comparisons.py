@@ -1,0 +1,122 @@
+"""Comparisons in the type that PostgreSQL resolves for their operands.
+
+Each operand is replaced by a *key*, which DuckDB compares as PostgreSQL does the values. A literal takes the
+type of the other operands. Text of two different types, such as `citext` and `text`, compares as `text`.
+"""
+
+import re
+import string
+from collections.abc import Sequence
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.model.types import SourceType, quote_literal
+from crossfeed.planner.source_types.numerics import NUMERIC, convert_numerics, convert_to_text
+from crossfeed.planner.source_types.terms import Term, TermBuilder
+from crossfeed.planner.syntax import build_refusal
+
+# DuckDB's sort keys agree with ICU's for these locales.
+_LOCALE_PATTERN = re.compile(r"(?:und|en)(?:-[A-Z]{2})?-u-ks-level([12])")
+_LEGACY_LOCALES = {"@colstrength=primary": "und-u-ks-level1", "@colstrength=secondary": "und-u-ks-level2"}
+BINARY_COLLATION = SourceType("collated", "C")
+ENUM_ORDER_FUNCTION = "enum_code"
+COLLATION_HINT = 'Write COLLATE "C" after the column to use its bytes, as in lower(name COLLATE "C").'
+
+
+def resolve_source_type(operands: Sequence[Term]) -> SourceType | None:
+    """Return the type in which `operands` are compared, or None if that is DuckDB's own."""
+    if any(term.source_type == BINARY_COLLATION for term in operands):
+        return None
+    types = {term.source_type.kind: term.source_type for term in operands if term.source_type}
+    if dominant := types.get("numeric") or types.get("collated"):
+        return dominant
+    others = [term for term in operands if not (term.source_type or term.is_literal)]
+    if len(types) != 1 or any(not (term.is_varchar and "char" in types) for term in others):
+        return None
+    return next(iter(types.values()))
+
+
+def convert_to_common_type(
+    builder: TermBuilder, operands: Sequence[Term]
+) -> tuple[list[Term], SourceType | None]:
+    """Return `operands` as values of one type, as the results of a `CASE` must be, and that type."""
+    source_type = resolve_source_type(operands)
+    if source_type is None:
+        return list(operands), None
+    if source_type.kind == "enum" and not all(
+        term.source_type == source_type
+        or (term.is_literal and term.literal_text in (None, *source_type.labels))
+        for term in operands
+    ):
+        return list(operands), None
+    if source_type.kind == "numeric":
+        if (texts := convert_to_text(builder, operands)) is None:
+            return convert_numerics(builder, operands, "CAST($1 AS DOUBLE)"), None
+        return texts, NUMERIC
+    if source_type.kind == "char":
+        return build_keys(builder, operands, is_ordered=False), source_type
+    return list(operands), source_type
+
+
+def build_keys(builder: TermBuilder, operands: Sequence[Term], is_ordered: bool) -> list[Term]:
+    """Return keys that are equal, and if `is_ordered` also sort, as `operands` do in their source."""
+    source_type = resolve_source_type(operands)
+    if is_ordered:
+        _check_order(operands)
+    if source_type is None:
+        return list(operands)
+    if source_type.kind == "numeric":
+        if (texts := convert_to_text(builder, operands)) is None:
+            return convert_numerics(builder, operands, "CAST($1 AS DOUBLE)")
+        return [builder.build_term("numeric_sort_key($1)", term) for term in texts]
+    return [_build_key(builder, term, source_type, is_ordered) for term in operands]
+
+
+def format_lower(source_type: SourceType, value: str) -> str:
+    """Return the SQL for the source's `lower(value)`."""
+    if source_type.case_mapping == "ascii":
+        return f"translate({value}, '{string.ascii_uppercase}', '{string.ascii_lowercase}')"
+    value = f"translate({value}, 'I\u0130', '\u0131i')" if source_type.is_turkic else value
+    return f"{'unicode_lower' if source_type.case_mapping == 'full' else 'lower'}({value})"
+
+
+def _check_order(operands: Sequence[Term]) -> None:
+    """Refuse to sort by text where the source would not."""
+    for source_type in filter(None, (term.source_type for term in operands)):
+        if source_type.kind == "other":
+            raise build_refusal(
+                f"the order of the PostgreSQL type {source_type.name}",
+                "Cast the value to VARCHAR to compare its text.",
+            )
+        for term in operands if source_type.kind == "enum" else ():
+            if term.literal_text not in (None, *source_type.labels):
+                raise ConfigError(f"{term.literal_text!r} is not a value of the enum {source_type.name}")
+            if not term.is_literal and (term.source_type and term.source_type.labels) != source_type.labels:
+                raise build_refusal(
+                    f"the order of the enum {source_type.name} and another type",
+                    "Cast the enum to VARCHAR to compare its text.",
+                )
+
+
+def _build_key(builder: TermBuilder, term: Term, source_type: SourceType, is_ordered: bool) -> Term:
+    is_list = term.is_list or term.node.get("function_name") == "list_value"
+    value = "element" if is_list else "$1"
+    if source_type.kind == "citext":
+        key = format_lower(source_type, value)
+    elif source_type.kind == "collated":
+        match = _LOCALE_PATTERN.fullmatch(_LEGACY_LOCALES.get(source_type.name.lower(), source_type.name))
+        if not match:
+            raise build_refusal(
+                f"a comparison in the nondeterministic collation {source_type.name!r}", COLLATION_HINT
+            )
+        key = f"icu_sort_key({value}, 'und-u-ks-level{match[1]}')"
+    elif source_type.kind == "enum" and is_ordered:
+        # A label that is added later fails the cast, until the view has been planned again.
+        labels = ", ".join(map(quote_literal, source_type.labels))
+        key = f"{ENUM_ORDER_FUNCTION}(CAST({value} AS ENUM({labels})))"
+    elif source_type.kind == "char" and term.literal_text is not None:
+        key = quote_literal(term.literal_text.rstrip(" "))
+    elif source_type.kind == "char" and not term.source_type:
+        key = f"rtrim({value}, ' ')"
+    else:
+        return term
+    return builder.build_term(f"list_transform($1, lambda element: {key})" if is_list else key, term)

@@ -1,0 +1,226 @@
+"""Rewrites an expression so that DuckDB gives its source columns the meaning that they have in the source.
+
+The rewrite is bottom-up. Each operator either has a rule here, or sees its operands as plain text, which is
+also what PostgreSQL's functions see of a `citext`. An expression with no such column is left as it is.
+"""
+
+from dataclasses import replace
+
+from crossfeed.model.types import quote_identifier
+from crossfeed.planner.expressions import normalize_call
+from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.scalar import Scalar, Variable
+from crossfeed.planner.scope import Scope, ScopeColumn
+from crossfeed.planner.source_types import comparisons, json_numbers, numerics
+from crossfeed.planner.source_types.comparisons import BINARY_COLLATION, build_keys, convert_to_common_type
+from crossfeed.planner.source_types.terms import (
+    Term,
+    TermBuilder,
+    get_operator_name,
+    list_operands,
+    replace_operands,
+)
+from crossfeed.planner.syntax import Node, build_column_reference, build_refusal, iterate_nodes
+
+_EQUALITIES = {
+    *("COMPARE_EQUAL", "COMPARE_NOTEQUAL", "COMPARE_IN", "COMPARE_NOT_IN"),
+    *("COMPARE_DISTINCT_FROM", "COMPARE_NOT_DISTINCT_FROM"),
+}
+_LIST_SEARCHES = {"contains", "&&", "@>", "<@"} | {
+    f"{prefix}_{name}"
+    for prefix in ("list", "array")
+    for name in ("contains", "has", "has_any", "has_all", "position", "indexof")
+}
+_SUBSCRIPTS = {"ARRAY_EXTRACT", "list_extract", "array_extract", "list_element"}
+_LIKE_OPERATORS = {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape"}
+_SEARCHES = {"strpos", "instr"}
+_CITEXT_TEMPLATES = {
+    "replace": r"regexp_replace($1, regexp_escape($2), replace($3, '\', '\\'), 'gi')",
+    "split_part": "string_split_regex($1, '(?i)' || regexp_escape($2))[$3]",
+    "translate": "translate(translate($1, lower($2), $3), upper($2), $3)",
+}
+_COLLATED_SEARCHES = {*_LIKE_OPERATORS, *_SEARCHES, "position", "replace", "split_part", "string_to_array"}
+# Unlike its text form, the cast of an address to text always has the length of the network mask.
+_INET_TO_TEXT = "$1 || CASE WHEN contains($1, '/') THEN '' WHEN contains($1, ':') THEN '/128' ELSE '/32' END"
+
+
+class ExpressionRewriter:
+    """`has_source_types` says whether any expression so far has applied an operator to such a column."""
+
+    def __init__(self, sandbox: Sandbox) -> None:
+        self._sandbox = sandbox
+        self.has_source_types = False
+
+    def rewrite_expression(self, node: Node, scope: Scope, is_condition: bool = False) -> Term:
+        """`is_condition` allows NULL in place of false. A name that `USING` merges gets its table's name."""
+        builder = TermBuilder(scope, self._sandbox)
+        if node["class"] == "COLUMN_REF":
+            return self._rewrite_reference(node, builder)
+        node = normalize_call(node) if node["class"] == "FUNCTION" else node
+        name, children = get_operator_name(node), list_operands(node)
+        if name.startswith("COMPARE_") and {get_operator_name(child) for child in children} == {"row"}:
+            return Term(
+                replace_operands(node, self._build_row_keys(children, builder, name not in _EQUALITIES))
+            )
+        operands: list[Term] = []
+        for child in children:
+            if child.get("syntax_type") == "LAMBDA_KEYWORD":
+                operands.append(self._rewrite_lambda(child, name, operands[:1], builder))
+            else:
+                operands.append(self.rewrite_expression(child, scope))
+        if not any(term.source_type or term.reads_json for term in operands):
+            return Term(replace_operands(node, operands))
+        self.has_source_types = True
+        if name in json_numbers.CONSTRUCTORS:
+            operands = [
+                replace(builder.build_term("CAST($1 AS JSON)", term), reads_json=True)
+                if term.kind == "numeric"
+                else term
+                for term in operands
+            ]
+        result = (
+            (
+                _rewrite_integer_equality(builder, operands)
+                if is_condition and name == "COMPARE_EQUAL"
+                else None
+            )
+            or json_numbers.rewrite_json_function(builder, node, operands)
+            or _rewrite_operator(builder, node, operands)
+        )
+        return replace(result, reads_json=any(term.reads_json for term in operands))
+
+    def _rewrite_reference(self, node: Node, builder: TermBuilder) -> Term:
+        names = node["column_names"]
+        if (resolution := builder.scope.resolve_name(names)) is None:
+            return Term(node)
+        value, field_names = resolution
+        if field_names and value.type == "JSON":
+            document = Term(build_column_reference(*names[:-1]))
+            extraction = builder.build_term(f"($1).{quote_identifier(names[-1])}", document)
+            return self.rewrite_expression(extraction.node, builder.scope)
+        node = node | {"column_names": builder.scope.qualify_merged_name(names)}
+        return Term(
+            node,
+            value.source_type,
+            is_list=value.type.endswith("[]"),
+            is_varchar=bool(value.variable and value.variable.is_varchar),
+            reads_json=any(variable.type == "JSON" for variable in value.variables),
+        )
+
+    def _rewrite_lambda(
+        self, node: Node, function_name: str, lists: list[Term], builder: TermBuilder
+    ) -> Term:
+        """The first parameters are elements of the one term in `lists`, and the next one is an index."""
+        names = [item["column_names"][0] for item in iterate_nodes(node["lhs"]) if "column_names" in item]
+        values = dict.fromkeys(names, Scalar.from_variable(Variable("index", "BIGINT")))
+        for term in lists:
+            element = Variable("element", builder.find_type(term).rpartition("[")[0] or "VARCHAR")
+            for name in names[: 2 if function_name.endswith("reduce") else 1]:
+                values[name] = replace(Scalar.from_variable(element), source_type=term.source_type)
+        scope = Scope(tuple(ScopeColumn((), *item) for item in values.items()), builder.scope)
+        body = self.rewrite_expression(node["expr"], scope)
+        [body] = numerics.convert_numerics(builder, [body], numerics.TO_DECIMAL)
+        return Term(node | {"expr": body.node}, reads_json=body.reads_json)
+
+    def _build_row_keys(self, rows: list[Node], builder: TermBuilder, is_ordered: bool) -> list[Term]:
+        fields = [
+            [self.rewrite_expression(item, builder.scope) for item in list_operands(row)] for row in rows
+        ]
+        self.has_source_types |= any(term.source_type for row in fields for term in row)
+        keys = [build_keys(builder, column, is_ordered) for column in zip(*fields, strict=True)]
+        return [Term(replace_operands(row, [key[index] for key in keys])) for index, row in enumerate(rows)]
+
+
+def _rewrite_integer_equality(builder: TermBuilder, operands: list[Term]) -> Term | None:
+    """Leave an integer that equals a numeric as it is, so that a join can still use its table's key."""
+    number, other = sorted(operands, key=lambda term: term.kind != "numeric")
+    sql_type = builder.find_type(other) if number.kind == "numeric" else ""
+    if not numerics.INTEGER_PATTERN.fullmatch(sql_type):
+        return None
+    return builder.build_term(
+        rf"TRY_CAST(regexp_extract($1, '^(-?\d+)(\.0+)?$', 1) AS {sql_type}) = $2", number, other
+    )
+
+
+def _rewrite_operator(builder: TermBuilder, node: Node, operands: list[Term]) -> Term:
+    name, first = get_operator_name(node), operands[0]
+    kinds = {term.kind for term in operands}
+    if not any(kinds):
+        return Term(replace_operands(node, operands))
+    if name.startswith("COMPARE_"):
+        return Term(replace_operands(node, build_keys(builder, operands, name not in _EQUALITIES)))
+    if name in ("OPERATOR_COALESCE", "OPERATOR_TRY", "CASE_EXPR", "if"):
+        return _rewrite_choice(builder, node, operands)
+    if name in ("nullif", "greatest", "least"):
+        return _rewrite_selection(builder, name, operands)
+    if "numeric" in kinds:
+        return numerics.rewrite_arithmetic(builder, node, operands)
+    if name in _LIST_SEARCHES and (first.is_list or get_operator_name(first.node) == "list_value"):
+        return Term(replace_operands(node, build_keys(builder, operands, is_ordered=False)))
+    if name == "list_value":
+        values, source_type = convert_to_common_type(builder, operands)
+        is_nested = any(term.is_list for term in operands)
+        return Term(replace_operands(node, values), None if is_nested else source_type, is_list=True)
+    if first.is_list and name in (*_SUBSCRIPTS, "ARRAY_SLICE", "list_filter"):
+        return Term(replace_operands(node, operands), first.source_type, is_list=name not in _SUBSCRIPTS)
+    return _rewrite_text_function(builder, node, operands)
+
+
+def _rewrite_choice(builder: TermBuilder, node: Node, operands: list[Term]) -> Term:
+    """Rewrite an operator that returns one of its operands without comparing them."""
+    indexes = list(range(len(operands)))
+    if get_operator_name(node) in ("CASE_EXPR", "if"):
+        indexes = [*indexes[1::2], indexes[-1]]
+    results = [operands[index] for index in indexes]
+    values, source_type = convert_to_common_type(builder, results)
+    converted = dict(enumerate(operands)) | dict(zip(indexes, values, strict=True))
+    is_list = any(term.is_list for term in results)
+    return Term(replace_operands(node, list(converted.values())), source_type, is_list)
+
+
+def _rewrite_selection(builder: TermBuilder, name: str, operands: list[Term]) -> Term:
+    """Rewrite `nullif`, `greatest` or `least`. Of equal operands, the last two return the first."""
+    values, source_type = convert_to_common_type(builder, operands)
+    keys, count = build_keys(builder, operands, is_ordered=name != "nullif"), len(operands)
+    rank_sign = 1 if name == "least" else -1
+    candidates = [
+        f"CASE WHEN ${number} IS NOT NULL THEN "
+        f"{{'key': ${count + number}, 'rank': {rank_sign * number}, 'value': ${number}}} END"
+        for number in range(1, count + 1)
+    ]
+    template = f"struct_extract({name}({', '.join(candidates)}), 'value')"
+    if name == "nullif":
+        template = "CASE WHEN $3 = $4 THEN NULL ELSE $1 END"
+    term = builder.build_term(template, *values, *keys, source_type=source_type)
+    return replace(term, is_list=any(operand.is_list for operand in operands))
+
+
+def _rewrite_text_function(builder: TermBuilder, node: Node, operands: list[Term]) -> Term:
+    name, first_type = get_operator_name(node), operands[0].source_type
+    unchanged = Term(replace_operands(node, operands))
+    if name == "COLLATE":
+        text = builder.build_term("CAST($1 AS VARCHAR)", *operands, source_type=BINARY_COLLATION)
+        return text if node["collation"].upper() in ("C", "POSIX") else unchanged
+    if first_type and first_type.length and name in (*_LIKE_OPERATORS, "regexp_matches", "regexp_full_match"):
+        padded = builder.build_term(f"$1 || repeat(' ', {first_type.length} - length($1))", operands[0])
+        return Term(replace_operands(node, [padded, *operands[1:]]))
+    if first_type and first_type.kind == "citext":
+        has_citext_pattern = comparisons.resolve_source_type(operands[:2]) is not None
+        if name in _LIKE_OPERATORS or (name in _SEARCHES and has_citext_pattern):
+            lowered = [builder.build_term(comparisons.format_lower(first_type, "$1"), t) for t in operands]
+            return Term(replace_operands(node, lowered))
+        if name.startswith("regexp_") and len(operands) > 1:
+            pattern = builder.build_term("'(?i)' || $1", operands[1])
+            return Term(replace_operands(node, [operands[0], pattern, *operands[2:]]))
+        if name in _CITEXT_TEMPLATES and has_citext_pattern:
+            return builder.build_term(_CITEXT_TEMPLATES[name], *operands)
+    is_inet = first_type and (first_type.kind, first_type.name) == ("other", "inet")
+    if is_inet and name == "OPERATOR_CAST" and builder.find_type(unchanged) == "VARCHAR":
+        return builder.build_term(_INET_TO_TEXT, *operands)
+    collation = next((term.source_type for term in operands if term.kind == "collated"), None)
+    if collation and collation != BINARY_COLLATION and name in _COLLATED_SEARCHES:
+        construct = f"a search for a substring in the nondeterministic collation {collation.name!r}"
+        raise build_refusal(construct, comparisons.COLLATION_HINT)
+    if collation and builder.find_type(unchanged) == "VARCHAR":
+        return replace(unchanged, source_type=collation)
+    return unchanged
