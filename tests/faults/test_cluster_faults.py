@@ -100,7 +100,7 @@ def test_export_stays_exact_with_the_sources_on_another_host(tmp_path, request):
 
 def test_gateway_discards_a_corrupt_cache(tmp_path):
     assert_correct(check_faults(tmp_path, ["corrupt-cache:gateway:1"], FreightSize(orders=100_000)), 1)
-    assert "restarting to discard the cache" in read_logs(tmp_path, "gateway")
+    assert "is corrupt, and is discarded" in read_logs(tmp_path, "gateway")
 
 
 def test_checker_finds_early_acknowledgement(tmp_path):

@@ -101,7 +101,7 @@ def test_no_node_outlives_the_supervisor(environment, method):
         processes = pipeline.get_role_processes()
         getattr(processes.pop("supervisor")[0], method)()
         nodes = [process for role in processes.values() for process in role]
-        assert len(nodes) == 9
+        assert sum("node" in process.cmdline() for process in nodes) == 9
         wait_until(lambda: all(has_exited(node) for node in nodes))
 
 

@@ -171,7 +171,7 @@ def test_stopped_capture_is_not_reported_as_a_difference(deployment):
 
 def test_corrupted_stored_rows_are_found(deployment):
     deployment.pipeline.kill()
-    deployment.corrupt_stored_row("view", "order_id", -4, "tier", "")
+    deployment.corrupt_stored_row("view", "order_id", -4, "city", "")
     deployment.corrupt_stored_row("tms_shipments", "_id", "hot", "city", None)
     deployment.pipeline.start()
     deployment.pipeline.wait_until_served("freight")
@@ -181,7 +181,7 @@ def test_corrupted_stored_rows_are_found(deployment):
     assert exit_code == 3, output
     assert '_id = "hot": city is NULL in the mirror and "Oslo" in the source\n' in output
     join_output = output.partition("DIFFERS the view against")[2]
-    assert 'order_id = -4, amount = 1.00, shipment_id = NULL, city = NULL, tier = "", rate' in join_output
+    assert 'order_id = -4, amount = 1.00, shipment_id = NULL, city = "", tier = NULL, rate' in join_output
     assert "order_id = -4, amount = 1.00, shipment_id = NULL, city = NULL, tier = NULL, rate" in join_output
 
 

@@ -12,6 +12,7 @@ from crossfeed.testbed.benchmark.clients import ScheduledClient, SqlClient
 from crossfeed.testbed.benchmark.lag import Commits
 from crossfeed.testbed.faults.history import Fault, Read, Violation
 from crossfeed.testbed.faults.recorder import read_positions
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.oracle import Oracle, TextRow
 from crossfeed.testbed.record import CommitRecord, parse_position
 
@@ -152,7 +153,8 @@ def check_answers(
     queries = {f"answer_{index}": answer.sql for index, answer in enumerate(answers)}
     with Oracle(record, {**views, **queries}) as oracle:
         for name, answer in zip(queries, answers, strict=True):
-            expected = oracle.compute_rows(name, {row.source_shard: row.position for row in answer.read.rows})
+            shards = (row for row in answer.read.rows if row.view_name == FREIGHT_VIEW_NAME)
+            expected = oracle.compute_rows(name, {row.source_shard: row.position for row in shards})
             if (rows := Counter(answer.rows)) != expected:
                 message = f"{answer.sql} lacks {[*expected - rows][:3]} and has {[*rows - expected][:3]}"
                 yield Violation.from_read("exact_answers", answer.read, message)
