@@ -56,6 +56,10 @@ class TableSchema(msgspec.Struct, frozen=True):
         return f"{self.source}.{self.name}"
 
     @property
+    def value_names(self) -> list[str]:
+        return [column.name for column in self.value_columns]
+
+    @property
     def arrow_schema(self) -> pa.Schema:
         return build_arrow_schema(self.columns)
 

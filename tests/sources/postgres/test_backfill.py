@@ -183,3 +183,18 @@ def test_chunk_that_waits_for_a_table_rewrite_has_its_rows(orders):
         wait_until(lambda: orders.fetch_value("SELECT count(*) FROM pg_locks WHERE NOT granted"))
         migration.execute("COMMIT")
         assert chunk.result().rows.num_rows == 100
+
+
+@pytest.mark.parametrize("value", ["repeat('x', 1 << 20)", "to_jsonb(repeat('x', 1 << 20))"])
+def test_chunks_are_bounded_in_uncompressed_bytes(database, value):
+    database.execute(
+        f"CREATE TABLE files AS SELECT id, CASE WHEN id <= 80 THEN {value} END AS body "
+        "FROM generate_series(1, 2000) id; ALTER TABLE files ADD PRIMARY KEY (id)"
+    )
+    table = database.describe("files")
+    with Replica(database.source, [table]) as replica:
+        replica.catch_up()
+        descriptors = replica.session.plan_backfill(table, replica.checkpoint)
+        chunks = [replica.session.read_chunk(table, descriptor).rows for descriptor in descriptors]
+    assert sum(map(len, chunks)) == 2000
+    assert max(chunk.nbytes for chunk in chunks) < 20 << 20

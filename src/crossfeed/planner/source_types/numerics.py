@@ -47,6 +47,11 @@ def rewrite_arithmetic(builder: TermBuilder, node: Node, operands: list[Term]) -
         return builder.build_term(template, *texts, source_type=NUMERIC)
     if name in _TEXT_OPERATORS:
         return Term(replace_operands(node, operands))
+    if name == "OPERATOR_CAST" and (node["type_expr"]["type_name"], node["type_expr"]["children"]) == (
+        "DECIMAL",
+        [],
+    ):
+        return operands[0]  # DuckDB's NUMERIC would round to three decimal places.
     stand_ins = convert_numerics(builder, operands, f"CAST($1 AS {STAND_IN_TYPE})")
     result_type = builder.find_type(Term(replace_operands(node, stand_ins)))
     if name == "OPERATOR_CAST":

@@ -16,11 +16,13 @@ from psycopg import sql
 from crossfeed.model.errors import DataError
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
+from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection
 from crossfeed.sources.postgres.copy_stream import CopyStream
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, split_fields
 from crossfeed.sources.postgres.names import quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
+from crossfeed.sources.postgres.types import FIXED_WIDTH_TYPES, ColumnType
 
 _SAMPLE_PAGES_PER_CHUNK = 20
 _DENSITY_SAMPLE_PAGES = 200
@@ -50,25 +52,26 @@ def fetch_page_count(connection: Connection, leaf_oids: list[int]) -> int:
 
 
 def plan_chunks(
-    connection: Connection, table: TableSchema, leaf_oids: list[int], chunk_row_count: int
+    connection: Connection, table: TableSchema, catalog: Catalog, chunk_row_count: int
 ) -> list[bytes]:
     """Return descriptors of about `chunk_row_count` rows each, or fewer if the captured values are large."""
-    page_count = fetch_page_count(connection, leaf_oids)
+    types = catalog.resolve_column_types(table.name)
+    page_count = fetch_page_count(connection, [leaf.oid for leaf in catalog.tables[table.name].leaves])
     fraction = min(1, _DENSITY_SAMPLE_PAGES / max(page_count, 1))
-    sums = ", ".join(f"sum(pg_column_size({quote_identifier(column.name)}))" for column in table.columns)
-    [(sample_size, *column_sizes)] = connection.query(
-        f"SELECT count(*), {sums} FROM {format_sample(table, fraction)}"
-    )
-    row_count, byte_count = max(sample_size, 1) / fraction, sum(filter(None, column_sizes)) / fraction
-    chunk_count = max(row_count / chunk_row_count, byte_count / _MAX_CHUNK_BYTES)
-    fraction = min(1, max(fraction, _SAMPLE_PAGES_PER_CHUNK * chunk_count / max(page_count, 1)))
-    step = max(1, round(row_count * fraction / chunk_count))
+    sample = format_sample(table, fraction)
+    size = " + ".join(_format_size(connection, name, types[name], sample) for name in table.value_names)
+    # The share of a chunk that a row fills.
+    weight = f"greatest({1 / chunk_row_count}::float8, ({size}) / {_MAX_CHUNK_BYTES}::float8)"
+    [(sample_weight,)] = connection.query(f"SELECT coalesce(sum({weight}), 0) FROM {sample}")
+    fraction = min(1, max(fraction, _SAMPLE_PAGES_PER_CHUNK * sample_weight / fraction / max(page_count, 1)))
     aliases = [f"key_{index}" for index in range(len(table.primary_key))]
     key = ", ".join(map(quote_identifier, table.primary_key))
     boundaries = connection.query(
         f"SELECT ARRAY[{', '.join(f'concat({alias})' for alias in aliases)}] "
-        f"FROM (SELECT {key}, row_number() OVER (ORDER BY {key}) FROM {format_sample(table, fraction)}) "
-        f"AS sample({', '.join(aliases)}, rank) WHERE rank > 1 AND mod(rank - 1, {step}) = 0 ORDER BY rank",
+        f"FROM (SELECT {key}, {weight} / {fraction}, sum({weight} / {fraction}) "
+        f"OVER (ORDER BY {key} ROWS UNBOUNDED PRECEDING) "
+        f"FROM {format_sample(table, fraction)}) AS sample({', '.join(aliases)}, weight, total) "
+        "WHERE total > weight AND ceil(total - 1e-9) > ceil(total - weight - 1e-9) ORDER BY total",
         timeout=LONG_TIMEOUT_SECONDS,
     )
     bounds = [None, *(boundary for (boundary,) in boundaries), None]
@@ -125,9 +128,31 @@ def format_sample(table: TableSchema, fraction: float) -> str:
     return f"{quote_table_name(table.name)} TABLESAMPLE SYSTEM ({100 * fraction})"
 
 
+def _format_size(connection: Connection, name: str, column_type: ColumnType, sample: str) -> str:
+    """Return SQL that estimates the uncompressed size of a value without reading it from the TOAST table."""
+    value = quote_identifier(name)
+    if column_type.wire_format == "bytea":
+        return f"coalesce(octet_length({value}), 0)::int8"
+    if column_type.sql_type == "VARCHAR" and column_type.wire_format == "text":
+        return f"coalesce(octet_length({value}::text), 0)::int8"
+    if column_type.sql_type in FIXED_WIDTH_TYPES or column_type.wire_format in (
+        "numeric",
+        "uuid",
+        "interval",
+    ):
+        return f"coalesce(pg_column_size({value}), 0)::int8"
+    is_compressed = f"pg_column_compression({value}) IS NOT NULL"
+    [(ratio,)] = connection.query(
+        "SELECT coalesce(sum(octet_length(value::text))::float8 / sum(pg_column_size(value)), 1) "
+        f"FROM (SELECT {value} FROM {sample} WHERE {is_compressed} LIMIT 20) AS compressed(value)",
+        timeout=LONG_TIMEOUT_SECONDS,
+    )
+    return f"coalesce(pg_column_size({value}), 0) * CASE WHEN {is_compressed} THEN {ratio}::float8 ELSE 1 END"
+
+
 def _decode_rows(stream: CopyStream, decoder: RowDecoder, header_size: int) -> pa.Table:
     """Decode all messages but the last. Each is a 16-bit field count followed by one row's fields."""
-    columns = decoder.table.columns
+    columns = decoder.table.value_columns
     starts, ends = stream.offsets[:-2] + 2, stream.offsets[1:-1]
     starts[:1] += header_size
     fields = split_fields(stream.data, starts, ends, np.arange(len(starts) + 1) * len(columns))

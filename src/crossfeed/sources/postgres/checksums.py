@@ -72,15 +72,14 @@ class PostgresChecksums(TableChecksums):
         self._salt = secrets.token_hex(4)
         with pool.acquire() as connection:
             catalog = fetch_catalog(connection, [table.name]).catalog
-            catalog_table = check_table(connection, catalog, table.name)
+            check_table(connection, catalog, table.name)
             self._types = catalog.resolve_column_types(table.name)
             sql_types = {name: column_type.sql_type for name, column_type in self._types.items()}
             check_column_types(f"{pool.context.label}: table {table.name!r}", table, sql_types, DataError)
             self._range_table = msgspec.structs.replace(table, primary_key=table.primary_key[:1])
             self._ranges = [backfill.KeyRange(1, None, None)]
             if self._types[table.primary_key[0]].wire_format in _ORDERED_FORMATS:
-                leaf_oids = [leaf.oid for leaf in catalog_table.leaves]
-                descriptors = backfill.plan_chunks(connection, self._range_table, leaf_oids, range_row_count)
+                descriptors = backfill.plan_chunks(connection, self._range_table, catalog, range_row_count)
                 self._ranges = [msgspec.json.decode(data, type=backfill.KeyRange) for data in descriptors]
         self.range_count = len(self._ranges)
         self._has_integer_key = all(
@@ -104,7 +103,7 @@ class PostgresChecksums(TableChecksums):
         return hashes.astype(np.uint64)
 
     def hash_rows(self, rows: pa.Table) -> Hashes:
-        return self._hash_columns(rows, self._table.arrow_schema.names)
+        return self._hash_columns(rows, self._table.value_names)
 
     def fetch_differing_buckets(self, range_index: int, sums: Hashes, add_rows: AddRows) -> Mask:
         table = self._table
@@ -118,7 +117,7 @@ class PostgresChecksums(TableChecksums):
                 f"""
                 SELECT string_agg(int4send(bucket), '') FROM generate_series(0, {len(sums) - 1}) AS bucket
                 LEFT JOIN (
-                    SELECT {bucket}, sum({self._format_hash(table.arrow_schema.names)})
+                    SELECT {bucket}, sum({self._format_hash(table.value_names)})
                     FROM {quote_table_name(table.name)} WHERE {in_range} GROUP BY 1
                 ) AS sums(bucket_index, total) ON bucket_index = bucket
                 WHERE int8send(mod(coalesce(total, 0), {1 << SUM_BITS})::int8)

@@ -2,35 +2,39 @@
 
 import threading
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import get_arrow_type, quote_identifier
+from crossfeed.sources.error_cells import Cells, build_rows
 from crossfeed.sources.postgres import kernels
 from crossfeed.sources.postgres.kernels import Bytes, Integers
-from crossfeed.sources.postgres.types import ColumnType, format_text
+from crossfeed.sources.postgres.types import ColumnType, format_text, is_decimal_type
 
 _EPOCH_DAYS = 10_957  # From 1970-01-01 to PostgreSQL's epoch, 2000-01-01.
 EPOCH_OFFSETS = {"date": _EPOCH_DAYS, "timestamp": _EPOCH_DAYS * 86_400_000_000}
 _ARRAY_HEADER_SIZE = 12
-_MALFORMED = "a value is not in the column type's binary format, so the type has changed"
-_DECIMAL_HINT = (
-    "Correct the value, or declare a type that holds it, of up to 38 digits. For example, under "
-    '[sources.{table.source}.tables."{table.name}"], set columns = {{ "{column}" = "DECIMAL(38,28)" }}.'
-)
 _thread_state = threading.local()
 
 
-class _ValueOutOfRangeError(Exception):
-    """A wire value has no exact equivalent in its DuckDB type."""
+class _UnfitValuesError(Exception):
+    """The values where `is_unfit` have no exact equivalent in their DuckDB type."""
+
+    def __init__(self, is_unfit: NDArray[np.bool_], cause: CellError) -> None:
+        self.is_unfit = is_unfit
+        self.cause = cause
+
+
+class _MalformedValueError(Exception):
+    """A value is not in the binary format of its column's type."""
 
 
 @dataclass(frozen=True)
@@ -50,6 +54,9 @@ class Fields:
     def get_value(self, row: int) -> bytes | None:
         start, length = self.starts[row], self.lengths[row]
         return self.data[start : start + length].tobytes() if length >= 0 else None
+
+    def remove_values(self, is_removed: NDArray[np.bool_]) -> "Fields":
+        return replace(self, lengths=np.where(is_removed, kernels.NULL, self.lengths))
 
     def gather_binary(self) -> pa.Array:
         """Copy the values to a large binary array."""
@@ -76,29 +83,49 @@ class RowDecoder:
         """Return the SQL expressions whose binary results `decode` reads."""
         text_formats = ("printed",) if self.print_values else ("printed", "opaque")
         types = {
-            quote_identifier(column.name): self.column_types[column.name] for column in self.table.columns
+            quote_identifier(column.name): self.column_types[column.name]
+            for column in self.table.value_columns
         }
         return ", ".join(format_text(n, t) if t.wire_format in text_formats else n for n, t in types.items())
 
     def decode(self, fields_by_column: dict[str, Fields]) -> pa.Table:
-        """Return the columns in `fields_by_column`, in its order. The result shares no memory with them."""
-        arrays = {}
-        for name, fields in fields_by_column.items():
-            column_type = self.column_types[name]
-            if self.print_values and column_type.wire_format == "opaque":
-                arrays[name] = self.print_values(fields.gather_binary(), column_type.oid)
-                continue
+        """Return the table's rows. The result shares no memory with `fields_by_column`."""
+        cells = {name: self._decode_cells(name, fields) for name, fields in fields_by_column.items()}
+        return build_rows(self.table, cells, lambda column, _, cause: self._build_error(column.name, cause))
+
+    def decode_keys(self, fields_by_column: dict[str, Fields]) -> pa.Table:
+        keys = replace(self, table=self.table.select_columns(())).decode(fields_by_column)
+        return keys.select(self.table.primary_key)
+
+    def _decode_cells(self, name: str, fields: Fields) -> Cells:
+        column_type, errors = self.column_types[name], pa.nulls(len(fields.starts), pa.uint8())
+        if self.print_values and column_type.wire_format == "opaque":
+            return Cells(self.print_values(fields.gather_binary(), column_type.oid), errors)
+        while True:
             try:
-                arrays[name] = _decode_column(fields, column_type)
-            except _ValueOutOfRangeError as error:
-                raise DataError(
-                    f"{self.label}: column {name!r} of table {self.table.name!r} cannot be read as "
-                    f"{column_type.sql_type}: {error}",
-                    _DECIMAL_HINT.format(table=self.table, column=name)
-                    if column_type.wire_format == "numeric"
-                    else None,
-                ) from None
-        return pa.table(arrays)
+                return Cells(_decode_column(fields, column_type), errors)
+            except _UnfitValuesError as error:
+                errors = pc.if_else(error.is_unfit, pa.scalar(int(error.cause), pa.uint8()), errors)
+                fields = fields.remove_values(error.is_unfit)
+            except _MalformedValueError:
+                raise self._build_error(name, "a value has another format, so the type has changed") from None
+
+    def _build_error(self, name: str, cause: str) -> DataError:
+        return DataError(
+            f"{self.label}: column {name!r} of table {self.table.name!r} cannot be read: {cause}"
+        )
+
+
+def is_fallible(column_type: ColumnType) -> bool:
+    """Return whether the type has values that do not fit its DuckDB type."""
+    return column_type.wire_format in ("timestamp", "interval", "array") or is_decimal_type(
+        column_type.sql_type
+    )
+
+
+def _reject_values(is_unfit: NDArray[np.bool_], cause: CellError) -> None:
+    if is_unfit.any():
+        raise _UnfitValuesError(is_unfit, cause)
 
 
 def read_integers(
@@ -120,9 +147,12 @@ def split_fields(data: Bytes, starts: Integers, ends: Integers, offsets: Integer
 
 
 def list_distinct_texts(fields: Fields, column_type: ColumnType) -> list[str]:
-    """Return the distinct values or array elements of a text column that has been decoded successfully."""
+    """Return the distinct values or array elements of a text column."""
     if column_type.element:
-        return list_distinct_texts(_split_arrays(fields)[0], column_type.element)
+        try:
+            return list_distinct_texts(_split_arrays(fields)[0], column_type.element)
+        except _UnfitValuesError as error:
+            return list_distinct_texts(fields.remove_values(error.is_unfit), column_type)
     return _decode_bytes(fields, column_type).drop_null().unique().to_pylist()
 
 
@@ -145,7 +175,7 @@ def _check_width(fields: Fields, width: int) -> NDArray[np.bool_]:
     """Return where `fields` has a value, after checking that each one is `width` bytes long."""
     is_valid = fields.lengths >= 0
     if (is_valid != (fields.lengths == width)).any():
-        raise _ValueOutOfRangeError(_MALFORMED)
+        raise _MalformedValueError
     return is_valid
 
 
@@ -160,8 +190,7 @@ def _decode_fixed_width(fields: Fields, column_type: ColumnType) -> pa.Array:
         # PostgreSQL's infinities are the largest and smallest integers. DuckDB's are +/- the largest.
         infinity = (1 << 8 * width - 1) - 1
         is_infinite = (values == infinity) | (values == -infinity - 1)
-        if (~is_infinite & (values >= infinity - epoch_offset)).any():
-            raise _ValueOutOfRangeError("a value is later than 294247-01-10")
+        _reject_values(~is_infinite & (values >= infinity - epoch_offset), CellError.OUT_OF_RANGE)
         values = np.where(is_infinite, np.maximum(values, -infinity), values + epoch_offset)
     return _build_array(arrow_type, is_valid, values.astype(f"i{width}", copy=False))
 
@@ -188,15 +217,13 @@ def _decode_numeric(fields: Fields, column_type: ColumnType) -> pa.Array:
             *kernels.format_numerics(fields.data, fields.starts, fields.lengths),
         )
     limbs = np.zeros((len(fields.starts), 4), np.uint32)
-    error = _ValueOutOfRangeError("a value is NaN or infinite, or has too many digits")
-    if kernels.read_numerics(fields.data, fields.starts, fields.lengths, arrow_type.scale, limbs) >= 0:
-        raise error
-    array = _build_array(arrow_type, fields.lengths >= 0, limbs.ravel())
-    try:
-        array.validate(full=True)
-    except pa.ArrowInvalid:
-        raise error from None
-    return array
+    errors = np.zeros(len(limbs), np.uint8)
+    kernels.read_numerics(
+        fields.data, fields.starts, fields.lengths, arrow_type.precision, arrow_type.scale, limbs, errors
+    )
+    if code := int(errors.max(initial=0)):
+        raise _UnfitValuesError(errors == code, CellError(code))
+    return _build_array(arrow_type, fields.lengths >= 0, limbs.ravel())
 
 
 def _decode_uuid(fields: Fields, column_type: ColumnType) -> pa.Array:
@@ -213,8 +240,7 @@ def _decode_interval(fields: Fields, column_type: ColumnType) -> pa.Array:
         )
         for name, start, width in (("microseconds", 0, 8), ("days", 8, 4), ("months", 12, 4))
     }
-    if pc.any(pc.greater_equal(pc.abs(parts["months"]), 2**31 - 1)).as_py():
-        raise _ValueOutOfRangeError("a value is infinite")
+    _reject_values(np.abs(parts["months"].fill_null(0).to_numpy()) >= 2**31 - 1, CellError.INFINITE)
     expression = "to_months(months::INTEGER) + to_days(days::INTEGER) + to_microseconds(microseconds)"
     return _format_with_duckdb(pa.table(parts), expression, column_type)
 
@@ -228,20 +254,23 @@ def _split_arrays(fields: Fields) -> tuple[Fields, Integers]:
     has_elements = fields.lengths >= _ARRAY_HEADER_SIZE + 8
     dimension_counts = read_integers(data, starts, 4, has_elements)
     lower_bounds = read_integers(data, starts + _ARRAY_HEADER_SIZE + 4, 4, has_elements)
-    if (has_elements & ((dimension_counts != 1) | (lower_bounds != 1))).any():
-        raise _ValueOutOfRangeError("an array has more than one dimension, or a lower bound other than 1")
+    _reject_values(has_elements & ((dimension_counts != 1) | (lower_bounds != 1)), CellError.ARRAY)
     offsets = _build_offsets(read_integers(data, starts + _ARRAY_HEADER_SIZE, 4, has_elements))
     ends = starts + np.maximum(fields.lengths, 0)
     elements = split_fields(data, np.minimum(starts + _ARRAY_HEADER_SIZE + 8, ends), ends, offsets)
     if elements is None:
-        raise _ValueOutOfRangeError(_MALFORMED)
+        raise _MalformedValueError
     return elements, offsets
 
 
 def _decode_array(fields: Fields, column_type: ColumnType) -> pa.Array:
     assert column_type.element
     elements, offsets = _split_arrays(fields)
-    values = _decode_column(elements, column_type.element)
+    try:
+        values = _decode_column(elements, column_type.element)
+    except _UnfitValuesError as error:
+        unfit_counts = np.diff(_build_offsets(error.is_unfit.astype(np.int64))[offsets])
+        raise _UnfitValuesError(unfit_counts > 0, error.cause) from None
     lists = pa.LargeListArray.from_arrays(offsets, values, mask=pa.array(fields.lengths < 0))
     expression = f"list_transform(elements, lambda element: element::{column_type.element.sql_type})"
     return _format_with_duckdb(pa.table({"elements": lists}), expression, column_type)
@@ -252,15 +281,11 @@ def _format_with_duckdb(inputs: pa.Table, expression: str, column_type: ColumnTy
     if not hasattr(_thread_state, "connection"):
         _thread_state.connection = open_private_database(arrow_large_buffer_size=True)
     projection = (
-        f"({expression})::VARCHAR AS text, "
-        f"TRY_CAST(text AS {column_type.sql_type}) IS NOT DISTINCT FROM ({expression}) AS is_exact"
+        f"TRY(({expression})::VARCHAR) AS text, NOT coalesce("
+        f"TRY(CAST(text AS {column_type.sql_type}) IS NOT DISTINCT FROM ({expression})), false) AS is_unfit"
     )
-    try:
-        result = _thread_state.connection.from_arrow(inputs).project(projection).to_arrow_table()
-    except duckdb.DataError as error:
-        raise _ValueOutOfRangeError(str(error).splitlines()[0]) from None
-    if not pc.all(result["is_exact"], min_count=0).as_py():
-        raise _ValueOutOfRangeError("a value is outside the range of DuckDB's text format")
+    result = _thread_state.connection.from_arrow(inputs).project(projection).to_arrow_table()
+    _reject_values(result["is_unfit"].to_numpy(), CellError.OUT_OF_RANGE)
     return result["text"].combine_chunks()
 
 

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from crossfeed.columnar.intrinsics import get_address, load_word, prefetch_line, store_word, swap_bytes
+from crossfeed.model.cell_errors import CellError
 
 Bytes = NDArray[np.uint8]
 Integers = NDArray[np.int64]
@@ -21,7 +22,6 @@ _NEW_TUPLE, _BINARY_VALUE, _TEXT_VALUE, _UNCHANGED_VALUE, _UPDATE = b"NbtuU"
 _NUMERIC_NEGATIVE, _NUMERIC_NAN, _NUMERIC_NEGATIVE_INFINITY = 0x4000, 0xC000, 0xF000
 _NAN_TEXT, _INFINITY_TEXT = np.array(list(b"NaN"), np.uint8), np.array(list(b"Infinity"), np.uint8)
 _POWERS_OF_TEN = np.array([1, 10, 100, 1000, 10000])
-_MAX_DECIMAL_DIGITS = 38
 _PREFETCH_DISTANCE = 24
 _HEX_DIGITS = np.array(list(b"0123456789abcdef"), np.uint8)
 _UUID_DIGIT_INDEXES = np.delete(np.arange(36, dtype=np.uint8), [8, 13, 18, 23])
@@ -94,11 +94,17 @@ def format_uuids(data: Bytes, starts: Integers) -> Bytes:
 
 @_compile
 def read_numerics(
-    data: Bytes, starts: Integers, lengths: Integers, scale: int, out: NDArray[np.uint32]
-) -> int:
+    data: Bytes,
+    starts: Integers,
+    lengths: Integers,
+    precision: int,
+    scale: int,
+    out: NDArray[np.uint32],
+    errors: Bytes,
+) -> None:
     """Write each value times 10**scale as a 128-bit integer to a row of the zeroed `out`.
 
-    Return the first row that is not a finite integer of at most 38 digits, or -1.
+    Write a `CellError` to `errors` where that is not a finite integer of at most `precision` digits.
     """
     for row in range(len(starts)):
         prefetch_line(get_address(data) + starts[_get_later_index(row, len(starts))])
@@ -106,26 +112,30 @@ def read_numerics(
         if lengths[row] < 0:
             continue
         if lengths[row] < 8 or lengths[row] != 8 + 2 * _read_int16(data, start):
-            return row
+            errors[row] = CellError.WRONG_TYPE.value
+            continue
         digit_count = (lengths[row] - 8) // 2
         sign = _read_int16(data, start + 4)
         if sign != 0 and sign != _NUMERIC_NEGATIVE:
-            return row
+            is_nan = sign & 0xFFFF == _NUMERIC_NAN
+            errors[row] = CellError.NOT_A_NUMBER.value if is_nan else CellError.INFINITE.value
+            continue
         if digit_count == 0:
             continue
         # Digits are in base 10,000. `remaining` counts the decimal digits of the result yet to be read.
         remaining = 4 * (_read_int16(data, start + 2) + 1) + scale
         first_digit = _read_int16(data, start + 8)
         leading_zero_count = (first_digit < 10) + (first_digit < 100) + (first_digit < 1000)
-        if remaining - leading_zero_count > _MAX_DECIMAL_DIGITS:
-            return row
+        if remaining - leading_zero_count > precision:
+            errors[row] = CellError.OUT_OF_RANGE.value
+            continue
         index = 0
         while index < digit_count or remaining > 0:
             carry = _read_int16(data, start + 8 + 2 * index) if index < digit_count else 0
             used = min(max(remaining, 0), 4)
             if used < 4:
                 if carry % _POWERS_OF_TEN[4 - used]:
-                    return row
+                    errors[row] = CellError.INEXACT.value
                 carry //= _POWERS_OF_TEN[4 - used]
             for limb in range(4):
                 carry += np.int64(out[row, limb]) * _POWERS_OF_TEN[used]
@@ -139,7 +149,6 @@ def read_numerics(
                 carry += np.int64(out[row, limb]) ^ 0xFFFFFFFF
                 out[row, limb] = carry & 0xFFFFFFFF
                 carry >>= 32
-    return -1
 
 
 @_compile
@@ -268,7 +277,7 @@ def compile_kernels() -> None:
     matrix = np.empty((0, 0), np.int64)
     read_integers(data, integers, flags, 0, integers)
     gather_bytes(data, integers, integers, data)
-    read_numerics(data, integers, integers, 0, np.empty((0, 4), np.uint32))
+    read_numerics(data, integers, integers, 0, 0, np.empty((0, 4), np.uint32), data)
     format_numerics(data, integers, integers)
     format_uuids(data, integers)
     split_fields(data, integers, integers, integers, integers, integers)

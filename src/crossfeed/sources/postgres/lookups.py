@@ -96,7 +96,7 @@ class Lookups:
     ) -> Iterator[tuple[Connection, SnapshotReader | None, Compensation]]:
         """The reader is None if the table was truncated after the snapshot, so that the log has all rows."""
         history, basis = self._keeper.history, None
-        is_captured = set(table.arrow_schema.names) <= set(self._schema.columns.get(table.name, ()))
+        is_captured = set(table.value_names) <= set(self._schema.columns.get(table.name, ()))
         if history and is_captured and position.generation == self._generation:
             basis = history.find_basis(table.name, table.primary_key, position.offset)
         if history is None or basis is None:

@@ -128,9 +128,7 @@ class MovedRows:
         if snapshot_rows.keys() != set(keys):
             raise DataError(f"{self._decoder.label}: table {schema.name!r} lacks a row that its log has")
         rows = [snapshot_rows[record.snapshot_key] | record.later_values for record in records]
-        columns = {
-            name: Fields.from_values([row[name] for row in rows]) for name in schema.arrow_schema.names
-        }
+        columns = {name: Fields.from_values([row[name] for row in rows]) for name in schema.value_names}
         return Changes.from_rows(self._decoder.decode(columns))
 
     def close(self) -> None:
@@ -155,7 +153,7 @@ class MovedRows:
 
     def _look_up_rows(self, connection: Connection, table: CatalogTable, keys: list[Key]) -> dict[Key, _Row]:
         schema = self._decoder.table
-        names, key_count = schema.arrow_schema.names, len(schema.primary_key)
+        names, key_count = schema.value_names, len(schema.primary_key)
         placeholders = ", ".join(
             "(" + ", ".join(f"${row * key_count + column + 1}" for column in range(key_count)) + ")"
             for row in range(len(keys))

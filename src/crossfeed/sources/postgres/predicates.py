@@ -10,11 +10,12 @@ from collections.abc import Mapping
 
 from psycopg import sql
 
+from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.predicates import Comparison
 from crossfeed.model.schema import TableSchema
-from crossfeed.model.types import quote_identifier
+from crossfeed.model.types import get_arrow_type, quote_identifier
 from crossfeed.sources.postgres.connection import Connection
-from crossfeed.sources.postgres.types import FIXED_WIDTH_TYPES, INTEGER_FORMATS, ColumnType
+from crossfeed.sources.postgres.types import FIXED_WIDTH_TYPES, INTEGER_FORMATS, ColumnType, is_decimal_type
 
 _DATE = r"\d{4}-\d\d-\d\d"
 _TIME = r"\d\d:\d\d:\d\d(\.\d{1,6})?"
@@ -41,7 +42,12 @@ def format_predicate(connection: Connection, table: TableSchema, types: Mapping[
     usable_types = {column.name: types[column.name] for column in table.columns if column.name in types}
     clauses = [
         [
-            _format_comparison(connection, item, usable_types[item.column])
+            _admit_unfit_values(
+                _format_comparison(connection, item, types[item.column]),
+                table,
+                item.column,
+                types[item.column],
+            )
             if item.column in usable_types
             else ""
             for item in clause
@@ -49,6 +55,20 @@ def format_predicate(connection: Connection, table: TableSchema, types: Mapping[
         for clause in table.predicate
     ]
     return " AND ".join(f"({' OR '.join(clause)})" for clause in clauses if clause and all(clause)) or "true"
+
+
+def _admit_unfit_values(condition: str, table: TableSchema, name: str, column_type: ColumnType) -> str:
+    """Extend `condition` to the error cells of the column `name`, for which its result is unknown."""
+    if not condition or get_error_column_name(name) not in table.arrow_schema.names:
+        return condition
+    value = quote_identifier(name)
+    if is_decimal_type(column_type.sql_type):
+        decimal = get_arrow_type(column_type.sql_type)
+        limit = f"1e{decimal.precision - decimal.scale}"
+        return f"{condition} OR abs({value}) >= {limit} OR {value} <> round({value}, {decimal.scale})"
+    if column_type.wire_format == "timestamp":
+        return f"{condition} OR {value} >= '294247-01-10' AND isfinite({value})"
+    return ""
 
 
 def _format_comparison(connection: Connection, comparison: Comparison, column_type: ColumnType) -> str:

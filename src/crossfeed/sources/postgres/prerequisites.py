@@ -103,7 +103,7 @@ def _check_columns(connection: Connection, catalog: Catalog, table: TableSchema)
     hint = "Give the table the same definition on every shard, and restart Crossfeed."
     if set(catalog_table.key) != set(table.primary_key):
         raise ConfigError(f"{prefix} has the key {catalog_table.key}, not {table.primary_key}", hint)
-    for column in table.columns:
+    for column in table.value_columns:
         if (catalog_column := catalog_table.columns.get(column.name)) is None:
             raise ConfigError(f"{prefix} has no column {column.name!r}", hint)
         if reason := get_unsupported_reason(connection, catalog_column):
@@ -133,7 +133,7 @@ def _find_missing_privileges(
     role = quote_identifier(connection.info.user)
     prefix = f"{connection.context.label}: role {role}"
     [(has_usage, can_select, has_row_security, is_owner, can_create)] = connection.query(
-        _PRIVILEGES_QUERY, [[column.name for column in table.columns], catalog_table.root.oid]
+        _PRIVILEGES_QUERY, [[column.name for column in table.value_columns], catalog_table.root.oid]
     )
     if not has_usage:
         schema = quote_identifier(parse_table_name(table.name)[0])

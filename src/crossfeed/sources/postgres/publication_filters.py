@@ -68,7 +68,7 @@ def _choose_filter(
         return unfiltered
     is_full = root.replica_identity == "f"
     identity = set(columns if is_full else root.identity_key)
-    listed = identity | set(table.arrow_schema.names)
+    listed = identity | set(table.value_names)
     # A row that begins to pass is sent as an insert, which lacks its unchanged values unless they are logged.
     can_filter_rows = is_full or not has_partial_updates(catalog, table)
     types = {

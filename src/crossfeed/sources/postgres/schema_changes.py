@@ -98,7 +98,7 @@ class SchemaMonitor:
         """Start to monitor the tables and columns that the stored schema lacked. They must be published."""
         self._refresh_catalog(connection)
         self.schema.columns = {
-            table.name: [column.name for column in table.columns] for table in self._tables
+            table.name: [column.name for column in table.value_columns] for table in self._tables
         }
 
     def check_catalog(self, connection: Connection) -> Snapshot | None:
@@ -157,7 +157,7 @@ class SchemaMonitor:
         for table in self._tables:
             if table.name not in self.schema.columns:
                 continue
-            column_names = [c.name for c in table.columns if c.name in self.schema.columns[table.name]]
+            column_names = [c.name for c in table.value_columns if c.name in self.schema.columns[table.name]]
             cause = next(_find_harmful_changes(old, new, table.name, column_names), None)
             cause = cause or self._accept_partitions(
                 connection, old.tables[table.name], new.tables[table.name]

@@ -141,10 +141,11 @@ class PostgresSession(SourceSession):
             return (self._generation, fetch_head_lsn(connection))
 
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
-        leaf_oids = [leaf.oid for leaf in self._monitor.schema.catalog.tables[table.name].leaves]
         with self._context.meter.attribute_to("backfill"), self._pool.acquire() as connection:
             wait_until_visible(connection, _decode_token(start).invisible_xids)
-            return backfill.plan_chunks(connection, table, leaf_oids, self._request.chunk_row_count)
+            return backfill.plan_chunks(
+                connection, table, self._monitor.schema.catalog, self._request.chunk_row_count
+            )
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         decoder = RowDecoder(self._context.label, table, self._table_logs[table.name].decoder.column_types)
@@ -248,7 +249,9 @@ class PostgresSession(SourceSession):
 
     def _create_table_log(self, table: TableSchema, stored_columns: dict[str, list[str]]) -> TableLog:
         column_types = self._monitor.schema.catalog.resolve_column_types(table.name)
-        new_columns = {column.name for column in table.columns} - set(stored_columns.get(table.name, ()))
+        new_columns = {column.name for column in table.value_columns} - set(
+            stored_columns.get(table.name, ())
+        )
         return TableLog(RowDecoder(self._context.label, table, column_types, self._print_values), new_columns)
 
     def _print_values(self, values: pa.Array, type_oid: int) -> pa.Array:

@@ -61,7 +61,7 @@ class SnapshotReader:
         self._table = table
         self._decoder = RowDecoder(connection.context.label, table, catalog.resolve_column_types(table.name))
         self._quoted_table = quote_table_name(table.name)
-        columns = ", ".join(quote_identifier(column.name) for column in table.columns)
+        columns = ", ".join(quote_identifier(column.name) for column in table.value_columns)
         self._selection = f"SELECT {columns} FROM {self._quoted_table}"
         oids = self._import_snapshot(snapshot_name)
         # A partition that was attached after the snapshot may have had rows in it.
@@ -103,13 +103,13 @@ class SnapshotReader:
         columns_sql = self._decoder.format_select_list()
         statement = f"SELECT {columns_sql} FROM {self._quoted_table} WHERE {self._scope} AND {condition}"
         result = self._connection.fetch_binary_result(statement, parameters, None, _TIMEOUT_SECONDS)
-        columns = enumerate(self._table.columns)
+        columns = enumerate(self._table.value_columns)
         return self._decoder.decode({column.name: read_column(result, index) for index, column in columns})
 
     def _import_snapshot(self, snapshot_name: str) -> list[int]:
         """Return the OIDs of the table and of its partitions in the snapshot."""
         label, table = self._connection.context.label, self._catalog.tables[self._table.name]
-        columns = [table.columns[column.name] for column in self._table.columns]
+        columns = [table.columns[column.name] for column in self._table.value_columns]
         enum_types = filter(
             None, (find_enum_type(column.type_oid, self._catalog.types) for column in columns)
         )

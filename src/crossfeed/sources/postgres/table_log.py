@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from crossfeed.model.cell_errors import get_value_column_name
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import LogGapError
 from crossfeed.sources.postgres import kernels
@@ -37,12 +38,15 @@ class WireChanges:
         return self.truncation_index is not None
 
     def decode(self, decoder: RowDecoder) -> Changes:
-        masks = {name: fields.lengths == kernels.UNCHANGED for name, fields in self.columns.items()}
+        masks = {
+            column.name: self.columns[get_value_column_name(column.name)].lengths == kernels.UNCHANGED
+            for column in decoder.table.columns
+        }
         return Changes(
             decoder.decode(self.columns),
             self.operations,
             {name: mask for name, mask in masks.items() if mask.any()},
-            decoder.decode(self.old_keys) if (self.operations == Operation.MOVE).any() else None,
+            decoder.decode_keys(self.old_keys) if (self.operations == Operation.MOVE).any() else None,
             self.truncate,
         )
 
@@ -74,7 +78,7 @@ class TableLog:
         self.decoder = decoder
         self.new_columns = new_columns
         table = decoder.table
-        other_names = [column.name for column in table.columns if column.name not in table.primary_key]
+        other_names = [column.name for column in table.value_columns if column.name not in table.primary_key]
         self._column_names = [*table.primary_key, *other_names]
         self._layouts: dict[int, list[int]] = {}
 
@@ -191,6 +195,8 @@ class TableLog:
         operations[is_delete] = Operation.DELETE
         operations[is_move] = Operation.MOVE
         fields = [Fields(messages.data, *pair) for pair in zip(starts, lengths, strict=True)]
-        columns = {column.name: fields[self._column_names.index(column.name)] for column in table.columns}
+        columns = {
+            column.name: fields[self._column_names.index(column.name)] for column in table.value_columns
+        }
         old_keys = dict(zip(table.primary_key, fields[column_count:], strict=True))
         return WireChanges(indexes, operations, columns, old_keys, truncation_index)

@@ -8,6 +8,7 @@ from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.model.types import covers_source_type
 from crossfeed.sources.postgres.catalog import Catalog, CatalogColumn, CatalogTable, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.decoding import is_fallible
 from crossfeed.sources.postgres.names import DEFAULT_SCHEMA, format_table_name, quote_table_name
 from crossfeed.sources.postgres.types import VARCHAR_OID, find_base_type
 
@@ -46,7 +47,17 @@ def describe_table(connection: Connection, name_parts: Sequence[str]) -> TableDe
     varchar_columns = frozenset(
         n for n, c in table.columns.items() if find_base_type(c.type_oid, catalog.types).oid == VARCHAR_OID
     )
-    return TableDescription(schema, row_count, unsupported_columns, varchar_columns=varchar_columns)
+    types = catalog.resolve_column_types(name)
+    fallible_columns = frozenset(
+        c.name for c in columns if is_fallible(types[c.name]) and c.name not in table.key
+    )
+    return TableDescription(
+        schema,
+        row_count,
+        unsupported_columns,
+        fallible_columns=fallible_columns,
+        varchar_columns=varchar_columns,
+    )
 
 
 def get_unsupported_reason(connection: Connection, column: CatalogColumn) -> str | None:
@@ -113,7 +124,7 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
 
 def check_source_types(label: str, catalog: Catalog, table: TableSchema) -> None:
     """Raise `ConfigError` if the views that read `table` must learn of a change, such as a new enum value."""
-    for column in table.columns:
+    for column in table.value_columns:
         actual = catalog.describe_column(table.name, column.name)
         if not covers_source_type(column.source_type, actual.source_type):
             raise ConfigError(
