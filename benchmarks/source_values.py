@@ -11,9 +11,10 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import psutil
 import psycopg
 import pyarrow as pa
 import pymongo
@@ -49,7 +50,9 @@ def measure_bad_value(stack: ExitStack, directory: Path, document_count: int) ->
     server = start_server(stack, MongoServer(directory / "source", {"wiredTigerCacheSizeGB": 2}))
     items = stack.enter_context(pymongo.MongoClient[dict](server.url)).db.items
     items.insert_many({"_id": key, "id": key, "kg": 0} for key in range(document_count))
-    pipeline = stack.enter_context(create_pipeline(directory, "mongodb", server.url, own="id, kg", other="id"))
+    pipeline = stack.enter_context(
+        create_pipeline(directory, "mongodb", server.url, own="id, kg", other="id")
+    )
     for name in ("own", "other"):
         wait_for_rows(pipeline, name)
     connection = stack.enter_context(pipeline.connect())
@@ -79,7 +82,9 @@ def load_large_values(stack: ExitStack, directory: Path, source_type: str, count
     rows = ({"id": key, "body": secrets.token_hex(512) * 1024} for key in range(count))
     if source_type == "delta":
         schema = pa.schema({"id": pa.int64(), "body": pa.string()})
-        batches = pa.RecordBatchReader.from_batches(schema, (pa.RecordBatch.from_pylist([row]) for row in rows))
+        batches = pa.RecordBatchReader.from_batches(
+            schema, (pa.RecordBatch.from_pylist([row]) for row in rows)
+        )
         write_deltalake(directory / "items", batches, configuration={"delta.enableChangeDataFeed": "true"})
         return str(directory)
     server = start_server(stack, (MongoServer if source_type == "mongodb" else ValkeyServer)(directory))
@@ -103,8 +108,9 @@ def measure_large_values(stack: ExitStack, directory: Path, source_type: str, co
     while waiter.is_alive():
         sizes = Counter[str]()
         for role, processes in pipeline.get_role_processes().items():
-            memory = [process.memory_info() for process in processes if "node" in process.cmdline()]
-            sizes[role] = sum(item.rss - item.shared for item in memory) // 10**6
+            with suppress(psutil.NoSuchProcess):
+                memory = [process.memory_info() for process in processes]
+                sizes[role] = sum(item.rss - item.shared for item in memory) // 10**6
         peaks |= sizes + Counter(total=sizes.total())
         time.sleep(0.05)
     print(f"served after {time.monotonic() - started_at:.0f} s; peak anonymous MB: {dict(peaks)}")

@@ -111,9 +111,9 @@ def test_collection_is_replaced_and_delta_feed_is_lost(environment, pipeline):
         with environment.create_load(LoadRates(rates=10), duration_seconds=1) as load:
             load.wait_until_finished()
         shutil.rmtree(f"{lake}/rates/_change_data")
-    pipeline.wait_for(lambda: pipeline.has_served_repair("freight", "tms"))
-    assert pipeline.read_generations("freight", "tms") == [1]
-    pipeline.wait_for(lambda: pipeline.read_generations("freight", "warehouse") == [2])
+    for source in ("tms", "warehouse"):
+        pipeline.wait_for(lambda source=source: pipeline.has_served_repair("freight", source))
+        assert pipeline.read_generations("freight", source) == [1]
     SampleLog(environment, pipeline).check_all()
 
 

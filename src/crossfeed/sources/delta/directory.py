@@ -35,6 +35,10 @@ _INVALID_OPTION_PATTERN = re.compile(r"Generic Config error|URL scheme is not al
 _ANSI_ESCAPE_PATTERN = re.compile(r"\x1b\[[\d;]*m")
 
 
+class MissingFileError(LogGapError):
+    """A file that the log names has been removed."""
+
+
 class TableDirectory:
     """The directory `name` under the shard's URL. Construction does no I/O."""
 
@@ -115,7 +119,7 @@ class TableDirectory:
         try:
             yield
         except (FileNotFoundError, TableNotFoundError) as error:
-            raise LogGapError(
+            raise MissingFileError(
                 f"{self.label} lacks a file that capture needs, because VACUUM, log cleanup or a deletion "
                 f"removed it: {self._format_error(error)}",
                 "Keep the table's retention periods longer than any outage.",

@@ -61,8 +61,9 @@ class DeltaSession(PollingSession):
         )
         if not changes:
             time.sleep(max(0.0, deadline - time.monotonic()))
+        gaps = {name: log.gap_cause for name, log in self._logs.items() if log.gap_cause}
         errors = {name: log.key_error for name, log in self._logs.items() if log.key_error}
-        yield LogBatch(changes, self._build_checkpoint(log_offset), table_errors=errors)
+        yield LogBatch(changes, self._build_checkpoint(log_offset), table_gaps=gaps, table_errors=errors)
 
     def fetch_head(self) -> LogOffset:
         return self._refresh_heads()[1]

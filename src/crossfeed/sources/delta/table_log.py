@@ -13,7 +13,7 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.sources.delta.backfill import ChunkReader
 from crossfeed.sources.delta.commit_files import CommitFiles
 from crossfeed.sources.delta.consolidation import check_snapshot_keys, read_net_changes
-from crossfeed.sources.delta.directory import TableDirectory
+from crossfeed.sources.delta.directory import MissingFileError, TableDirectory
 from crossfeed.sources.delta.replay import load_snapshot
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.delta.snapshot import Snapshot
@@ -47,6 +47,7 @@ class TableLog:
         self._head = (cursor.version, cursor.fingerprint) if cursor else (-1, None)
         self.commit_files = CommitFiles(directory)
         self.chunk_reader = ChunkReader(directory, lambda: self.columns)
+        self.gap_cause: str | None = None
         self.key_error: str | None = None
         self._read_version: int | None = None
         self._snapshot: Snapshot | None = None
@@ -72,17 +73,26 @@ class TableLog:
 
         If that version's keys are invalid, only set `key_error`. They are checked before the first change.
         """
+        self.gap_cause = None
         if version != self._read_version:
             self.key_error = None
             try:
-                yield from self._advance_cursor(version, fingerprint)
+                yield from self._advance_past_gap(version, fingerprint)
             except InvalidKeyError as error:
                 self.key_error = str(error)
             self._read_version = version
 
-    def _advance_cursor(self, version: int, fingerprint: str | None) -> Iterator[Changes]:
+    def _advance_past_gap(self, version: int, fingerprint: str | None) -> Iterator[Changes]:
+        """Set `gap_cause` if the feed has lost a file while the table itself is intact."""
+        try:
+            yield from self._advance_cursor(version, fingerprint, reads_feed=True)
+        except MissingFileError as error:
+            yield from self._advance_cursor(version, fingerprint, reads_feed=False)
+            self.gap_cause = str(error)
+
+    def _advance_cursor(self, version: int, fingerprint: str | None, reads_feed: bool) -> Iterator[Changes]:
         with self.directory.translate_errors():
-            if self.cursor is None or self.cursor.primary_key != self.table.primary_key:
+            if not reads_feed or self.cursor is None or self.cursor.primary_key != self.table.primary_key:
                 snapshot = self._find_snapshot(version)
                 check_snapshot_keys(snapshot, self.table)
             else:

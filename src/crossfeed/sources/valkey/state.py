@@ -1,6 +1,7 @@
 """The stored forms of a session's state: resume tokens, chunk descriptors and the table copies."""
 
-from collections.abc import Mapping, Sequence
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -8,7 +9,7 @@ import pyarrow as pa
 
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError
-from crossfeed.sources.base import StateUpdate
+from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, StateUpdate, limit_chunk_row_count
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_fields
 from crossfeed.sources.valkey.slot_imports import ImportedRanges
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
@@ -75,10 +76,14 @@ class TableState(msgspec.Struct):
 
 
 class _CompressedTables(Record):
-    """`data` is a `dict[str, TableState]`, as `size` bytes of MessagePack compressed with Zstandard."""
+    """`data` is a `dict[str, TableState]`, as `size` bytes of MessagePack compressed with Zstandard.
+
+    `further_parts` has the sizes and data of more such dictionaries, with more keys of the same tables.
+    """
 
     size: int
     data: bytes
+    further_parts: list[tuple[int, bytes]] = []
 
 
 RecordT = TypeVar("RecordT", bound=Record)
@@ -109,10 +114,9 @@ class StateLog:
 
         Returns the tables that are new, and those whose stored keys belong to another definition.
         """
-        states = _decode_tables(updates[0]) if updates else {}
-        for update in updates[1:]:
-            for name, increment in _decode_tables(update).items():
-                states[name].values.update(increment.values)
+        states: dict[str, TableState] = {}
+        for name, part in itertools.chain.from_iterable(map(_decode_tables, updates)):
+            states.setdefault(name, part).values.update(part.values)
         new_tables: set[TableCopy] = set()
         redefined_tables: set[TableCopy] = set()
         is_unchanged = len(states) == len(self._tables)
@@ -153,19 +157,38 @@ class StateLog:
         return TableDefinition(self._database, layout.pattern.text, key_types, layout.is_hash)
 
     def _encode_tables(self, values: Mapping[TableCopy, dict]) -> bytes:
-        states = {
-            self._names[table]: TableState(
-                self._build_definition(table.layout), table.layout.fields, table_values
+        def encode_part(states: dict[str, TableState]) -> tuple[int, bytes]:
+            data = msgspec.msgpack.encode(states)
+            return len(data), pa.compress(data, "zstd", asbytes=True)
+
+        first_part, *further_parts = (
+            encode_part(
+                {
+                    self._names[table]: TableState(
+                        self._build_definition(table.layout), table.layout.fields, part
+                    )
+                }
             )
             for table, table_values in values.items()
-        }
-        data = msgspec.msgpack.encode(states)
-        return msgspec.msgpack.encode(_CompressedTables(len(data), pa.compress(data, "zstd", asbytes=True)))
+            for part in _split_values(table_values)
+        )
+        return msgspec.msgpack.encode(_CompressedTables(*first_part, further_parts))
 
 
-def _decode_tables(update: bytes) -> dict[str, TableState]:
+def _split_values(values: Difference) -> Iterator[Difference]:
+    """Yield at least one part, each small enough to be encoded in memory."""
+    mean_size = sum(map(len, filter(None, values.values()))) / max(len(values), 1)
+    key_count, items = limit_chunk_row_count(DEFAULT_CHUNK_ROW_COUNT, mean_size), iter(values.items())
+    for _ in range(0, max(len(values), 1), key_count):
+        yield dict(itertools.islice(items, key_count))
+
+
+def _decode_tables(update: bytes) -> Iterator[tuple[str, TableState]]:
     record = decode_record(update, _CompressedTables)
-    return msgspec.msgpack.decode(pa.decompress(record.data, record.size, "zstd"), type=dict[str, TableState])
+    for size, data in [(record.size, record.data), *record.further_parts]:
+        yield from msgspec.msgpack.decode(
+            pa.decompress(data, size, "zstd"), type=dict[str, TableState]
+        ).items()
 
 
 def _project_fields(table: TableCopy, stored_fields: Sequence[bytes]) -> None:
