@@ -59,6 +59,9 @@ def test_backfilling_view_fails_with_its_progress_and_has_no_positions(gateway):
             "SELECT status, message FROM crossfeed.views WHERE view_name = 'new'"
         ).fetchone()
         assert row == ("backfilling", "3 of 8 chunks")
+        gateway.database.set_status(build_status("late", None, "its rows are being loaded"))
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is not served yet"):
+            connection.execute("SELECT * FROM late")
 
 
 def test_stale_source_adds_a_warning(gateway):

@@ -10,6 +10,8 @@ Freshness = Literal["fresh", "lagging", "stale"]
 MAX_LAG_SECONDS = 60.0
 LAGGING_THRESHOLD = 10.0
 """The lag, in seconds, above which a source is `lagging`."""
+LOADING_MESSAGE = "its rows are being loaded"
+"""The `ViewStatus.message` of a view that is published, but that a node does not serve yet."""
 
 
 class ShardStatus(msgspec.Struct, frozen=True):

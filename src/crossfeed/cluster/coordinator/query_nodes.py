@@ -20,7 +20,7 @@ from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import QueryNodeReport, ShardAssignment, ViewReport
 from crossfeed.cluster.node import retry_transient_errors, wait_for_event
-from crossfeed.model.status import SnapshotId
+from crossfeed.model.status import LOADING_MESSAGE, SnapshotId
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.records import Catalog, ViewRecord
@@ -163,7 +163,7 @@ class QueryNodeCoordinator:
         if absent := _find_uncovered(reports):
             return f"no query node holds {absent}" if reports else "no query node is running"
         errors = (f"query node {r.address}: {r.errors[build]}" for r in reports if build in r.errors)
-        return next(errors, "the query nodes are loading it")
+        return next(errors, LOADING_MESSAGE)
 
     async def _write_directory(
         self, names: dict[int, str], reports: Mapping[Connection, QueryNodeReport]

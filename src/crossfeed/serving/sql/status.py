@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from crossfeed.model.row_errors import ViewErrors
-from crossfeed.model.status import LAGGING_THRESHOLD, ShardStatus, ViewStatus
+from crossfeed.model.status import LAGGING_THRESHOLD, LOADING_MESSAGE, ShardStatus, ViewStatus
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.store.view_state import ViewState, ViewStates
 from crossfeed.serving.wire.startup import Login
@@ -49,9 +49,10 @@ def _hide_cause(message: str) -> str:
 def check_view_published(state: ViewState) -> None:
     if not state.is_published:
         detail = f": {state.status.message}" if state.status.message else ""
+        phase = "not served yet" if state.status.message == LOADING_MESSAGE else "still backfilling"
         raise SqlError(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            f'view "{state.status.name}" is still backfilling{detail}',
+            f'view "{state.status.name}" is {phase}{detail}',
             "crossfeed.views shows the progress",
         )
 

@@ -3,7 +3,7 @@
 import time
 
 from crossfeed.cluster.messages import ViewReport
-from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus
+from crossfeed.model.status import LOADING_MESSAGE, ShardStatus, SnapshotId, ViewStatus
 from crossfeed.storage.records import ViewRecord
 
 _COORDINATOR_SILENCE_TIMEOUT = 10.0
@@ -33,7 +33,7 @@ class BuildReports:
     def build_pending_status(self, error: str | None) -> ViewStatus:
         """Return the view's status while no build of it is served."""
         record = self.report.record
-        progress = self.report.message if record.version is None else "its rows are being loaded"
+        progress = self.report.message if record.version is None else LOADING_MESSAGE
         message = error or self._find_pipeline_error() or progress
         return ViewStatus(record.name, None, (), message, errors=record.latest.errors)
 

@@ -173,8 +173,10 @@ class Follower:
         scan.cursor = page.next_cursor
         if page.values:
             self._queue_read(read)
-        if page.unread_keys or scan.cursor is None:
-            self._read_keys({table: page.unread_keys}, finished_scan=None if scan.cursor else scan)
+        for keys in page.split_unread_keys():
+            self._read_keys({table: keys})
+        if scan.cursor is None:
+            self._read_keys({}, finished_scan=scan)
 
     def _read_unknown_keys(self) -> None:
         for table, keys in self._repeated_keys.items():

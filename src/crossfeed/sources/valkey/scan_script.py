@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from crossfeed.sources.base import limit_chunk_row_count
 from crossfeed.sources.valkey.connection import Request
 from crossfeed.sources.valkey.packed_values import pack_fields
 from crossfeed.sources.valkey.table_copy import Value
@@ -98,6 +99,15 @@ class ScanPage:
     next_cursor: bytes | None
     values: dict[bytes, Value]
     unread_keys: list[bytes]
+
+    def split_unread_keys(self) -> list[list[bytes]]:
+        """Return groups whose replies are of bounded size, judging by the values that were read."""
+        sizes = [len(value) for value in self.values.values() if isinstance(value, bytes)]
+        key_count = limit_chunk_row_count(len(self.unread_keys), sum(sizes) / max(len(sizes), 1))
+        return [
+            self.unread_keys[start : start + key_count]
+            for start in range(0, len(self.unread_keys), key_count)
+        ]
 
 
 def build_scan_request(layout: TableLayout, cursor: bytes) -> Request:

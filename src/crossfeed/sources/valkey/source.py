@@ -100,8 +100,8 @@ def _scan_rows(client: Client, layout: TableLayout) -> Iterator[pa.Table]:
     while cursor:
         page, _ = client.read_scan_page(layout, cursor)
         cursor, values = page.next_cursor, page.values
-        if page.unread_keys:
-            values |= client.read_keys({layout: page.unread_keys}, checks_existence=True).values[layout]
+        for keys in page.split_unread_keys():
+            values |= client.read_keys({layout: keys}, checks_existence=True).values[layout]
         if rows := {key: value for key, value in values.items() if isinstance(value, bytes)}:
             yield layout.build_rows(list(rows), list(rows.values()))
 
