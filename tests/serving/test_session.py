@@ -115,17 +115,29 @@ def test_failed_transaction_refuses_commands_and_undoes_set(connection):
     assert connection.info.parameter_status("application_name") == ""
 
 
-def test_savepoint_never_moves_to_a_newer_version(postgres_gateway):
-    with postgres_gateway.connect() as connection, connection.transaction():
+@pytest.mark.parametrize("options", ["", DUCKDB_OPTIONS])
+def test_savepoint_never_moves_to_a_newer_version(postgres_gateway, options):
+    with postgres_gateway.connect(options=options) as connection, connection.transaction():
         assert fetch_count(connection) == 1000
         apply_delta(postgres_gateway.database, build_status(version=2), build_keys([1]), [])
         with pytest.raises(errors.UndefinedColumn), connection.transaction():
             connection.execute("SELECT missing FROM freight")
         assert fetch_count(connection) == 1000
-        with pytest.raises(errors.DivisionByZero), connection.transaction():
-            connection.execute("SELECT 1 / order_id FROM freight")
+        with pytest.raises(errors.InvalidTextRepresentation), connection.transaction():
+            connection.execute("SELECT tier::int FROM freight")
+        if options:
+            with pytest.raises(errors.SerializationFailure):
+                fetch_count(connection)
+        else:
+            assert connection.execute("SELECT count(day) FROM freight").fetchone() == (1000,)
+
+
+def test_change_of_dialect_never_reads_a_newer_definition(postgres_gateway):
+    with postgres_gateway.connect(autocommit=False) as connection:
+        assert fetch_count(connection) == 1000
+        load_view(postgres_gateway.database, "freight", "SELECT 'a' AS order_id", version=2)
         with pytest.raises(errors.SerializationFailure):
-            fetch_count(connection)
+            connection.execute("SET crossfeed.dialect = 'duckdb'; FROM freight")
 
 
 @pytest.mark.parametrize("is_binary", [False, True])

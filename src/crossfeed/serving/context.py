@@ -28,6 +28,7 @@ class ReaderContext:
     Attributes:
         confirm_version: Returns once a new snapshot would not be behind any that a client has seen. If it
             raises TransientError, the client's statement fails. Any result is then called with the snapshot.
+            None if this is the only gateway.
         read_egress: Blocks, and returns the rows of `crossfeed.egress`.
         query_nodes: Set if they hold the rows. The tables of `database` are then empty.
         metadata_queue: Admits queries that read no view, so that health checks do not wait behind scans.
@@ -36,7 +37,7 @@ class ReaderContext:
     config: GatewayConfig
     database: QueryDatabase
     read_egress: Callable[[], Sequence[EgressRow]]
-    confirm_version: Callable[[], Coroutine[None, None, SnapshotConfirmation | None]]
+    confirm_version: Callable[[], Coroutine[None, None, SnapshotConfirmation | None]] | None
     query_nodes: QueryNodeClient | None = None
     result_cache: ResultCache = field(default_factory=ResultCache)
     translation_cache: SizedCache[Any] = field(default_factory=lambda: SizedCache(_TRANSLATION_CACHE_BYTES))

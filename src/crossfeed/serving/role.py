@@ -57,8 +57,6 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         return
 
     async def confirm_version() -> SnapshotConfirmation | None:
-        if is_exclusive:
-            return None
         await follower.wait_for_committed_versions(metadata)
         return ceilings.cover_snapshot
 
@@ -71,7 +69,12 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
     await asyncio.gather(
         follower.run(),
         follower.poll_committed_records(metadata),
-        _serve_views(node, create_context(confirm_version), follower.receive_report, build_report),
+        _serve_views(
+            node,
+            create_context(None if is_exclusive else confirm_version),
+            follower.receive_report,
+            build_report,
+        ),
         asyncio.to_thread(compile_serving_kernels, database),
     )
 

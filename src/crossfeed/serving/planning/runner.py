@@ -4,6 +4,7 @@ import functools
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from typing import Any
 
 import duckdb
 import pyarrow as pa
@@ -15,6 +16,7 @@ from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.carried_values import build_carried_value, build_restored_value, is_carried
 from crossfeed.serving.planning.plan import Decision, EvaluationRequest, Plan, ScanRequest
 from crossfeed.serving.planning.planner import QueryPlanner
+from crossfeed.serving.planning.projection import match_projection
 from crossfeed.serving.planning.shapes import replace_placeholders, split_literals
 from crossfeed.serving.sql.functions import FunctionClasses
 
@@ -22,6 +24,7 @@ MAX_KEY_COUNT = 10_000
 _MAX_CONSTANT_LENGTH = 2**20
 _MAX_TABLE_BYTES = 64 * 2**20
 _MAX_CACHED_LENGTH = 50_000
+_MAX_PROJECTED_ROW_COUNT = 20_000
 
 
 class PlanRunner(ABC):
@@ -40,17 +43,24 @@ class PlanRunner(ABC):
         check_canceled: Callable[[], None],
     ) -> None:
         self.explanations: list[str] = []
-        self._cursor = cursor
+        self._connection = cursor
         self._planner_arguments = (tuple(view_columns.items()), functions, sees_all_rows)
         self._check_canceled = check_canceled
         self._results: dict[ScanRequest | EvaluationRequest, str | None] = {}
         self._table_names: list[str] = []
+        self._unregistered_tables: dict[str, Any] = {}
 
     def run_steps(self, sql: str, is_generated: bool) -> str:
         """Return SQL that computes the result of the valid query `sql` from the results of the steps.
 
         `is_generated` promises that every output has an alias, and that equal expressions have equal text.
         """
+        sql = self.prepare_steps(sql, is_generated)
+        self.register_tables()
+        return sql
+
+    def prepare_steps(self, sql: str, is_generated: bool) -> str:
+        """Like `run_steps`, but DuckDB can run the result only after `register_tables`."""
         shape, literals = split_literals(sql) if is_generated else (sql, {})
         build_plan = _build_cached_plan if len(shape) <= _MAX_CACHED_LENGTH else _build_plan
         declined: frozenset[Decision] = frozenset()
@@ -67,19 +77,51 @@ class PlanRunner(ABC):
                     raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "a column has an unsupported type")
                 declined |= {step.decision}
 
+    def project_rows(self, sql: str) -> list[pa.Array] | None:
+        """Return the result columns of the `sql` from `run_steps`, if they are small and need no DuckDB."""
+        projection = match_projection(sql) if len(sql) <= _MAX_CACHED_LENGTH else None
+        if not projection or (rows := self._unregistered_tables.get(projection.table_name)) is None:
+            return None
+        batches, row_count, byte_count = [], 0, 0
+        for batch in rows.to_batches() if isinstance(rows, pa.Table) else rows.read_batches():
+            limit = projection.max_row_count
+            batches.append(batch if limit is None else batch[: limit - row_count])
+            row_count, byte_count = (
+                row_count + batches[-1].num_rows,
+                byte_count + batch.get_total_buffer_size(),
+            )
+            if row_count > _MAX_PROJECTED_ROW_COUNT or byte_count > _MAX_TABLE_BYTES:
+                return None
+            if row_count == limit:
+                break
+        return projection.evaluate(
+            pa.concat_batches(batches or [pa.RecordBatch.from_pylist([], rows.schema)])
+        )
+
+    def register_tables(self) -> None:
+        while self._unregistered_tables:
+            name, rows = self._unregistered_tables.popitem()
+            self._table_names.append(name)
+            self._connection.register(name, _ArrowStream(rows) if isinstance(rows, pa.Table) else rows)
+
     def close(self) -> None:
         # An error may have aborted the transaction, and with it the tables.
         with suppress(duckdb.Error):
             while self._table_names:
-                self._cursor.unregister(self._table_names.pop())
+                self._connection.unregister(self._table_names.pop())
+
+    @property
+    def _cursor(self) -> duckdb.DuckDBPyConnection:
+        self.register_tables()
+        return self._connection
 
     @abstractmethod
     def _run_scan(self, request: ScanRequest) -> str | None:
         """Return a SELECT of the result, or None to decline anything but the plain columns of a view."""
 
     def _register_table(self, rows: object) -> str:
-        self._table_names.append(name := f"scanned_rows_{len(self._table_names)}")
-        self._cursor.register(name, _ArrowStream(rows) if isinstance(rows, pa.Table) else rows)
+        name = f"scanned_rows_{len(self._table_names) + len(self._unregistered_tables)}"
+        self._unregistered_tables[name] = rows
         return f"temp.{name}"
 
     def _bind_query(self, sql: str) -> list[Column] | None:

@@ -1,8 +1,9 @@
 """One session's DuckDB connection: its snapshot, and the queries that run in it.
 
-Every query runs in a read-only DuckDB snapshot. The first query of the client's transaction that reads rows
-of a view, or of a table in the `crossfeed` schema, *pins* its snapshot until `end_transaction`. If DuckDB
-loses a pinned snapshot earlier, later reads fail. They never move to a newer one.
+The first query of the client's transaction that reads rows of a view, or of a table in the `crossfeed`
+schema, *pins* its snapshot until `end_transaction`. If a pinned snapshot is lost earlier, later reads fail.
+They never move to a newer one. The snapshot includes a read-only DuckDB transaction wherever DuckDB resolves
+a view's name: in its own dialect, and with query nodes.
 
 Describing a statement must not pin. asyncpg prepares without a Sync, so its implicit transaction stays open
 until the statement is executed, which may be much later.
@@ -17,7 +18,9 @@ from functools import partial
 from typing import Any
 
 import duckdb
+import pyarrow as pa
 
+from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
@@ -41,7 +44,12 @@ from crossfeed.serving.store.database import list_snapshot_ids
 from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import VECTOR_ROW_COUNT, ChunkEncoder, RowFormat, expand_format_flags
-from crossfeed.serving.wire.encoding import build_value_expression, encode_data_rows, encode_values
+from crossfeed.serving.wire.encoding import (
+    build_value_expression,
+    encode_data_rows,
+    encode_values,
+    format_values,
+)
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn, describe_column
 from crossfeed.serving.wire.protocol import MessageBody
 from crossfeed.serving.wire.results import MessageChunks, QueryResult, RowStream
@@ -81,6 +89,7 @@ class SnapshotReader:
         self._variables: dict[str, str] = {}
         self._time_zone = "UTC"
         self._is_pinned = False
+        self._has_transaction = False
         self._snapshot: ViewStates = {}
         self._snapshot_error: SqlError | None = None
         self._running_stream: RowStream | None = None
@@ -174,7 +183,8 @@ class SnapshotReader:
         if self._running_stream:
             self._running_stream.close(error)
         # An interrupt may have stopped the transaction from beginning.
-        if self.snapshot_deadline is not None:
+        if self._has_transaction:
+            self._has_transaction = False
             with suppress(duckdb.TransactionException):
                 self._cursor.rollback()
         if self._is_pinned:
@@ -264,23 +274,23 @@ class SnapshotReader:
                 sql = sharded.run_steps(sql, is_generated=query.columns is not None)
                 plan_lines = sharded.explanations
             with self._hold_slot(references, is_continuation=bool(plan_lines)):
+                batches = None
                 if references.view_names and not self._context.query_nodes:
                     versions = {n: table for n in references.view_names if (table := self._snapshot[n].table)}
                     local = self._database.create_local_query(
                         self._cursor, versions, self._time_zone, self._cancellation
                     )
                     resources.enter_context(local)
-                    sql = local.run_steps(sql, is_generated=query.columns is not None)
+                    sql = local.prepare_steps(sql, is_generated=query.columns is not None)
                     plan_lines = local.explanations
+                    if query.columns and not prefix:
+                        batches = self._format_rows(local.project_rows(sql), columns, flags)
+                    if not batches:
+                        local.register_tables()
                 if prefix:
                     plan = "\n".join([*plan_lines, self._cursor.execute(f"{prefix} {sql}").fetchall()[0][1]])
                     sql = f"SELECT unnest(split({quote_literal(plan.rstrip())}, chr(10)))"
-                expressions = [
-                    f"{build_value_expression(f'#{index + 1}', column.type, flags[index])} AS c{index}"
-                    for index, column in enumerate(columns)
-                ]
-                relation = self._cursor.sql(f"SELECT {', '.join(expressions)} FROM ({sql})")
-                batches = relation.to_arrow_reader(VECTOR_ROW_COUNT)
+                batches = batches or self._run_in_duckdb(sql, columns, flags)
                 encode = partial(encode_values, convert_to_binary=self.front_end.convert_to_binary)
                 column_encoders = [
                     partial(encode, pg_type=column.type, is_binary=flag)
@@ -292,6 +302,28 @@ class SnapshotReader:
                 later_chunks = self._stream_chunks(encoder, references, resources.pop_all())
                 next(later_chunks)
         return QueryResult(columns, first_chunk, later_chunks)
+
+    def _format_rows(
+        self, arrays: list[pa.Array] | None, columns: list[ResultColumn], flags: list[bool]
+    ) -> pa.RecordBatchReader | None:
+        formatted = {
+            str(index): format_values(values, columns[index].type, flags[index], self._time_zone)
+            for index, values in enumerate(arrays or ())
+        }
+        if not formatted or any(values is None for values in formatted.values()):
+            return None
+        return pa.table(formatted).to_reader()
+
+    def _run_in_duckdb(
+        self, sql: str, columns: list[ResultColumn], flags: list[bool]
+    ) -> pa.RecordBatchReader:
+        expressions = [
+            f"{build_value_expression(f'#{index + 1}', column.type, flags[index])} AS c{index}"
+            for index, column in enumerate(columns)
+        ]
+        return self._cursor.sql(f"SELECT {', '.join(expressions)} FROM ({sql})").to_arrow_reader(
+            VECTOR_ROW_COUNT
+        )
 
     def _hold_slot(
         self, references: QueryReferences, is_continuation: bool = False
@@ -320,11 +352,12 @@ class SnapshotReader:
                 confirm_snapshot = self._confirm_version()
         try:
             with self._allow_interrupt():
+                latest_views = self._begin_transaction()
                 if not self._is_pinned:
                     self.snapshot_deadline = (
                         time.monotonic() + self._context.config.transaction_timeout_seconds
                     )
-                    self._snapshot = self._database.begin_snapshot(self._cursor)
+                    self._snapshot = latest_views
                     if confirm_snapshot:
                         self._snapshot = confirm_snapshot(self._snapshot)
                     self._is_pinned = needs_pin
@@ -341,13 +374,31 @@ class SnapshotReader:
             if not self._is_pinned and not self._running_stream:
                 self._release_snapshot(None)
 
+    def _begin_transaction(self) -> ViewStates:
+        """Begin DuckDB's transaction if the query needs one, and return the latest views."""
+        if self._has_transaction or not (self._settings.dialect == "duckdb" or self._context.query_nodes):
+            return self._database.get_latest_views()
+        self._has_transaction = True
+        views = self._database.begin_snapshot(self._cursor)
+        if not _list_columns(self._snapshot).items() <= _list_columns(views).items():
+            message = "a view was redefined before this transaction changed its dialect"
+            self._snapshot_error = SqlError(
+                SqlState.SERIALIZATION_FAILURE, message, "start a new transaction"
+            )
+            raise self._snapshot_error
+        return views
+
     def _confirm_version(self) -> SnapshotConfirmation | None:
+        if not self._context.confirm_version:
+            return None
         confirm = self._cancellation.wait_for_coroutine(self._context.confirm_version(), self._context.loop)
         return translate_transient_errors()(confirm) if confirm else None
 
     def _update_variables(self, views: ViewStates, references: QueryReferences) -> None:
         """Set the DuckDB variables that catalog.sql reads."""
-        variables = {"settings": json.dumps(self._settings.values)}
+        variables = {}
+        if self._settings.dialect == "duckdb":
+            variables["settings"] = json.dumps(self._settings.values)
         if references.reads_status:
             variables["status"] = status.encode_status_variable(views, time.time())
         if references.reads_egress:
@@ -403,6 +454,10 @@ class SnapshotReader:
         # The client's next query may go to another gateway.
         if not self._is_pinned and (confirm_snapshot := self._confirm_version()):
             confirm_snapshot(self._get_views())
+
+
+def _list_columns(views: ViewStates) -> dict[str, tuple[Column, ...]]:
+    return {name: state.table.view.columns for name, state in views.items() if state.table}
 
 
 def _describe_relation(relation: duckdb.DuckDBPyRelation, references: QueryReferences) -> list[ResultColumn]:

@@ -2,7 +2,7 @@
 
 There are two stages. `build_value_expression` gives the DuckDB expression that does the formatting that
 needs DuckDB's types or the session's time zone. `encode_values` turns its Arrow output into wire values.
-Only Arrow and NumPy kernels touch the rows.
+Only Arrow and NumPy kernels touch the rows of a large result.
 """
 
 from collections.abc import Callable, Sequence
@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.model.types import get_arrow_type, normalize_type
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, get_duckdb_type
 from crossfeed.serving.sql.values.text_format import format_text
 from crossfeed.serving.wire import pg_types
@@ -61,6 +62,15 @@ _EPOCH_OFFSETS = {
     pg_types.TIMESTAMP: EPOCH_MICROSECONDS,
     pg_types.TIMESTAMPTZ: EPOCH_MICROSECONDS,
 }
+# The magnitudes for which Arrow's text is PostgreSQL's: no exponent, and years of four digits.
+_PLAIN_RANGES = {
+    pg_types.FLOAT8: (1e-4, 1e10),
+    pg_types.DATE: (0, 300_000),
+    pg_types.TIMESTAMP: (0, 2e16),
+    pg_types.TIMESTAMPTZ: (0, 2e16),
+}
+# Below this, a loop is faster than the kernels' fixed cost.
+_MIN_VECTORIZED_ROW_COUNT = 100
 # The binary format of these is their text, as is that of an enum.
 _TEXTUAL_TYPE_NAMES = {"bpchar", "citext", "json", "name", "text", "varchar"}
 _SPECIAL_NUMERICS = {"NaN": b"\xc0\0\0\0", "Infinity": b"\xd0\0\0\x20", "-Infinity": b"\xf0\0\0\x20"}
@@ -90,6 +100,36 @@ def build_value_expression(operand: str, pg_type: PgType, is_binary: bool) -> st
     return _TEXT_EXPRESSIONS.get(pg_type, "{0}::VARCHAR").format(operand)
 
 
+def format_values(values: pa.Array, pg_type: PgType, is_binary: bool, time_zone: str) -> pa.Array | None:
+    """Return what `build_value_expression` gives for `values`, or None if only DuckDB can compute it."""
+    if pa.types.is_large_string(values.type) or pa.types.is_string(values.type):
+        return values if get_duckdb_type(pg_type) == "VARCHAR" else None
+    if pg_type is pg_types.NUMERIC:  # Arrow gives a smaller number an exponent.
+        return (
+            values.cast(pa.string()) if pa.types.is_decimal(values.type) and values.type.scale <= 6 else None
+        )
+    if pg_type not in _FIXED_WIDTH_TYPES or values.type != get_arrow_type(
+        normalize_type(pg_type.duckdb_type)
+    ):
+        return None
+    if pg_type is pg_types.BOOL:
+        return values.cast(pa.int8()) if is_binary else pc.if_else(values, "t", "f")
+    if is_binary:
+        return values
+    if pa.types.is_integer(values.type):
+        return values.cast(pa.string())
+    if pg_type not in _PLAIN_RANGES or (pg_type is pg_types.TIMESTAMPTZ and time_zone != "UTC"):
+        return None
+    numbers = _view_values(values.drop_null(), np.dtype(_FIXED_WIDTH_TYPES[pg_type]))
+    magnitudes, (lowest, highest) = np.abs(numbers[numbers != 0]), _PLAIN_RANGES[pg_type]
+    if not ((magnitudes >= lowest) & (magnitudes < highest)).all():
+        return None
+    if not pa.types.is_timestamp(values.type):
+        return values.cast(pa.string())
+    texts = pc.ascii_rtrim(pc.ascii_rtrim(values.view(pa.timestamp("us")).cast(pa.string()), "0"), ".")
+    return texts if pg_type is pg_types.TIMESTAMP else pc.binary_join_element_wise(texts, "+00", "")
+
+
 def encode_values(
     values: pa.Array, pg_type: PgType, is_binary: bool, convert_to_binary: BinaryConverter
 ) -> pa.Array:
@@ -108,6 +148,13 @@ def encode_values(
 
 def encode_data_rows(columns: Sequence[pa.Array], message_type: bytes = b"D") -> pa.Array:
     """Return a DataRow message per row. A binary COPY row has the same body, in message type `d`."""
+    if len(columns[0]) < _MIN_VECTORIZED_ROW_COUNT:
+        fields = [
+            [b"\xff" * 4 if value is None else len(value).to_bytes(4) + value for value in column.to_pylist()]
+            for column in columns
+        ]
+        bodies = [len(columns).to_bytes(2) + b"".join(row) for row in zip(*fields, strict=True)]
+        return pa.array([message_type + (len(body) + 4).to_bytes(4) + body for body in bodies], _BYTES)
     parts = [part for column in columns for part in (_pack_lengths(column), column)]
     return _frame_messages(message_type, _concatenate(len(columns).to_bytes(2), *parts))
 

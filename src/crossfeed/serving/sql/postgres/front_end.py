@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Callable, Generator, Iterator, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from datetime import UTC, datetime
 from typing import Any
 
@@ -20,6 +20,7 @@ from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.wire.chunks import CHUNK_BYTES, RowFormat, expand_format_flags
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn
+from crossfeed.serving.wire.protocol import decode_text
 
 # The SQLSTATEs with which the functions of setup.sql send their arguments.
 SET_CONFIG_REQUEST = "CF001"
@@ -74,6 +75,8 @@ class FrontEnd:
     def format_parameters(self, parameters: Parameters, types: Sequence[PgType]) -> tuple[str | None, ...]:
         """Return the text that each parameter's output function gives. Raises SqlError for invalid input."""
         check_parameter_count(parameters, len(types))
+        with suppress(ValueError):
+            return tuple(map(_format_plain_value, parameters.values, types, parameters.binary_flags))
         texts: Row = []
         for start in range(0, len(types), _MAX_COLUMN_COUNT):
             group = slice(start, start + _MAX_COLUMN_COUNT)
@@ -147,6 +150,17 @@ class FrontEnd:
 def check_parameter_count(parameters: Parameters, expected_count: int) -> None:
     if len(parameters.values) < expected_count:
         raise SqlError(SqlState.UNDEFINED_PARAMETER, f"there is no parameter ${expected_count}")
+
+
+def _format_plain_value(value: bytes | None, pg_type: PgType, is_binary: bool) -> str | None:
+    """Save a round trip for the commonest parameters. Raises ValueError for any other."""
+    if value is None:
+        return None
+    if pg_type.name in ("text", "varchar"):
+        return decode_text(value)
+    if pg_type.name in ("int2", "int4", "int8") and is_binary and len(value) == pg_type.length:
+        return str(int.from_bytes(value, signed=True))
+    raise ValueError(f"only PostgreSQL can read this value of type {pg_type.name}")
 
 
 def _read_chunk(stream: Iterator[Row]) -> tuple[list[Row], bool]:

@@ -1,0 +1,177 @@
+"""Finishes a query in Arrow if it only selects, sorts and limits the rows of one scan.
+
+DuckDB needs about 5 ms to register a table and run such a query, whatever its size
+(journal/query-overhead.md). Only what both evaluate alike is accepted: qualified columns, casts between exact
+numbers that lose nothing, and sorts of types other than floating point.
+"""
+
+import functools
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from crossfeed.model.types import get_arrow_type
+from crossfeed.serving.planning import syntax
+from crossfeed.serving.planning.syntax import Node
+
+_SELECT_FIELDS = {"type", "modifiers", "cte_map", "select_list", "from_table", "aggregate_handling"}
+_TABLE_FIELDS = {
+    "type",
+    "alias",
+    "subquery",
+    "column_name_alias",
+    "schema_name",
+    "table_name",
+    "qualified_name",
+}
+_CAST_TYPES = {"SMALLINT", "INTEGER", "BIGINT", "DECIMAL", "DOUBLE", "DATE", "TIMESTAMP"}
+
+
+class _UnsupportedError(Exception):
+    pass
+
+
+class _Operand(NamedTuple):
+    name: str
+    cast_types: tuple[pa.DataType, ...] = ()
+
+    def evaluate(self, columns: Mapping[str, pa.Array]) -> pa.Array:
+        values = columns[self.name]
+        for cast_type in self.cast_types:
+            if values.type != cast_type:
+                _require(_is_exact_number(values.type) and _is_exact_number(cast_type))
+                if pa.types.is_integer(values.type):  # Arrow requires room for every value of the type.
+                    values = values.cast(pa.decimal128(20, 0))
+                values = values.cast(cast_type)
+        return values
+
+
+class _SortKey(NamedTuple):
+    operand: _Operand
+    is_descending: bool
+    has_nulls_first: bool
+
+
+class _Select(NamedTuple):
+    outputs: Mapping[str, _Operand]
+    order: Sequence[_SortKey]
+    rows: slice
+
+
+class Projection(NamedTuple):
+    """`selects` are nested queries of the table `table_name`, from the innermost."""
+
+    table_name: str
+    selects: Sequence[_Select]
+
+    @property
+    def max_row_count(self) -> int | None:
+        """The number of leading rows that suffice, if any does."""
+        return None if self.selects[0].order else self.selects[0].rows.stop
+
+    def evaluate(self, rows: pa.RecordBatch) -> list[pa.Array] | None:
+        """Return the result's columns, or None if DuckDB must compute them."""
+        columns = {name: _normalize_type(rows[name]) for name in rows.schema.names}
+        try:
+            for select in self.selects:
+                if select.order:
+                    indexes = _sort_rows(columns, select.order)[select.rows]
+                    columns = {name: values.take(indexes) for name, values in columns.items()}
+                else:
+                    columns = {name: values[select.rows] for name, values in columns.items()}
+                columns = {name: operand.evaluate(columns) for name, operand in select.outputs.items()}
+        except (_UnsupportedError, KeyError, pa.ArrowInvalid, pa.ArrowNotImplementedError):
+            return None
+        return list(columns.values())
+
+
+@functools.lru_cache(2048)
+def match_projection(sql: str) -> Projection | None:
+    try:
+        query = syntax.parse_query(sql)
+        return _match_select(query, [str(index) for index in range(len(query.get("select_list", ())))])
+    except _UnsupportedError:
+        return None
+
+
+def _match_select(query: Node, names: Sequence[str]) -> Projection:
+    _require(query["type"] == "SELECT_NODE" and _list_fields(query) <= _SELECT_FIELDS)
+    _require(query["aggregate_handling"] == "STANDARD_HANDLING" and not query["cte_map"]["map"])
+    table = query["from_table"]
+    _require(_list_fields(table) <= _TABLE_FIELDS)
+    if table["type"] == "SUBQUERY":
+        source = _match_select(table["subquery"]["node"], table["column_name_alias"])
+    else:
+        _require(table.get("schema_name") == "temp" and not table["column_name_alias"])
+        source = Projection(table["table_name"], [])
+    order: list[_SortKey] = []
+    rows = slice(None)
+    for modifier in query["modifiers"]:
+        if modifier["type"] == "ORDER_MODIFIER":
+            order = [
+                _SortKey(
+                    _match_operand(item["expression"], table["alias"]),
+                    item["type"] == "DESCENDING",
+                    item["null_order"] == "NULLS FIRST",
+                )
+                for item in modifier["orders"]
+            ]
+        else:
+            _require(modifier.get("limit_type") == "ROW_COUNT")
+            offset = _match_count(modifier["offset"]) if modifier.get("offset") else 0
+            rows = slice(offset, offset + _match_count(modifier.get("limit")))
+    operands = [_match_operand(item, table["alias"]) for item in query["select_list"]]
+    names = names or [item["alias"] for item in query["select_list"]]
+    _require(len(set(names)) == len(operands))
+    select = _Select(dict(zip(names, operands, strict=True)), order, rows)
+    return Projection(source.table_name, [*source.selects, select])
+
+
+def _match_operand(node: Node, table_alias: str) -> _Operand:
+    if node["class"] == "CAST":
+        name, children = node["type_expr"]["type_name"], node["type_expr"]["children"]
+        _require(name in _CAST_TYPES and len(children) == (2 if name == "DECIMAL" else 0))
+        sql_type = "DECIMAL({},{})".format(*map(_match_count, children)) if children else name
+        operand = _match_operand(node["child"], table_alias)
+        return _Operand(operand.name, (*operand.cast_types, get_arrow_type(sql_type)))
+    _require(node["class"] == "COLUMN_REF" and node["column_names"][:-1] == [table_alias])
+    return _Operand(node["column_names"][-1])
+
+
+def _match_count(node: Node | None) -> int:
+    if (count := syntax.find_integer(node)) is None or not 0 <= count < 2**31:
+        raise _UnsupportedError
+    return count
+
+
+def _sort_rows(columns: Mapping[str, pa.Array], order: Sequence[_SortKey]) -> pa.Array:
+    keys = []
+    for operand, is_descending, has_nulls_first in order:
+        values = operand.evaluate(columns)
+        _require(not pa.types.is_floating(values.type))  # Arrow sorts NaN with the NULLs.
+        if has_nulls_first and values.null_count:
+            keys.append((values.is_valid(), "ascending"))
+        keys.append((values, "descending" if is_descending else "ascending"))
+    batch = pa.record_batch({str(index): values for index, (values, _) in enumerate(keys)})
+    return pc.sort_indices(batch, [(str(index), direction) for index, (_, direction) in enumerate(keys)])
+
+
+def _normalize_type(values: pa.Array) -> pa.Array:
+    if pa.types.is_decimal64(values.type):
+        return values.cast(pa.decimal128(values.type.precision, values.type.scale))
+    return values.dictionary_decode() if pa.types.is_dictionary(values.type) else values
+
+
+def _is_exact_number(arrow_type: pa.DataType) -> bool:
+    return bool(pa.types.is_integer(arrow_type) or pa.types.is_decimal(arrow_type))
+
+
+def _list_fields(node: Node) -> set[str]:
+    return {name for name, value in node.items() if value}
+
+
+def _require(condition: bool) -> None:
+    if not condition:
+        raise _UnsupportedError
