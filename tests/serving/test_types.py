@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import itertools
 import random
 import struct
 import uuid
@@ -143,6 +144,27 @@ def test_parameter_in_postgres_wire_form_comes_back_unchanged(
             b"SELECT $1, $2, $3, $4", row, type_oids, [is_binary] * 4, is_binary
         )
         assert [result.get_value(0, column) for column in range(result.nfields)] == row, result.error_message
+
+
+@pytest.mark.parametrize(("duckdb_type", "postgres_type", "texts"), CASES, ids=[case[0] for case in CASES])
+def test_single_column_is_sorted_and_sent_as_in_postgres(
+    shared_gateway, postgres, duckdb_type, postgres_type, texts
+):
+    """Arrow alone finishes such a query, unless one of the values needs DuckDB."""
+    texts = texts + {
+        "DOUBLE": ["-0", "0.0001", "0.00009", "9999999999.5", "1e10"],
+        "TIMESTAMP": ["2020-01-01 10:20:30"],
+    }.get(duckdb_type, [])
+    load_view(shared_gateway.database, "typed", f"SELECT i, v FROM ({build_select(duckdb_type, texts)})")
+    postgres_texts = [text.replace(" (BC)", "") + " BC" if "(BC)" in text else text for text in texts]
+    prefix = f"WITH typed AS ({build_select(postgres_type, postgres_texts)}) "
+    clauses = [f"WHERE i = {index}" for index in range(len(texts) + 2)]
+    if duckdb_type != "JSON":
+        clauses += ["ORDER BY v", "ORDER BY v DESC", "ORDER BY v NULLS FIRST LIMIT 2 OFFSET 1", "LIMIT 0"]
+    with shared_gateway.connect() as connection:
+        for clause, is_binary in itertools.product(clauses, (False, True)):
+            sql = f"SELECT v FROM typed {clause}"
+            assert fetch_raw(connection, sql, is_binary) == fetch_raw(postgres, prefix + sql, is_binary), sql
 
 
 @pytest.mark.parametrize("scale", [0, 1, 4, 7, 20])

@@ -34,18 +34,22 @@ EXACT_FUNCTIONS = {
 
 def register_exact_functions(connection: duckdb.DuckDBPyConnection) -> None:
     """Add `EXACT_FUNCTIONS` to the database of `connection`, which must outlive their callers."""
-    for name, (module_name, function_name, parameter_types, result_type) in EXACT_FUNCTIONS.items():
-        function = _wrap_function(module_name, function_name, len(parameter_types))
+    for name, (_, _, parameter_types, result_type) in EXACT_FUNCTIONS.items():
+        function = _wrap_function(name, len(parameter_types))
         connection.create_function(  # type: ignore[call-overload]
             name, function, parameter_types, result_type, type="arrow", null_handling="special"
         )
 
 
-def _wrap_function(module_name: str, function_name: str, parameter_count: int) -> Callable[..., pa.Array]:
+def load_function(name: str) -> Callable[..., pa.Array]:
+    """Import one of `EXACT_FUNCTIONS`. Most databases never call one, and importing Numba takes 0.3 s."""
+    module_name, function_name, _, _ = EXACT_FUNCTIONS[name]
+    return getattr(import_module(f"{__name__}.{module_name}"), function_name)
+
+
+def _wrap_function(name: str, parameter_count: int) -> Callable[..., pa.Array]:
     def call_function(*columns: pa.ChunkedArray) -> pa.Array:
-        # Most databases never call one, and importing Numba takes 0.3 s.
-        function = getattr(import_module(f"{__name__}.{module_name}"), function_name)
-        return function(*(column.combine_chunks() for column in columns))
+        return load_function(name)(*(column.combine_chunks() for column in columns))
 
     parameters = [
         Parameter(f"column{index}", Parameter.POSITIONAL_OR_KEYWORD) for index in range(parameter_count)

@@ -2,19 +2,22 @@
 
 DuckDB needs about 5 ms to register a table and run such a query, whatever its size
 (journal/query-overhead.md). Only what both evaluate alike is accepted: qualified columns, casts between exact
-numbers that lose nothing, and sorts of types other than floating point.
+numbers that lose nothing, the functions of `model.exact`, and sorts of types other than floating point.
 """
 
 import functools
-from collections.abc import Mapping, Sequence
+import operator
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.model.exact import EXACT_FUNCTIONS, load_function
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.syntax import Node
+from crossfeed.serving.wire.encoding import format_decimals
 
 _SELECT_FIELDS = {"type", "modifiers", "cte_map", "select_list", "from_table", "aggregate_handling"}
 _TABLE_FIELDS = {
@@ -26,26 +29,24 @@ _TABLE_FIELDS = {
     "table_name",
     "qualified_name",
 }
-_CAST_TYPES = {"SMALLINT", "INTEGER", "BIGINT", "DECIMAL", "DOUBLE", "DATE", "TIMESTAMP"}
+_CAST_TYPES = {
+    "SMALLINT",
+    "INTEGER",
+    "BIGINT",
+    "DECIMAL",
+    "DOUBLE",
+    "DATE",
+    "TIMESTAMP",
+    "HUGEINT",
+    "VARCHAR",
+}
 
 
 class _UnsupportedError(Exception):
     pass
 
 
-class _Operand(NamedTuple):
-    name: str
-    cast_types: tuple[pa.DataType, ...] = ()
-
-    def evaluate(self, columns: Mapping[str, pa.Array]) -> pa.Array:
-        values = columns[self.name]
-        for cast_type in self.cast_types:
-            if values.type != cast_type:
-                _require(_is_exact_number(values.type) and _is_exact_number(cast_type))
-                if pa.types.is_integer(values.type):  # Arrow requires room for every value of the type.
-                    values = values.cast(pa.decimal128(20, 0))
-                values = values.cast(cast_type)
-        return values
+_Operand = Callable[[Mapping[str, pa.Array]], pa.Array]
 
 
 class _SortKey(NamedTuple):
@@ -81,8 +82,8 @@ class Projection(NamedTuple):
                     columns = {name: values.take(indexes) for name, values in columns.items()}
                 else:
                     columns = {name: values[select.rows] for name, values in columns.items()}
-                columns = {name: operand.evaluate(columns) for name, operand in select.outputs.items()}
-        except (_UnsupportedError, KeyError, pa.ArrowInvalid, pa.ArrowNotImplementedError):
+                columns = {name: operand(columns) for name, operand in select.outputs.items()}
+        except (_UnsupportedError, KeyError, ValueError, pa.ArrowNotImplementedError):
             return None
         return list(columns.values())
 
@@ -110,6 +111,10 @@ def _match_select(query: Node, names: Sequence[str]) -> Projection:
     rows = slice(None)
     for modifier in query["modifiers"]:
         if modifier["type"] == "ORDER_MODIFIER":
+            # A bare name there may be the alias of an output.
+            _require(
+                all(len(syntax.get_column_path(node)) != 1 for node in syntax.walk_tree(modifier["orders"]))
+            )
             order = [
                 _SortKey(
                     _match_operand(item["expression"], table["alias"]),
@@ -134,10 +139,29 @@ def _match_operand(node: Node, table_alias: str) -> _Operand:
         name, children = node["type_expr"]["type_name"], node["type_expr"]["children"]
         _require(name in _CAST_TYPES and len(children) == (2 if name == "DECIMAL" else 0))
         sql_type = "DECIMAL({},{})".format(*map(_match_count, children)) if children else name
+        arrow_type = get_arrow_type("DECIMAL(38,0)" if name == "HUGEINT" else sql_type)
         operand = _match_operand(node["child"], table_alias)
-        return _Operand(operand.name, (*operand.cast_types, get_arrow_type(sql_type)))
-    _require(node["class"] == "COLUMN_REF" and node["column_names"][:-1] == [table_alias])
-    return _Operand(node["column_names"][-1])
+        return lambda columns: _cast_values(operand(columns), arrow_type)
+    if (name := syntax.get_function_name(node)) in EXACT_FUNCTIONS:
+        function, types = load_function(name), list(map(get_arrow_type, EXACT_FUNCTIONS[name][2]))
+        operands = [_match_operand(item["expression"], table_alias) for item in node["arguments"]]
+        return lambda columns: function(*map(_cast_values, (operand(columns) for operand in operands), types))
+    _require(node["class"] == "COLUMN_REF" and node["column_names"][:-1] in ([], [table_alias]))
+    return operator.itemgetter(node["column_names"][-1])
+
+
+def _cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:
+    if values.type == arrow_type:
+        return values
+    _require(_is_exact_number(values.type))
+    if pa.types.is_integer(values.type):  # Arrow requires room for every value of the type.
+        values = values.cast(pa.decimal128(20, 0))
+    if pa.types.is_large_string(arrow_type):
+        texts = format_decimals(values)
+        _require(texts is not None and values.type.scale < values.type.precision)  # DuckDB omits the zero.
+        return texts
+    _require(_is_exact_number(arrow_type))
+    return values.cast(arrow_type)
 
 
 def _match_count(node: Node | None) -> int:
@@ -149,7 +173,7 @@ def _match_count(node: Node | None) -> int:
 def _sort_rows(columns: Mapping[str, pa.Array], order: Sequence[_SortKey]) -> pa.Array:
     keys = []
     for operand, is_descending, has_nulls_first in order:
-        values = operand.evaluate(columns)
+        values = operand(columns)
         _require(not pa.types.is_floating(values.type))  # Arrow sorts NaN with the NULLs.
         if has_nulls_first and values.null_count:
             keys.append((values.is_valid(), "ascending"))

@@ -104,10 +104,8 @@ def format_values(values: pa.Array, pg_type: PgType, is_binary: bool, time_zone:
     """Return what `build_value_expression` gives for `values`, or None if only DuckDB can compute it."""
     if pa.types.is_large_string(values.type) or pa.types.is_string(values.type):
         return values if get_duckdb_type(pg_type) == "VARCHAR" else None
-    if pg_type is pg_types.NUMERIC:  # Arrow gives a smaller number an exponent.
-        return (
-            values.cast(pa.string()) if pa.types.is_decimal(values.type) and values.type.scale <= 6 else None
-        )
+    if pg_type is pg_types.NUMERIC:
+        return format_decimals(values)
     if pg_type not in _FIXED_WIDTH_TYPES or values.type != get_arrow_type(
         normalize_type(pg_type.duckdb_type)
     ):
@@ -128,6 +126,15 @@ def format_values(values: pa.Array, pg_type: PgType, is_binary: bool, time_zone:
         return values.cast(pa.string())
     texts = pc.ascii_rtrim(pc.ascii_rtrim(values.view(pa.timestamp("us")).cast(pa.string()), "0"), ".")
     return texts if pg_type is pg_types.TIMESTAMP else pc.binary_join_element_wise(texts, "+00", "")
+
+
+def format_decimals(values: pa.Array) -> pa.Array | None:
+    """Return None for another type, and for a scale at which Arrow writes exponents."""
+    return (
+        values.cast(pa.large_string())
+        if pa.types.is_decimal(values.type) and values.type.scale <= 6
+        else None
+    )
 
 
 def encode_values(
