@@ -161,3 +161,11 @@ def test_delete_of_a_missing_key_damages_the_table(table):
     with pytest.raises(DataError, match="deletes 1 keys"):
         table.table.apply_delta({"orders": RelationDelta(pa.table({"id0": [1], "id1": [2]}))})
     assert table.table.is_damaged
+
+
+@pytest.mark.parametrize("template", ["year({0})", "date_trunc('month', {0})", "{0}::DATE", "hour({0}) < 23"])
+def test_blocks_within_one_calendar_period_are_grouped_like_others(table, template):
+    table.change_rows("orders", insert_query=select_orders(0, 500_000))
+    period = Call(template, (CREATED_AT,), "HOURLY")
+    aggregates = [*TOTALS, Aggregate("min", period)]
+    assert table.check_groups([build_binary(CREATED_AT, ">", "'2024-02-03 04:05'")], [period], aggregates)

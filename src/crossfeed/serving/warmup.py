@@ -11,6 +11,7 @@ from crossfeed.serving.scan import kernel
 from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.packed_strings import pack_strings, unpack_strings
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 
 
@@ -24,6 +25,7 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     number = InputColumn(0, "number")
     scan = Scan(database.scan_context, table.freeze_version(), [Call("{0} > {1}", (number, Call("0")), ">")])
     scan.aggregate_rows([number], [Aggregate("count")])
+    unpack_strings(pack_strings(pa.array(["00"], pa.large_string())))
     matrix, vector = np.empty((0, 3), np.int64), np.empty(0, np.int64)
     kernel.merge_states(matrix, matrix, vector, vector, vector)
     kernel.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))

@@ -30,6 +30,8 @@ from crossfeed.serving.store.words import NULL_WORD
 
 _MAX_INDEXED_STATE_BYTES = 64 << 20
 _SMALL_STATE_BYTES = 256 << 10
+_STATE_SET_COUNT = 8
+_MAX_REPLICATED_STATE_BYTES = 128 << 10
 _INITIAL_GROUP_CAPACITY = 2**14
 _ROW_COUNT_OFFSET = 1  # After the key.
 
@@ -97,14 +99,19 @@ class _Aggregation:
         if byte_count > min(max_bytes, plan.context.max_state_bytes):
             return self._compute_hashed_states()
 
+        # Successive rows use different sets of states, so that an update need not wait for the previous one.
+        set_count = _STATE_SET_COUNT if byte_count <= _MAX_REPLICATED_STATE_BYTES else 1
+
         def run_tasks(tasks: Iterator[Task]) -> np.ndarray:
-            workspace = Workspace(np.zeros((state_count, self._width), np.int64))
+            workspace = Workspace(np.zeros((set_count * state_count, self._width), np.int64))
             for task in plan.watch_tasks(tasks):
                 next(task.run_blocks(workspace), None)
-            return workspace.states[1:]
+            return workspace.states.reshape(set_count, state_count, -1)
 
         max_thread_count = min(plan.max_row_count, plan.context.max_state_bytes) // byte_count
-        states, *others = plan.share_tasks(self._list_tasks(Opcode.INDEX_GROUPS), run_tasks, max_thread_count)
+        tasks = self._list_tasks(Opcode.INDEX_GROUPS, (state_count, set_count - 1))
+        results = plan.share_tasks(tasks, run_tasks, max_thread_count)
+        states, *others = (state_set[1:] for state_sets in results for state_set in state_sets)
         for other in others:
             self._merge_states(states, other, np.arange(len(states)))
         numbers = np.flatnonzero(states[:, _ROW_COUNT_OFFSET] >= has_keys)
@@ -142,11 +149,11 @@ class _Aggregation:
             self._merge_states(states, partial_states, groups)
         return states[:, 0], states
 
-    def _list_tasks(self, grouping: Opcode) -> list[Task]:
+    def _list_tasks(self, grouping: Opcode, parameters: tuple[int, int] = (0, 0)) -> list[Task]:
         def add_aggregates(program: Program) -> None:
             if grouping == Opcode.HASH_GROUPS:
                 program.add_instruction(Opcode.COMPACT)
-            program.add_instruction(grouping, [self._group])
+            program.add_instruction(grouping, [self._group], parameters)
             for (opcode, operand, sign), offset in self._offsets.items():
                 program.add_instruction(opcode, [operand], (offset, sign))
 

@@ -49,7 +49,7 @@ class Opcode(IntEnum):
     FILTER = 17  # Keeps the rows with p <= a <= q.
     COMPACT = 18
     COMBINE = 19  # a * p + max(b, q) - q: appends a digit to a group's key.
-    INDEX_GROUPS = 20  # Group a has state a + 1. Masked rows go to state 0.
+    INDEX_GROUPS = 20  # Group a has state a + 1, and masked rows state 0, in one of q + 1 sets of p states.
     HASH_GROUPS = 21  # States are assigned in order, and each starts with its group's key a.
     COUNT = 22  # This and the next three update element p of the state, and ignore NULLs.
     SUM = 23  # The sum is state[p] + state[p + 1] * 2**64.
@@ -57,6 +57,7 @@ class Opcode(IntEnum):
     MAXIMUM = 25  # Of a * q, minus NULL_WORD and unsigned, so that a new state stands for NULL.
     EMIT = 26  # To row p of the output.
     MEMBER = 27  # Whether table p, from `build_word_set`, has a.
+    SKIP_CONSTANT = 28  # Does the next LOAD, BUCKET and GATHER at once, if a block has one result.
 
 
 class Counter(IntEnum):
@@ -115,6 +116,21 @@ def _load(descriptor: Any, start: int, positions: Any, is_dense: bool, out: Any,
         _unpack(_as_pointer(address, np.uint32), base, 0, positions, is_dense, out, count)
     else:
         _unpack(_as_pointer(address, np.int64), base, NULL_WORD, positions, is_dense, out, count)
+
+
+@numba.njit
+def _fill_if_constant(zone: Any, table: Any, null_bucket: int, out: Any, count: int) -> bool:
+    first = zone[0] // BUCKET_MICROSECONDS - null_bucket
+    length = zone[1] // BUCKET_MICROSECONDS - null_bucket + 1 - first
+    if first < 1 or first + length > table[3] or length > count:
+        return False
+    _load(table, first, out, True, out, length)
+    word, differences = out[0], 0
+    for index in range(length):
+        differences |= out[index] ^ word
+    for row in range(count):
+        out[row] = word
+    return differences == 0
 
 
 @numba.njit
@@ -345,6 +361,14 @@ def run_program(
                 if address:
                     zone = _as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
                     next_index += 2 if p <= zone[0] and zone[1] <= q else 0
+            elif opcode == Opcode.SKIP_CONSTANT:
+                address = columns[segment, program[next_index, 5], 3]
+                zone = _as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
+                gather = _as_pointer(get_address(program) + (next_index + 2) * program.strides[0], np.int64)
+                table = _as_pointer(get_address(tables) + gather[5] * tables.strides[0], np.int64)
+                out = _as_pointer(scratch + gather[1] * register_size, np.int64)
+                if address and _fill_if_constant(zone, table, gather[6], out, count):
+                    next_index += 3
             elif opcode == Opcode.FILTER:
                 kept_count = 0
                 for row in range(count):
@@ -364,7 +388,7 @@ def run_program(
             elif opcode == Opcode.INDEX_GROUPS:
                 width = states.shape[1]
                 for row in range(count):
-                    offsets[row] = ((a[row] + 1) * width) & -np.int64(mask[row])
+                    offsets[row] = (((a[row] + 1) & -np.int64(mask[row])) + (row & q) * p) * width
             elif opcode == Opcode.HASH_GROUPS:
                 counters[Counter.GROUP_COUNT.value] = _hash_groups(
                     a, offsets, count, states, buckets, group_count

@@ -71,13 +71,17 @@ class Program:
         if operand.dimension_index is not None:
             operand = self._entries.get(operand.dimension_index, operand)
         if operand not in self._registers:
-            first, second = operand.parameters
+            inputs, (first, second) = operand.inputs, operand.parameters
             if operand.opcode == Opcode.LOAD:
                 first = self._add_column(operand)
             elif operand.table:
                 first = len(self._tables)
                 self._tables.append(operand.table)
-            self._registers[operand] = self.add_instruction(operand.opcode, operand.inputs, (first, second))
+                if (bucket := inputs[0]).opcode == Opcode.BUCKET and bucket.inputs[0].opcode == Opcode.LOAD:
+                    self.add_instruction(Opcode.SKIP_CONSTANT)
+                    # Copies, since no other instruction may rely on registers that can be skipped.
+                    inputs = (replace(bucket, inputs=(replace(bucket.inputs[0]),)),)
+            self._registers[operand] = self.add_instruction(operand.opcode, inputs, (first, second))
         return self._registers[operand]
 
 

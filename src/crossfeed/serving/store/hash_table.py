@@ -19,6 +19,8 @@ from crossfeed.columnar.intrinsics import get_address, prefetch_line
 _ID_MASK = 2**32 - 1
 _MAX_LOAD = 0.75
 _LOAD_AFTER_GROWTH = 0.5
+# A small table is kept so sparse that the length of a probe is a predictable branch.
+_SPARSE_BUCKETS_PER_ENTRY, _MAX_SPARSE_BUCKET_COUNT = 16, 8192
 _PREFETCH_DISTANCE = 16
 
 
@@ -106,8 +108,9 @@ class HashTable:
         self._entry_count = 0
 
     def reserve_entries(self, entry_count: int) -> None:
-        if entry_count > _MAX_LOAD * len(self._buckets):
-            buckets = np.zeros(int(entry_count / _LOAD_AFTER_GROWTH), np.int64)
+        sparse_count = min(_SPARSE_BUCKETS_PER_ENTRY * entry_count, _MAX_SPARSE_BUCKET_COUNT)
+        if max(entry_count / _MAX_LOAD, sparse_count) > len(self._buckets):
+            buckets = np.zeros(max(int(entry_count / _LOAD_AFTER_GROWTH), 2 * sparse_count), np.int64)
             _copy_entries(self._buckets, buckets)
             self._buckets = buckets
 
