@@ -1,7 +1,7 @@
 """The tables, views and changes that `workers.py` runs."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import duckdb
@@ -29,6 +29,7 @@ class Table:
     change_share: float
     columns: str
     key_length: int = 1
+    has_error_columns: bool = False
 
 
 _TIER = "pick(v, 1, ['basic', 'silver', 'gold', 'platinum']) AS tier"
@@ -150,6 +151,30 @@ DEFINITIONS: dict[str, tuple[str, dict[str, Table]]] = {
         {"orders": Table(1, 1, _ORDERS), "tiers": _TIERS},
     ),
 }
+# These read the tables of `freight`, in which one customer has 30% of the orders.
+_OPERATOR_VIEWS = {
+    "sum": "SELECT customer_id, count(*), sum(amount), avg(amount) FROM db.orders GROUP BY ALL",
+    "float-sum": "SELECT customer_id, sum(floor(amount)::DOUBLE / 4) FROM db.orders GROUP BY ALL",
+    "min-max": "SELECT customer_id, min(amount), max(order_id) FROM db.orders GROUP BY ALL",
+    "count-distinct": "SELECT customer_id, count(DISTINCT amount) FROM db.orders GROUP BY ALL",
+    "first-rows": """FROM db.orders
+        QUALIFY row_number() OVER (PARTITION BY customer_id ORDER BY order_id DESC) <= 3""",
+    "not-exists": """FROM db.orders o
+        WHERE NOT EXISTS (FROM db.shipments s WHERE s.order_id = o.order_id)""",
+    "not-in": "FROM db.orders WHERE order_id NOT IN (SELECT order_id FROM db.shipments)",
+    "full-join": "SELECT order_id, amount, city FROM db.orders FULL JOIN db.shipments USING (order_id)",
+    "union": "SELECT order_id, amount FROM db.orders UNION ALL SELECT order_id, carrier_id FROM db.shipments",
+    "unnest": "SELECT order_id, unnest([amount, amount + 1, amount + 2]) AS price FROM db.orders",
+}
+_FREIGHT_SQL, _FREIGHT_TABLES = DEFINITIONS["freight"]
+DEFINITIONS |= {
+    name: (sql, _FREIGHT_TABLES if "shipments" in sql else {"orders": Table(1, 1, _ORDERS)})
+    for name, sql in _OPERATOR_VIEWS.items()
+}
+DEFINITIONS["freight-error-columns"] = (
+    _FREIGHT_SQL,
+    {name: replace(table, has_error_columns=True) for name, table in _FREIGHT_TABLES.items()},
+)
 
 
 class Workload:
@@ -160,7 +185,8 @@ class Workload:
     """
 
     def __init__(self, name: str, row_count: int, is_uniform: bool) -> None:
-        self.view_sql, self.tables = DEFINITIONS[name]
+        self.view_sql, tables = DEFINITIONS[name]
+        self.tables = {key: table for key, table in tables.items() if f"db.{key}" in self.view_sql}
         self.connection = duckdb.connect(config={"arrow_large_buffer_size": True, "threads": 6})
         self.connection.execute(_MACROS)
         self._row_count = row_count
@@ -172,7 +198,9 @@ class Workload:
         relation = self._render_rows(name, np.arange(1), np.arange(1))
         columns = tuple(map(Column, relation.columns, map(str, relation.types)))
         primary_key = tuple(relation.columns[: self.tables[name].key_length])
-        return TableDescription(TableSchema("db", name, columns, primary_key), self._count_rows(name))
+        fallible = frozenset(relation.columns if self.tables[name].has_error_columns else ())
+        schema = TableSchema("db", name, columns, primary_key)
+        return TableDescription(schema, self._count_rows(name), fallible_columns=fallible)
 
     def read_chunks(self, name: str, chunk_size: int) -> Iterator[Changes]:
         rows = self._read_initial_rows(name).to_arrow_table()

@@ -1,5 +1,8 @@
 # Fan-outs
 
+[Late-bound dimensions](late-binding.md) have replaced both designs in this entry. Commit a986771 is the last one
+with their code and with `benchmarks/fan_outs.py`.
+
 ## Problem
 
 The view is stored flat, so one customer's tier change touches 3M of 13M rows, and a new rate card touches every

@@ -55,6 +55,17 @@ CASES = {
     "dimension filter": (f"SELECT o.id {RATED} WHERE r.x > 5", "rates.x", True),
     "unreferenced dimension": (f"SELECT r.x {RATED} WHERE r.x > 5 AND o.y > 5", "rates.x", False),
     "row that a dimension hides": (f"SELECT o.x {RATED} WHERE r.y > o.y", "orders.x", False),
+    "argument of a sum": ("SELECT sum(x) AS s FROM db.orders GROUP BY y", "orders.x", True),
+    "argument of a maximum": ("SELECT max(x) AS m FROM db.orders", "orders.x", True),
+    "group key": ("SELECT DISTINCT x FROM db.orders", "orders.x", True),
+    "row that no group has": ("SELECT sum(x) AS s FROM db.orders WHERE y > 5", "orders.x", False),
+    "sort key": ("SELECT DISTINCT ON (y) id FROM db.orders ORDER BY y, x", "orders.x", True),
+    "output of a first row": ("SELECT DISTINCT ON (y) x FROM db.orders ORDER BY y, id", "orders.x", True),
+    "branch of a union": ("SELECT y FROM db.orders UNION ALL SELECT x FROM db.rates", "rates.x", True),
+    "unnested list": ("SELECT unnest(range(x)) AS i FROM db.orders", "orders.x", True),
+    "column beside a list": ("SELECT x, unnest(range(y)) AS i FROM db.orders", "orders.x", True),
+    "column beside an empty list": ("SELECT x, unnest(range(y - 1)) AS i FROM db.orders", "orders.x", False),
+    "subquery": ("SELECT id FROM db.orders WHERE y NOT IN (SELECT x FROM db.rates)", "rates.x", True),
 }
 
 

@@ -9,29 +9,27 @@ TWO_TABLES = "SELECT tier FROM crm.tiers t {} warehouse.rates r {}"
 EQUALITY = "ON t.customer_id = r.carrier_id"
 
 REFUSALS = [
-    ("SELECT count(*) FROM crm.tiers", "aggregate function count()"),
-    ("SELECT geomean(rate) FROM warehouse.rates", "aggregate function avg()"),
-    ("SELECT tier FROM crm.tiers GROUP BY tier", "GROUP BY"),
-    ("SELECT tier FROM crm.tiers GROUP BY ALL", "GROUP BY"),
-    ("SELECT 1 FROM crm.tiers HAVING true", "HAVING"),
-    ("SELECT DISTINCT tier FROM crm.tiers", "DISTINCT"),
-    ("SELECT * FROM (SELECT DISTINCT ON (tier) * FROM crm.tiers)", "DISTINCT"),
+    ("SELECT median(rate) FROM warehouse.rates", "aggregate function median()"),
+    ("SELECT geomean(rate) FROM warehouse.rates", "geomean() is a macro"),
+    ("SELECT max(rate, 2) FROM warehouse.rates", "max() with several arguments"),
+    ("SELECT tier FROM crm.tiers GROUP BY ROLLUP (tier)", "ROLLUP"),
+    ("SELECT count(*) FROM crm.tiers GROUP BY tier COLLATE nocase", "COLLATE"),
+    ("SELECT customer_id FROM crm.tiers GROUP BY tier", "must appear in the GROUP BY"),
+    ("FROM crm.tiers QUALIFY rank() OVER (ORDER BY tier) = 1", "window function rank()"),
     ("SELECT row_number() OVER () FROM crm.tiers", "window function"),
     ("SELECT tier FROM crm.tiers ORDER BY tier", "ORDER BY"),
     ("WITH t AS (FROM crm.tiers LIMIT 1) FROM t", "LIMIT"),
-    ("FROM crm.tiers UNION ALL FROM crm.tiers", "UNION"),
     ("FROM crm.tiers EXCEPT FROM crm.tiers", "EXCEPT"),
     ("WITH RECURSIVE r AS (FROM crm.tiers UNION FROM r) FROM r", "WITH RECURSIVE"),
-    ("SELECT (SELECT rate FROM warehouse.rates) FROM crm.tiers", "subquery in an expression"),
-    ("FROM crm.tiers WHERE customer_id IN (SELECT order_id FROM erp.orders)", "subquery in an expression"),
+    ("FROM crm.tiers WHERE customer_id > ALL (SELECT order_id FROM erp.orders)", "ANY or ALL"),
+    ("SELECT (SELECT max(status || tier) FROM erp.orders) FROM crm.tiers", "enclosing query"),
+    (TWO_TABLES.format("LEFT JOIN", f"{EQUALITY} AND EXISTS (FROM erp.orders)"), "subquery in ON"),
     ("FROM crm.tiers t JOIN LATERAL (FROM erp.orders o WHERE o.status = t.tier) ON true", "LATERAL"),
-    (TWO_TABLES.format("RIGHT JOIN", EQUALITY), "RIGHT JOIN"),
-    (TWO_TABLES.format("FULL OUTER JOIN", EQUALITY), "FULL JOIN"),
     (TWO_TABLES.format("SEMI JOIN", EQUALITY), "SEMI JOIN"),
     (TWO_TABLES.format("ANTI JOIN", EQUALITY), "ANTI JOIN"),
     (TWO_TABLES.format("ASOF JOIN", "ON t.customer_id >= r.carrier_id"), "ASOF JOIN"),
     (TWO_TABLES.format("POSITIONAL JOIN", ""), "POSITIONAL JOIN"),
-    (TWO_TABLES.format("CROSS JOIN", ""), "CROSS JOIN"),
+    (TWO_TABLES.format("CROSS JOIN", ""), "cross join"),
     (TWO_TABLES.format(",", ""), "no equality (the join of r)"),
     (TWO_TABLES.format("JOIN", "ON t.customer_id < r.carrier_id"), "no equality (the join of r)"),
     (TWO_TABLES.format("LEFT JOIN", f"{EQUALITY} OR r.rate > 0"), "no equality (the join of r)"),
@@ -46,7 +44,7 @@ REFUSALS = [
     ("FROM 'orders.csv'", "not a view or a common table expression"),
     ("FROM (VALUES (1))", "VALUES"),
     ("SELECT 1", "SELECT without FROM"),
-    ("SELECT unnest(tags) FROM erp.billing.invoices", "UNNEST"),
+    ("SELECT unnest(tags), unnest(tags[2:]) FROM erp.billing.invoices", "more than one"),
     ("SELECT regexp_split_to_table(tier, ',') FROM crm.tiers", "UNNEST"),
     ("FROM crm.tiers USING SAMPLE 5", "USING SAMPLE"),
     ("FROM crm.tiers AT (VERSION => 1)", "time travel"),
@@ -90,8 +88,8 @@ def test_refusal_names_the_view_and_the_construct(sql, expected_text):
 
 
 def test_refusal_names_the_inner_view():
-    with pytest.raises(ConfigError, match='view "report": view "inner_view": DISTINCT'):
-        plan_sql("FROM inner_view", inner_view="SELECT DISTINCT tier FROM crm.tiers")
+    with pytest.raises(ConfigError, match='view "report": view "inner_view": LIMIT'):
+        plan_sql("FROM inner_view", inner_view="FROM crm.tiers LIMIT 1")
 
 
 def test_cycle_through_other_views_is_refused():

@@ -13,6 +13,13 @@ from tests.rebuild.support import Shop
 from tests.stored_formats.archive_postgres import SCHEMA, VIEWS
 
 MORE_VIEWS = {
+    "host_count": "SELECT count(*) AS n FROM shop.hosts",
+    "by_code": """SELECT lower(code) AS code, count(*) AS n, min(stage) AS first, max(stage) AS last
+        FROM shop.orders GROUP BY orders.code""",
+    "sums": """SELECT sum(quantity * price) AS total, max(price) AS highest, count(DISTINCT order_id) AS n
+        FROM shop.items""",
+    "unknown_codes": "SELECT id FROM shop.orders WHERE code NOT IN (SELECT code FROM shop.coupons)",
+    "furthest": "SELECT DISTINCT ON (code) id FROM shop.orders ORDER BY code, stage DESC, id",
     "stages": "SELECT id, stage FROM shop.orders",
     "nested": """WITH c(code, rate) AS (SELECT * FROM shop.coupons)
         SELECT * FROM (SELECT code, id FROM shop.orders) o NATURAL LEFT JOIN c WHERE code <> 'Fall'""",
@@ -64,7 +71,8 @@ def test_new_enum_value_rebuilds_only_views_that_use_the_order(shop):
     shop.execute("ALTER TYPE stage ADD VALUE 'verified' BEFORE 'paid'")
     shop.execute("UPDATE orders SET stage = 'verified' WHERE id % 3 = 0")
     shop.wait_until_exact()
-    assert [name for name in builds if shop.pipeline.list_builds(name) != builds[name]] == ["open_orders"]
+    rebuilt = [name for name in builds if shop.pipeline.list_builds(name) != builds[name]]
+    assert rebuilt == ["open_orders", "by_code", "furthest"]
     assert shop.pipeline.read_generations("open_orders", "shop") == [1]
     record = shop.pipeline.read_views().records[builds["stages"][0]]
     assert record.columns[1].source_type.labels == ("new", "verified", "paid", "shipped", "delivered")

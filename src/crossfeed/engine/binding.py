@@ -20,7 +20,7 @@ class SplitView(NamedTuple):
 
 @functools.lru_cache(256)
 def split_view(plan: Plan) -> SplitView:
-    stage = plan.stages[-1]
+    stage = plan.view
     input_count = plan.binding.fact_input_count if plan.binding else len(stage.inputs)
     fact_outputs: list[Output] = []
 

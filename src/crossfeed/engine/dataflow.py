@@ -36,7 +36,7 @@ class Dataflow:
         self.relations = {
             name: Relation(layout.schema, layout.error_names)
             for name, layout in self.layouts.items()
-            if name != plan.stages[-1].name
+            if name != plan.view.name
         }
         self._range = ranges[range_index]
         self._router = Router(ranges, range_index)

@@ -87,7 +87,19 @@ def sample_cell_errors(relation: Relation, layout: RelationLayout, names: Iterab
 
 def sample_recorded_errors(relation: Relation) -> ErrorSample:
     """Return the errors of a relation that has a row for each."""
-    if len(slots := relation.list_error_slots()) == 0:
+    return _sample_causes(relation, relation.list_error_slots())
+
+
+def sample_deciding_errors(relation: Relation, layout: RelationLayout, names: Iterable[str]) -> ErrorSample:
+    """Return the rows of a stage's output whose existence is unknown, or one of whose columns `names` is."""
+    if len(slots := relation.list_error_slots()):
+        bits = {EXISTENCE_BIT, *(get_column_bit(list(layout.stored_names).index(name)) for name in names)}
+        slots = slots[_test_bit(relation, sum(bits), slots)]
+    return _sample_causes(relation, slots)
+
+
+def _sample_causes(relation: Relation, slots: Indexes) -> ErrorSample:
+    if len(slots) == 0:
         return ErrorSample()
     causes = relation.read_column(ERROR_CAUSE_COLUMN, slots[:MAX_EXAMPLE_COUNT])
     return ErrorSample(len(slots), _parse_causes(causes))

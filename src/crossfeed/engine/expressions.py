@@ -97,6 +97,17 @@ class ExpressionEvaluator:
                 messages[index] = error.message
         return results.flatten()[0], scatter_values(pa.array(messages, pa.large_string()), is_failed)
 
+    def sort_rows(self, keys: Sequence[pa.Array], order: Sequence[tuple[str, str]]) -> Indexes:
+        """Return the row numbers in the order of `keys`. `order` has the type and the direction of each."""
+        rows = pa.table(
+            {f"key{index}": key for index, key in enumerate(keys)} | {"number": np.arange(len(keys[0]))}
+        )
+        items = (
+            f"CAST(key{index} AS {sql_type}) {direction}" for index, (sql_type, direction) in enumerate(order)
+        )
+        result = self._connection.from_arrow(rows).order(", ".join(items)).project("number").to_arrow_table()
+        return result.column(0).to_numpy()
+
     def _run_query(
         self, expressions: Sequence[Expression], columns: dict[InputColumn, pa.Array], row_count: int
     ) -> list[pa.Array]:

@@ -2,11 +2,17 @@
 
 from crossfeed.engine.binding import split_view
 from crossfeed.engine.layout import FLAT_ERRORS_NAME
+from crossfeed.engine.operators.aggregate import AggregateOperator
 from crossfeed.engine.operators.base import Operator, RangeState
 from crossfeed.engine.operators.binding_check import BindingCheckOperator
 from crossfeed.engine.operators.exchange import ExchangeOperator
 from crossfeed.engine.operators.join import JoinOperator
 from crossfeed.engine.operators.mirror import MirrorOperator
+from crossfeed.engine.operators.top_rows import TopRowsOperator
+from crossfeed.engine.operators.union_all import UnionAllOperator
+from crossfeed.engine.operators.unnest import UnnestOperator
+from crossfeed.model.operations import Aggregate, TopRows, UnionAll, Unnest
+from crossfeed.model.plan import Stage
 
 
 def build_operators(state: RangeState) -> dict[str, Operator]:
@@ -14,9 +20,19 @@ def build_operators(state: RangeState) -> dict[str, Operator]:
     plan = state.plan
     operators: dict[str, Operator] = {mirror.name: MirrorOperator(mirror, state) for mirror in plan.mirrors}
     for stage in plan.stages[:-1]:
-        local_name = f"{stage.name}.local"
-        operators[local_name] = JoinOperator(stage, state)
-        operators[stage.name] = ExchangeOperator(stage.name, local_name, state)
+        match stage:
+            case Stage():
+                local_name = f"{stage.name}.local"
+                operators[local_name] = JoinOperator(stage, state)
+                operators[stage.name] = ExchangeOperator(stage.name, local_name, state)
+            case Aggregate():
+                operators[stage.name] = AggregateOperator(stage, state)
+            case TopRows():
+                operators[stage.name] = TopRowsOperator(stage, state)
+            case UnionAll():
+                operators[stage.name] = UnionAllOperator(stage, state)
+            case Unnest():
+                operators[stage.name] = UnnestOperator(stage, state)
     fact_stage = split_view(plan).fact_stage
     operators[fact_stage.name] = JoinOperator(fact_stage, state)
     if plan.binding and FLAT_ERRORS_NAME in state.relations:

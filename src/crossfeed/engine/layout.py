@@ -9,6 +9,7 @@ import pyarrow as pa
 from crossfeed.engine.binding import split_view
 from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.deltas import get_data_name
+from crossfeed.model.operations import Aggregate, Operation, Unnest
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import ROW_ID_COLUMN, Mirror, Plan, Stage
 from crossfeed.model.schema import Column, TableSchema
@@ -16,6 +17,7 @@ from crossfeed.model.stored_view import Dimension, StoredRelation, StoredView
 from crossfeed.model.types import get_arrow_type
 
 SHARD_COLUMN = "shard"
+GROUP_HASH_COLUMN = "group_hash"
 ERROR_MASK_COLUMN = "error_mask"
 ERROR_CAUSE_COLUMN = "error_cause"
 FACT_ERRORS_NAME = "errors.fact"
@@ -77,25 +79,26 @@ def build_layouts(plan: Plan) -> dict[str, RelationLayout]:
     layouts = {mirror.name: _build_mirror_layout(mirror) for mirror in plan.mirrors}
     fact_stage = split_view(plan).fact_stage
     for stage in (*plan.stages[:-1], fact_stage):
-        key_count = _count_keys(stage, stage.key_inputs, layouts)
-        layout = build_layout(stage.columns, key_count)
-        if _can_have_errors(stage, layouts) and stage is fact_stage:
-            layouts[FACT_ERRORS_NAME] = _build_errors_layout(key_count)
-        elif _can_have_errors(stage, layouts):
-            fields = [pa.field(ERROR_MASK_COLUMN, pa.int64()), _CAUSE_FIELD]
-            layout = replace(build_layout(stage.columns, key_count, fields), error_names=(ERROR_MASK_COLUMN,))
-        layouts[stage.name] = replace(
-            layout, is_replicated=not stage.partition_by and stage is not fact_stage
+        if not isinstance(stage, Stage):
+            layouts[stage.name] = _build_operation_layout(stage, [layouts[name] for name in stage.inputs])
+            continue
+        key_count, has_errors = (
+            _count_keys(stage, stage.key_inputs, layouts),
+            _can_have_errors(stage, layouts),
         )
+        if has_errors and stage is fact_stage:
+            layouts[FACT_ERRORS_NAME], has_errors = _build_errors_layout(key_count), False
+        layout = _build_stage_layout(stage.columns, key_count, stage.placement == "group", has_errors)
+        layouts[stage.name] = replace(layout, is_replicated=plan.is_replicated(stage.name))
         if lineage := _build_lineage_layout(stage, layouts):
             layouts[get_lineage_name(stage.name)] = lineage
-    if plan.binding and _can_have_errors(stage := get_checked_stage(plan), layouts):
-        layouts[FLAT_ERRORS_NAME] = _build_errors_layout(_count_keys(stage, stage.key_inputs, layouts))
+    if plan.binding and _can_have_errors(checked := get_checked_stage(plan), layouts):
+        layouts[FLAT_ERRORS_NAME] = _build_errors_layout(_count_keys(checked, checked.key_inputs, layouts))
     return layouts
 
 
 def build_stored_view(plan: Plan) -> StoredView:
-    layouts, stage, split = build_layouts(plan), plan.stages[-1], split_view(plan)
+    layouts, stage, split = build_layouts(plan), plan.view, split_view(plan)
     input_count = len(split.fact_stage.inputs)
     dimensions = tuple(
         Dimension(
@@ -118,7 +121,7 @@ def get_lineage_name(stage_name: str) -> str:
 
 def get_checked_stage(plan: Plan) -> Stage:
     """Return the view's whole stage, with the rows of all inputs in its key."""
-    stage = plan.stages[-1]
+    stage = plan.view
     return msgspec.structs.replace(stage, key_inputs=tuple(range(len(stage.inputs))))
 
 
@@ -151,6 +154,22 @@ def _build_mirror_layout(mirror: Mirror) -> RelationLayout:
     return replace(
         layout, error_names=tuple(companions.values()), table=mirror.table, companion_names=companions
     )
+
+
+def _build_stage_layout(
+    columns: Sequence[Column], key_count: int, is_grouped: bool, has_errors: bool
+) -> RelationLayout:
+    fields = [pa.field(GROUP_HASH_COLUMN, pa.uint64())] if is_grouped else []
+    fields += [pa.field(ERROR_MASK_COLUMN, pa.int64()), _CAUSE_FIELD] if has_errors else []
+    return replace(build_layout(columns, key_count, fields), error_names=(ERROR_MASK_COLUMN,) * has_errors)
+
+
+def _build_operation_layout(operation: Operation, inputs: Sequence[RelationLayout]) -> RelationLayout:
+    if isinstance(operation, Aggregate):
+        return _build_stage_layout(operation.columns, 1, is_grouped=True, has_errors=False)
+    key_count = max(layout.key_count for layout in inputs) + isinstance(operation, Unnest)
+    has_errors = any(layout.error_names for layout in inputs)
+    return _build_stage_layout(operation.columns, key_count, bool(operation.partition_by), has_errors)
 
 
 def _build_errors_layout(key_count: int) -> RelationLayout:

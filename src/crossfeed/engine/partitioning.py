@@ -30,6 +30,17 @@ def assign_partitions(
     return pa.array(partitions)
 
 
+def hash_groups(keys: Sequence[pa.Array]) -> pa.Array:
+    """Return a hash of each row of `keys` in which, unlike in that of a join key, NULL is a value."""
+    return pa.array(hash_columns([pa.array(hash_columns([key])) for key in keys]))
+
+
+def assign_group_partitions(keys: Sequence[pa.Array]) -> pa.Array:
+    """Return partitions that keep equal `keys` together, and that a join on them can use."""
+    has_nulls = any(key.null_count for key in keys)
+    return assign_partitions(keys, [hash_groups(keys)] if has_nulls else [], {})
+
+
 def compute_key_digests(keys: Sequence[pa.Array]) -> list[bytes]:
     """Return the digest of each row of `keys`. It is part of the stored format, like the hash."""
     digests = [hashlib.blake2b(digest_size=16) for _ in range(len(keys[0]))]
@@ -45,14 +56,15 @@ def find_spreadable_relations(plan: Plan) -> set[str]:
     """Return the partitioned stages whose hot keys can be spread. Each is used once, by one later stage."""
     uses = [name for stage in plan.stages for name in stage.inputs]
     has_unique_key = {mirror.name: True for mirror in plan.mirrors}
-    for stage in plan.stages:
+    has_unique_key |= {stage.name: True for stage in plan.stages}  # An operation's rows are never spread.
+    for stage in plan.join_stages:
         expressions = {output.column.name: output.expression for output in stage.outputs}
         input_key = [Expression("a0", (InputColumn(0, n),)) for n in plan.get_partition_key(stage.inputs[0])]
         keeps_key = stage.key_inputs == (0,) and [expressions[n] for n in stage.partition_by] == input_key
         has_unique_key[stage.name] = keeps_key and has_unique_key[stage.inputs[0]]
     return {
         stage.inputs[index]
-        for stage in plan.stages
+        for stage in plan.join_stages
         for index in stage.key_inputs
         for name in [stage.inputs[index]]
         if uses.count(name) == 1

@@ -1,6 +1,7 @@
 """Gives the stored plans error columns and late-bound dimensions, without planning their SQL again."""
 
 import logging
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import CrossfeedError
-from crossfeed.model.plan import Mirror
+from crossfeed.model.plan import Mirror, Stage
 from crossfeed.planner.planner import rewrite_plan
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -29,7 +30,7 @@ def upgrade_plans(config: Config, storage: PipelineStorage) -> None:
         for mirror in plan.mirrors:
             # A semijoin on a dimension prevents its merging, and a full mirror does not depend on one.
             is_unused = mirror.name not in partial_names
-            if is_unused and mirror.semijoin and not plan.get_partition_key(mirror.semijoin.relation):
+            if is_unused and mirror.semijoin and plan.is_replicated(mirror.semijoin.relation):
                 mirror = replace(mirror, semijoin=None)
             mirrors.append(_add_error_columns(definition, mirror, sources))
         row_counts = {mirror.name: definition.get_estimate(mirror).row_count for mirror in mirrors}
@@ -37,11 +38,14 @@ def upgrade_plans(config: Config, storage: PipelineStorage) -> None:
         # Format 1's expressions on JSON columns lose the digits of numbers.
         return replace(definition, plan=plan, is_outdated=" AS JSON)" in repr(plan))
 
-    def upgrade_catalog(stored: Catalog | None) -> Catalog:
-        catalog = stored or Catalog()
+    def upgrade_catalog(stored: Any) -> Catalog:
+        for definition in stored["definitions"] if stored else ():
+            for stage in definition["plan"]["stages"]:
+                stage["type"] = Stage.__name__  # Format 1 has only this kind, and so no tag.
+        catalog = msgspec.convert(stored or {}, Catalog)
         return replace(catalog, definitions=tuple(map(upgrade_definition, catalog.definitions)))
 
-    OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, upgrade_catalog)
+    OwnedRecord[Any].acquire(storage.metadata, CATALOG_KEY, dict, upgrade_catalog)
 
 
 def _add_error_columns(definition: ViewDefinition, mirror: Mirror, sources: SourceCatalog) -> Mirror:

@@ -5,6 +5,7 @@ A plan is a dataflow over *relations*, which are sets of rows held by the worker
 - A `Mirror` holds a source table, hash-partitioned by the columns of its primary key, in key order.
 - A `Stage` joins relations that are co-located on each worker, and sends its output to its own
   `partition_by`. With one input it is a filter, a projection and an exchange. The last stage is the view.
+- An `Operation` is a stage that aggregates, ranks, unites or unnests the rows of earlier stages.
 
 The engine identifies rows by hidden ids, so a relation may hold duplicates and needs no key column.
 A plan is stored with its view and stays fixed until the view's definition changes.
@@ -16,8 +17,11 @@ from typing import Literal
 
 import msgspec
 
+from crossfeed.model.operations import Operation
 from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableSchema
+
+Placement = Literal["join", "group", "local"]
 
 ROW_ID_COLUMN = Column(f"{HIDDEN_COLUMN_PREFIX}mirror_row_id", "BIGINT")
 """Stages can read this in any mirror. An update keeps its value, and no other row has it."""
@@ -131,7 +135,7 @@ class Output(msgspec.Struct, frozen=True):
     expression: Expression
 
 
-class Stage(msgspec.Struct, frozen=True):
+class Stage(msgspec.Struct, frozen=True, tag=True):
     """`SELECT outputs FROM inputs[0] JOIN inputs[1] JOIN ... WHERE filter`, joined left to right.
 
     `inputs[0]` is partitioned. Every other input is replicated, or is partitioned so that each of its
@@ -145,6 +149,8 @@ class Stage(msgspec.Struct, frozen=True):
             input is omitted only if it has at most one match for each row of the left side.
         partition_by: Output columns whose hash places a row, in order. Empty replicates the output to
             every worker. Ignored for the last stage.
+        placement: `join` spreads the rows with a NULL or hot partition key, and `group` keeps each key's rows
+            together. With `local`, `partition_by` is empty and rows stay in their partitions.
         cancels_updates: Whether to compare each updated row with the stored one, and drop it if they are
             equal.
     """
@@ -157,6 +163,7 @@ class Stage(msgspec.Struct, frozen=True):
     key_inputs: tuple[int, ...]
     partition_by: tuple[str, ...] = ()
     cancels_updates: bool = False
+    placement: Placement = "join"
 
     @property
     def columns(self) -> tuple[Column, ...]:
@@ -191,7 +198,7 @@ class Plan(msgspec.Struct, frozen=True):
     """
 
     mirrors: tuple[Mirror, ...]
-    stages: tuple[Stage, ...]
+    stages: tuple[Stage | Operation, ...]
     binding: Binding | None = None
 
     @property
@@ -199,7 +206,24 @@ class Plan(msgspec.Struct, frozen=True):
         """The view's columns, with the names and types that DuckDB gives its SQL."""
         return self.get_columns(self.stages[-1].name)
 
-    def get_stage(self, name: str) -> Stage:
+    @property
+    def view(self) -> Stage:
+        return self.get_join_stage(self.stages[-1].name)
+
+    @property
+    def join_stages(self) -> list[Stage]:
+        return [stage for stage in self.stages if isinstance(stage, Stage)]
+
+    def get_join_stage(self, name: str) -> Stage:
+        return next(stage for stage in self.join_stages if stage.name == name)
+
+    def is_replicated(self, relation: str) -> bool:
+        stages = self.join_stages[:-1]
+        return any(
+            item.name == relation and not item.partition_by and item.placement == "join" for item in stages
+        )
+
+    def get_stage(self, name: str) -> Stage | Operation:
         return next(stage for stage in self.stages if stage.name == name)
 
     def get_columns(self, relation: str) -> tuple[Column, ...]:

@@ -1,9 +1,5 @@
 """Converts a view's query to a logical plan, inlining the views and subqueries that it reads.
 
-A subquery's select list is substituted wherever it is used, so the plan evaluates it as late as possible.
-On the right of a left join that would turn `SELECT 1` or `coalesce(x, 0)` into a value for unmatched rows
-too, so such expressions are guarded by a column that is NULL exactly where the row is unmatched.
-
 DuckDB binds each `SELECT` first, over empty tables. It supplies the error messages and the output names,
 and the result of this module must have the same types, except where `source_types` has rewritten it.
 """
@@ -11,72 +7,40 @@ and the result of this module must have the same types, except where `source_typ
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from typing import Any
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableDescription
-from crossfeed.planner.expressions import bind_expression
-from crossfeed.planner.join_keys import build_keys
-from crossfeed.planner.logical import Block, LeftJoin, Predicate, Scan
+from crossfeed.planner.clauses.derived import build_union, check_correlation
+from crossfeed.planner.clauses.distinct import rewrite_distinct
+from crossfeed.planner.clauses.joins import FromItem, JoinBinder, UnboundJoin
+from crossfeed.planner.clauses.select import EnclosingQuery, SelectBinder
+from crossfeed.planner.clauses.state import NULL_TYPE, Query, QueryState
+from crossfeed.planner.logical import Block, Scan
 from crossfeed.planner.sandbox import Sandbox, build_empty_query
-from crossfeed.planner.scalar import Scalar, Variable, cast_scalar, compose_scalar, guard_scalar
+from crossfeed.planner.scalar import Scalar, Variable, cast_scalar
 from crossfeed.planner.scope import Scope, ScopeColumn
 from crossfeed.planner.source_types.numerics import NUMERIC, STAND_IN_TYPE
 from crossfeed.planner.source_types.rewriter import ExpressionRewriter
 from crossfeed.planner.syntax import (
     Node,
-    build_column_reference,
     build_refusal,
     find_view_name,
     get_common_table_expressions,
     get_name_path,
-    join_conjuncts,
+    iterate_nodes,
     name_view_in_errors,
-    split_conjuncts,
 )
 
 DescribeTable = Callable[[str, Sequence[str]], TableDescription]
 
 MAX_RELATION_COUNT = 256
-NULL_TYPE = '"NULL"'
-
-
-@dataclass(frozen=True)
-class Query:
-    """The expressions `outputs`, with their column names, over the rows of `block`.
-
-    `syntax` is the same query for DuckDB, with views inlined and the expressions on source types rewritten.
-    """
-
-    block: Block
-    outputs: tuple[tuple[str, Scalar], ...]
-    syntax: Node
 
 
 @dataclass(frozen=True)
 class _CommonTable:
     definition: Node
     visible_tables: Mapping[str, "_CommonTable"]
-
-
-@dataclass(frozen=True)
-class _Table:
-    """A table, view or subquery in `FROM`. `stub` is an empty relation with the same name and columns."""
-
-    block: Block
-    scope: Scope
-    stub: Node
-    syntax: Node
-
-
-@dataclass(frozen=True)
-class _Join:
-    node: Node
-    left: "_Join | _Table"
-    right: "_Join | _Table"
-
-    @property
-    def stub(self) -> Node:
-        return self.node | {"left": self.left.stub, "right": self.right.stub}
 
 
 class Binder:
@@ -91,23 +55,53 @@ class Binder:
 
     def bind_view(self, view_name: str) -> Query:
         with name_view_in_errors(view_name):
-            query = self._bind_select(self._queries[view_name], {})
+            query = self._bind_query(self._queries[view_name], {})
             _check_distinct_names([name for name, _ in query.outputs])
             return query
 
-    def _bind_select(self, select: Node, common_tables: Mapping[str, _CommonTable]) -> Query:
-        for name, definition in get_common_table_expressions(select).items():
+    def _bind_query(
+        self, node: Node, common_tables: Mapping[str, _CommonTable], enclosing: EnclosingQuery | None = None
+    ) -> Query:
+        node = rewrite_distinct(node, self._sandbox)
+        for name, definition in get_common_table_expressions(node).items():
             common_tables = {**common_tables, name: _CommonTable(definition, common_tables)}
-        tables = self._bind_tables(select["from_table"], common_tables)
-        stub = select | {"from_table": tables.stub, "cte_map": {"map": []}}
-        columns = self._sandbox.describe_query(self._sandbox.format_query(stub))
+        node = node | {"cte_map": {"map": []}}
+        if node["type"] == "SELECT_NODE":
+            return self._bind_select(node, common_tables, enclosing)
+        return self._bind_union(
+            node, [self._bind_subquery(child, common_tables) for child in node["children"]]
+        )
 
-        block, scope, from_table = self._bind_joins(tables)
-        items = self._bind_select_list(select["select_list"], scope)
-        conjuncts = self._rewrite_conjuncts(split_conjuncts(select["where_clause"]), scope)
-        is_consistent = len(items) == len(columns) and all(
+    def _bind_select(
+        self, select: Node, common_tables: Mapping[str, _CommonTable], enclosing: EnclosingQuery | None
+    ) -> Query:
+        tables = self._bind_tables(select["from_table"], common_tables)
+        stub, columns = select | {"from_table": tables.stub}, None
+        if not enclosing and not any(node.get("class") == "SUBQUERY" for node in iterate_nodes(stub)):
+            columns = self._describe_stub(stub)
+        outer = enclosing.scope if enclosing else None
+        rows = JoinBinder(self._sandbox, self.rewriter).bind_joins(tables, outer)
+        state = QueryState(rows.block, Scope(rows.scope.columns, outer), self._sandbox, self.rewriter)
+        binder = SelectBinder(state, lambda node, context: self._bind_query(node, common_tables, context))
+        query = binder.bind_clauses(select, enclosing)
+        stub = _substitute_nodes(stub, binder.subquery_stubs) if binder.subquery_stubs else stub
+        query = replace(query, stub=stub, syntax=query.syntax | {"from_table": rows.syntax})
+        if not enclosing:  # Otherwise DuckDB binds it as a part of the enclosing query.
+            query = self._name_outputs(query, columns or self._describe_stub(stub))
+            check_correlation(query.block, [value for _, value in query.outputs])
+        items = zip(query.syntax["select_list"], query.outputs, strict=True)
+        return replace(
+            query,
+            syntax=query.syntax | {"select_list": [node | {"alias": name} for node, (name, _) in items]},
+        )
+
+    def _describe_stub(self, stub: Node) -> list[Column]:
+        return self._sandbox.describe_query(self._sandbox.format_query(stub))
+
+    def _name_outputs(self, query: Query, columns: Sequence[Column]) -> Query:
+        is_consistent = len(query.outputs) == len(columns) and all(
             value.type in (column.type, NULL_TYPE) or self.rewriter.has_source_types or value.source_type
-            for (value, _), column in zip(items, columns, strict=True)
+            for (_, value), column in zip(query.outputs, columns, strict=True)
         )
         if not is_consistent:
             raise build_refusal("this form of select list", "List the columns by name, with explicit casts.")
@@ -117,43 +111,54 @@ class Binder:
                 column.name,
                 cast_scalar(value, column.type) if column.type != value.type == NULL_TYPE else value,
             )
-            for (value, _), column in zip(items, columns, strict=True)
+            for (_, value), column in zip(query.outputs, columns, strict=True)
         )
-        syntax = stub | {
-            "from_table": from_table,
-            "select_list": [node | {"alias": c.name} for (_, node), c in zip(items, columns, strict=True)],
-            "where_clause": join_conjuncts(conjuncts),
-        }
-        predicates = self._bind_conjuncts(conjuncts, scope, block)
-        return Query(Block(block.scans, block.steps + predicates), outputs, syntax)
+        return replace(query, outputs=outputs)
 
-    def _bind_select_list(self, select_list: Sequence[Node], scope: Scope) -> list[tuple[Scalar, Node]]:
-        """Return the value and the syntax of each output column, and add the list's aliases to `scope`."""
-        items = []
-        for item in select_list:
-            if item["class"] == "STAR":
-                for column, replacement in scope.expand_star(item):
-                    items.append(
-                        self._bind_output(replacement, scope)
-                        if replacement
-                        else (column.get_scalar(), build_column_reference(*column.path))
-                    )
-            else:
-                items.append(self._bind_output(item, scope))
-                if item["alias"]:
-                    scope.aliases[item["alias"].lower()] = items[-1][0]
-        return items
+    def _bind_union(self, node: Node, branches: Sequence[Query]) -> Query:
+        stub = node | {"children": [branch.stub for branch in branches]}
+        outputs, converted = [], []
+        for index, column in enumerate(self._describe_stub(stub)):
+            values = [branch.outputs[index][1] for branch in branches]
+            source_types = {value.source_type for value in values if value.type != NULL_TYPE}
+            if (NUMERIC in source_types and len(source_types) > 1) or any(
+                value.is_collated for value in values
+            ):
+                raise build_refusal(
+                    f'the UNION of "{column.name}", which has COLLATE or mixes numeric with another type,',
+                    "Cast the column to one type, such as a DECIMAL, in every branch.",
+                )
+            sql_type = "VARCHAR" if NUMERIC in source_types else column.type
+            converted.append(
+                [v if v.type == sql_type else cast_scalar(v, sql_type, is_fallible=True) for v in values]
+            )
+            value = Scalar.from_variable(Variable(column.name, sql_type))
+            outputs.append(
+                (
+                    column.name,
+                    replace(value, source_type=source_types.pop()) if len(source_types) == 1 else value,
+                )
+            )
+        blocks = (branch.block for branch in branches)
+        rows = build_union(
+            list(zip(blocks, zip(*converted, strict=True), strict=True)), [v.variables[0] for _, v in outputs]
+        )
+        return Query(
+            Block((rows,)), tuple(outputs), node | {"children": [item.syntax for item in branches]}, stub
+        )
 
-    def _bind_output(self, node: Node, scope: Scope) -> tuple[Scalar, Node]:
-        term = self.rewriter.rewrite_expression(node, scope)
-        return replace(
-            bind_expression(term.node, scope, self._sandbox), source_type=term.source_type
-        ), term.node
-
-    def _bind_tables(self, node: Node, common_tables: Mapping[str, _CommonTable]) -> _Join | _Table:
+    def _bind_tables(self, node: Node, common_tables: Mapping[str, _CommonTable]) -> UnboundJoin | FromItem:
         if node["type"] == "JOIN":
+            right = node["right"]
+            if right["type"] == "JOIN" and node["ref_type"] == "CROSS" and _starts_with_unnest(right):
+                # `a, unnest(a.x) JOIN b` parses as `a, (unnest(a.x) JOIN b)`.
+                cross_join = node | {"right": right["left"], "is_implicit": False}
+                return self._bind_tables(right | {"left": cross_join}, common_tables)
             left = self._bind_tables(node["left"], common_tables)
-            return _Join(node, left, self._bind_tables(node["right"], common_tables))
+            is_unnest = right["type"] == "TABLE_FUNCTION"
+            return UnboundJoin(node, left, None if is_unnest else self._bind_tables(right, common_tables))
+        if node["type"] == "TABLE_FUNCTION":
+            raise build_refusal("UNNEST that does not follow a table in FROM")
         self._relation_count += 1
         if self._relation_count > MAX_RELATION_COUNT:
             raise ConfigError(f"the SQL reads more than {MAX_RELATION_COUNT} tables, views and subqueries")
@@ -164,20 +169,20 @@ class Binder:
         if len(path) > 1:
             return self._bind_source_table(node, path)
         if table := common_tables.get(path[0].lower()):
-            query = self._bind_select(table.definition["query_node"], table.visible_tables)
+            query = self._bind_query(table.definition["query_node"], table.visible_tables)
             return self._inline_query(query, node, path[0], table.definition["aliases"])
         return self._inline_query(self.bind_view(find_view_name(path[0], self._queries)), node, path[0])
 
     def _bind_subquery(self, select: Node, common_tables: Mapping[str, _CommonTable]) -> Query:
         try:
-            return self._bind_select(select, common_tables)
+            return self._bind_query(select, common_tables)
         except ConfigError as error:
             if not error.message.startswith("Binder Error: Referenced"):
                 raise
-            hint = "A subquery in FROM cannot refer to a table outside it: LATERAL joins are not supported."
+            hint = "A UNION or a subquery in FROM cannot refer to a table outside it, as in LATERAL."
             raise ConfigError(error.message, hint) from None
 
-    def _bind_source_table(self, node: Node, path: list[str]) -> _Table:
+    def _bind_source_table(self, node: Node, path: list[str]) -> FromItem:
         table_name = ".".join(path)
         if len(path) > 3:
             raise ConfigError(f'the table name "{table_name}" has more than 3 parts')
@@ -206,9 +211,13 @@ class Binder:
         scope = Scope(
             tuple(ScopeColumn(qualifier, n, v) for n, v in zip(names, values.values(), strict=True))
         )
-        return _Table(Block((Scan(node["alias"] or table_name, table, variables),)), scope, stub, dict(node))
+        return FromItem(
+            Block((Scan(node["alias"] or table_name, table, variables),)), scope, stub, dict(node)
+        )
 
-    def _inline_query(self, query: Query, node: Node, name: str, column_names: Sequence[str] = ()) -> _Table:
+    def _inline_query(
+        self, query: Query, node: Node, name: str, column_names: Sequence[str] = ()
+    ) -> FromItem:
         """Return `query` as the table reference `node`, which is called `name` unless it has an alias."""
         if any(value.is_collated and "VARCHAR" in value.type for _, value in query.outputs):
             raise build_refusal("COLLATE in a text column of a subquery or of a view that another view reads")
@@ -230,87 +239,28 @@ class Binder:
             value = value if value.variables else cast_scalar(value, value.type)
             columns.append(ScopeColumn((alias.lower(),), column.name, replace(value, is_collated=False)))
         syntax = stub | {"subquery": {"node": query.syntax}, "column_name_alias": [c.name for c in columns]}
-        return _Table(query.block, Scope(tuple(columns)), stub, syntax)
+        return FromItem(query.block, Scope(tuple(columns)), stub, syntax, query.is_single_row)
 
-    def _bind_joins(self, tables: _Join | _Table, outer: Scope | None = None) -> tuple[Block, Scope, Node]:
-        if isinstance(tables, _Table):
-            return tables.block, Scope(tables.scope.columns), tables.syntax
-        left, left_scope, left_syntax = self._bind_joins(tables.left, outer)
-        right_outer = Scope(left_scope.columns, outer) if tables.node["is_implicit"] else None
-        right, right_scope, right_syntax = self._bind_joins(tables.right, right_outer)
-        product = Block(left.scans + right.scans, left.steps + right.steps)
 
-        scope = Scope(left_scope.columns + right_scope.columns, outer)
-        conjuncts = self._rewrite_conjuncts(split_conjuncts(tables.node["condition"]), scope)
-        predicates = self._bind_conjuncts(conjuncts, scope, product)
-        using_names = _get_using_names(tables.node, left_scope, right_scope)
-        for name in using_names:
-            pair = (_get_using_column(left_scope, name), _get_using_column(right_scope, name))
-            predicate, conjunct = self._bind_equality(pair, product)
-            predicates, conjuncts = (*predicates, predicate), [*conjuncts, conjunct]
-        syntax = tables.node | {"left": left_syntax, "right": right_syntax}
-        if conjuncts:
-            syntax |= {"condition": join_conjuncts(conjuncts), "ref_type": "REGULAR", "using_columns": []}
-        right_scope = right_scope.merge_columns(using_names)
-        if tables.node["join_type"] == "INNER":
-            block = Block(product.scans, product.steps + predicates)
-        else:
-            is_matched = compose_scalar("BOOLEAN", _choose_match_indicator(right, predicates), " IS NOT NULL")
-            right_scope = right_scope.map_values(lambda v: v if v.variable else guard_scalar(is_matched, v))
-            block = Block(left.scans, (*left.steps, LeftJoin(right, predicates)))
-        return block, Scope(left_scope.columns + right_scope.columns), syntax
+def _starts_with_unnest(table: Node) -> bool:
+    if table["type"] == "JOIN" and table["join_type"] in ("INNER", "LEFT") and table["ref_type"] != "NATURAL":
+        return _starts_with_unnest(table["left"])
+    return bool(table["type"] == "TABLE_FUNCTION")
 
-    def _rewrite_conjuncts(self, conjuncts: Sequence[Node], scope: Scope) -> list[Node]:
-        return [self.rewriter.rewrite_expression(node, scope, is_condition=True).node for node in conjuncts]
 
-    def _bind_conjuncts(self, conjuncts: Sequence[Node], scope: Scope, block: Block) -> tuple[Predicate, ...]:
-        predicates = []
-        for conjunct in conjuncts:
-            condition = bind_expression(conjunct, scope, self._sandbox)
-            if condition.type != "BOOLEAN":
-                condition = cast_scalar(condition, "BOOLEAN", is_fallible=True)
-            keys = None
-            if conjunct["type"] == "COMPARE_EQUAL":
-                left, right = (
-                    bind_expression(conjunct[side], scope, self._sandbox) for side in ("left", "right")
-                )
-                keys = build_keys(left, right, self._sandbox)
-            predicates.append(Predicate(condition, frozenset(block.scans), keys))
-        return tuple(predicates)
-
-    def _bind_equality(
-        self, columns: tuple[ScopeColumn, ScopeColumn], block: Block
-    ) -> tuple[Predicate, Node]:
-        """Return the condition of `USING` for a pair of `columns`, and its syntax."""
-        left, right = (build_column_reference(*column.path) for column in columns)
-        scope = Scope(tuple(replace(column, qualifier=tuple(column.path[:-1])) for column in columns))
-        equality = {"class": "COMPARISON", "type": "COMPARE_EQUAL", "alias": "", "left": left, "right": right}
-        conjuncts = self._rewrite_conjuncts([equality], scope)
-        return self._bind_conjuncts(conjuncts, scope, block)[0], conjuncts[0]
+def _substitute_nodes(value: Any, replacements: Mapping[int, Node]) -> Any:
+    """Return a copy of the JSON `value`. `replacements` are by the `id` of the node that they replace."""
+    if isinstance(value, list):
+        return [_substitute_nodes(item, replacements) for item in value]
+    if isinstance(value, dict):
+        return replacements.get(id(value)) or {
+            key: _substitute_nodes(item, replacements) for key, item in value.items()
+        }
+    return value
 
 
 def _get_stub_type(value: Scalar) -> str:
     return STAND_IN_TYPE if value.source_type == NUMERIC else value.type
-
-
-def _choose_match_indicator(right: Block, predicates: Sequence[Predicate]) -> Scalar:
-    """Return a column of `right` that is not NULL in any matched row: a join key, or else a primary key."""
-    variables = right.variables
-    keys = [key for predicate in predicates for key in predicate.keys or () if key.variable in variables]
-    return keys[0] if keys else Scalar.from_variable(right.scans[0].primary_key[0])
-
-
-def _get_using_names(join: Node, left: Scope, right: Scope) -> list[str]:
-    if join["ref_type"] != "NATURAL":
-        return list(join["using_columns"])
-    right_names = {column.name.lower() for column in right.columns}
-    return list(dict.fromkeys(c.name.lower() for c in left.columns if c.name.lower() in right_names))
-
-
-def _get_using_column(scope: Scope, name: str) -> ScopeColumn:
-    column = scope.find_column([name])
-    assert column is not None, "DuckDB has bound the USING clause"
-    return column
 
 
 def _rename_columns(names: Sequence[str], aliases: Sequence[str]) -> list[str]:

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
+from crossfeed.model.operations import Aggregate, has_unique_key
 from crossfeed.model.plan import ROW_ID_COLUMN, InputColumn, Plan, Stage
 from crossfeed.planner.pipeline import MAX_LATE_BOUND_ROW_COUNT
 
@@ -13,15 +14,23 @@ def is_dimension(plan: Plan, input_index: int, row_counts: Mapping[str, int]) ->
 
     `row_counts` are by mirror name.
     """
-    view = plan.stages[-1]
-    name = driver = view.inputs[input_index]
-    while driver not in row_counts:
-        driver = plan.get_stage(driver).inputs[0]
+    view = plan.view
+    name = view.inputs[input_index]
     return (
-        not plan.get_partition_key(name)
-        and row_counts[driver] <= MAX_LATE_BOUND_ROW_COUNT
+        plan.is_replicated(name)
+        and estimate_row_count(plan, name, row_counts) <= MAX_LATE_BOUND_ROW_COUNT
         and _is_key(plan, name, view.joins[input_index - 1].right_columns)
     )
+
+
+def estimate_row_count(plan: Plan, relation: str, row_counts: Mapping[str, int]) -> int:
+    if relation in row_counts:
+        return row_counts[relation]
+    stage = plan.get_stage(relation)
+    if isinstance(stage, Aggregate) and stage.is_global:
+        return 1
+    names = [stage.inputs[index] for index in stage.key_inputs] if isinstance(stage, Stage) else stage.inputs
+    return max(estimate_row_count(plan, name, row_counts) for name in names)
 
 
 def list_used_columns(stage: Stage) -> set[InputColumn]:
@@ -56,6 +65,8 @@ def _is_key(plan: Plan, relation: str, names: Sequence[str]) -> bool:
         if mirror.name == relation:
             return ROW_ID_COLUMN.name in names or set(names) >= set(mirror.table.primary_key)
     stage = plan.get_stage(relation)
+    if not isinstance(stage, Stage):
+        return has_unique_key(stage) and set(names) >= set(stage.partition_by)
     copied = [
         o.expression.arguments[0] for o in stage.outputs if o.expression.is_column and o.column.name in names
     ]

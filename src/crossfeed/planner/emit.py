@@ -4,13 +4,14 @@ import itertools
 import re
 from collections.abc import Collection, Sequence
 
-import msgspec
+from msgspec.structs import replace
 
+from crossfeed.model.operations import Operation
 from crossfeed.model.plan import Expression, InputColumn, Join, Mirror, Output, Plan, Stage
 from crossfeed.model.schema import Column, TableDescription
 from crossfeed.model.types import get_carried_type
-from crossfeed.planner.logical import Scan
-from crossfeed.planner.pipeline import Exchange, Pipeline
+from crossfeed.planner.logical import Applied, Derived, Projection, Scan
+from crossfeed.planner.pipeline import Exchange, Pipeline, build_pipeline
 from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars
 
 
@@ -28,10 +29,11 @@ def emit_plan(pipeline: Pipeline, outputs: Sequence[tuple[str, Scalar]]) -> Plan
 
 class _Emitter:
     def __init__(self) -> None:
-        self.stages: list[Stage] = []
+        self.stages: list[Stage | Operation] = []
         self.mirror_tables: dict[str, TableDescription] = {}
         self.mirror_columns: dict[str, set[str]] = {}
         self._mirror_names: dict[tuple[str, str], str] = {}
+        self._derived_names: dict[tuple[Derived, frozenset[Variable]], str] = {}
         self._relation_names = {"view"}
 
     def build_stage(
@@ -58,6 +60,9 @@ class _Emitter:
                     self._emit_mirror(relation, variables),
                     [v.name for v in variables],
                 )
+            elif isinstance(relation, Derived):
+                input_names[index] = self._emit_derived(relation, relation.optional.difference(variables))
+                names = list(map(relation.get_name, variables))
             else:
                 input_names[index], names = self._emit_exchange(relation, variables)
             columns |= {v: InputColumn(index, name) for v, name in zip(variables, names, strict=True)}
@@ -108,15 +113,38 @@ class _Emitter:
             names[variable] = make_unique_name(variable.name, names.values())
         outputs = [(name, exchange.computed.get(v) or Scalar.from_variable(v)) for v, name in names.items()]
         stage = self.build_stage(exchange.source, outputs, tuple(names[v] for v in exchange.partition_by), "")
-        stage = msgspec.structs.replace(stage, cancels_updates=exchange.cancels_updates)
-        name = next(
-            (other.name for other in self.stages if msgspec.structs.replace(other, name="") == stage), ""
-        )
-        if not name:
-            suffix = f"by_{'_'.join(stage.partition_by)}" if stage.partition_by else "replicated"
-            name = self._reserve_name(f"{'join' if stage.joins else stage.inputs[0]}_{suffix}")
-            self.stages.append(msgspec.structs.replace(stage, name=name))
-        return name, [names[variable] for variable in variables]
+        stage = replace(stage, cancels_updates=exchange.cancels_updates, placement=exchange.placement)
+        return self._add_stage(stage), [names[variable] for variable in variables]
+
+    def _emit_derived(self, relation: Derived, unused: frozenset[Variable]) -> str:
+        """Emit the stages of `relation` without the variables `unused`, and return the last one's name."""
+        if (relation, unused) in self._derived_names:
+            return self._derived_names[relation, unused]
+        stage: Stage | Operation
+        if isinstance(relation, Applied):
+            inputs = tuple(self._emit_derived(item, unused) for item in relation.inputs)
+            columns = (
+                Column(name, item.type) for name, item in relation.variables.items() if item not in unused
+            )
+            stage = replace(relation.operation, inputs=inputs, columns=tuple(columns))
+        else:
+            assert isinstance(relation, Projection)
+            outputs = [item for item in relation.source.outputs if relation.variables[item[0]] not in unused]
+            stage = self.build_stage(build_pipeline(relation.source.root), outputs, relation.partition_by, "")
+            stage = replace(stage, placement="group" if relation.partition_by else "local")
+        return self._derived_names.setdefault((relation, unused), self._add_stage(stage))
+
+    def _add_stage(self, stage: Stage | Operation) -> str:
+        """Return the name of an equal stage, which is added if there is none."""
+        if name := next((other.name for other in self.stages if replace(other, name="") == stage), ""):
+            return name
+        prefix = type(stage).__name__
+        suffix = f"_by_{'_'.join(stage.partition_by)}" if stage.partition_by else ""
+        if isinstance(stage, Stage):
+            prefix = "join" if stage.joins else stage.inputs[0]
+            suffix = suffix or ("_local" if stage.placement == "local" else "_replicated")
+        self.stages.append(replace(stage, name=self._reserve_name(prefix + suffix)))
+        return self.stages[-1].name
 
     def _reserve_name(self, text: str) -> str:
         name = make_unique_name(re.sub("[^a-z0-9_]", "_", text.lower())[:60], self._relation_names)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from crossfeed.model.operations import Aggregate, Operation, TopRows, UnionAll, Unnest
 from crossfeed.model.plan import Expression, Mirror, Plan, Stage
 from crossfeed.model.predicates import format_predicate
 from crossfeed.model.types import quote_identifier
@@ -11,7 +12,7 @@ def format_plan(plan: Plan) -> str:
     """Return the mirrors in backfill order, then the stages in dependency order, as lines of text."""
     lines = [line for mirror in plan.mirrors for line in _format_mirror(mirror)]
     for stage in plan.stages:
-        lines += _format_stage(stage, plan)
+        lines += _format_stage(stage, plan) if isinstance(stage, Stage) else _format_operation(stage)
     return "\n".join(lines)
 
 
@@ -34,8 +35,9 @@ def _format_mirror(mirror: Mirror) -> list[str]:
 
 
 def _format_stage(stage: Stage, plan: Plan) -> list[str]:
-    is_view = stage is plan.stages[-1]
-    lines = ["view" if is_view else f"stage {stage.name}: {_format_partitioning(stage.partition_by)}"]
+    is_view = stage is plan.view
+    placement = "replicated" if plan.is_replicated(stage.name) else _format_partitioning(stage.partition_by)
+    lines = ["view" if is_view else f"stage {stage.name}: {placement}"]
     lines.append(f"  from {stage.inputs[0]} t0")
     for index, join in enumerate(stage.joins, 1):
         if is_view and plan.binding and index == plan.binding.fact_input_count:
@@ -60,8 +62,27 @@ def _format_stage(stage: Stage, plan: Plan) -> list[str]:
     return lines
 
 
+def _format_operation(operation: Operation) -> list[str]:
+    lines = [f"stage {operation.name}: {_format_partitioning(operation.partition_by)}"]
+    match operation:
+        case Aggregate():
+            columns = operation.columns[len(operation.partition_by) :]
+            for column, item in zip(columns, operation.accumulators, strict=True):
+                call = f"{item.function}({', '.join(map(_format_name, item.arguments))})"
+                input_name = operation.inputs[item.input_index]
+                lines.append(f"  aggregate {_format_name(column.name)} = {call} of {input_name}")
+        case TopRows():
+            order = ", ".join(f"{_format_name(name)} {direction}" for name, direction in operation.order)
+            lines.append(f"  first {operation.limit} of {operation.inputs[0]} by {order or 'row id'}")
+        case UnionAll():
+            lines.append(f"  union all of {', '.join(operation.inputs)}")
+        case Unnest():
+            lines.append(f"  unnest the last column of {operation.inputs[0]}")
+    return lines
+
+
 def _format_partitioning(column_names: Sequence[str]) -> str:
-    return f"partitioned by {', '.join(map(_format_name, column_names))}" if column_names else "replicated"
+    return f"partitioned by {', '.join(map(_format_name, column_names))}" if column_names else "not moved"
 
 
 def _format_expression(expression: Expression) -> str:

@@ -1,13 +1,15 @@
-"""The logical tree of a view, with all views and subqueries inlined. It says nothing about partitions.
+"""The logical tree of a view, with all views and subqueries inlined.
 
 The binder produces `Block`s, which are joins in no particular order. The rule `order_joins` replaces each by
-`Filter`s and `EquiJoin`s.
+`Filter`s and `EquiJoin`s. The leaves are tables, and `Derived` relations, which have trees of their own.
 """
 
+import functools
 from collections.abc import Callable
-from dataclasses import dataclass, replace
-from typing import Literal
+from dataclasses import KW_ONLY, dataclass, replace
+from typing import ClassVar, Literal
 
+from crossfeed.model.operations import Operation
 from crossfeed.model.schema import TableDescription
 from crossfeed.planner.scalar import Scalar, Variable
 
@@ -31,6 +33,60 @@ class Scan:
     def primary_key(self) -> tuple[Variable, ...]:
         return tuple(self.variables[name] for name in self.table.schema.primary_key)
 
+    @property
+    def indicator(self) -> Variable:
+        return self.primary_key[0]
+
+    @property
+    def estimated_row_count(self) -> int:
+        return max(self.table.estimated_row_count, 0)
+
+
+@dataclass(frozen=True, eq=False)
+class Derived:
+    """A relation that is computed apart from the block that reads it. Most fields are as in `Scan`.
+
+    Attributes:
+        indicator: A variable that is never NULL.
+        optional: The variables that are left out unless the reader uses them.
+    """
+
+    label: ClassVar[str] = "a subquery"
+    variables: dict[str, Variable]
+    indicator: Variable
+    estimated_row_count: int
+    _: KW_ONLY
+    optional: frozenset[Variable] = frozenset()
+    is_projected: bool = False
+
+    @property
+    def primary_key(self) -> tuple[Variable, ...]:
+        """The variables whose equal values are in one partition, if any."""
+        return ()
+
+    def get_name(self, variable: Variable) -> str:
+        return next(name for name, other in self.variables.items() if other is variable)
+
+
+@dataclass(frozen=True, eq=False)
+class Projection(Derived):
+    """The stored outputs of `source`, which have the names of `variables`, grouped by `partition_by`."""
+
+    source: "LogicalView"
+    partition_by: tuple[str, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class Applied(Derived):
+    """The result of `operation`, which has no name, inputs or columns yet."""
+
+    operation: Operation
+    inputs: tuple[Derived, ...]
+
+    @property
+    def primary_key(self) -> tuple[Variable, ...]:
+        return tuple(self.variables[name] for name in self.operation.partition_by)
+
 
 @dataclass(frozen=True, eq=False)
 class Predicate:
@@ -43,7 +99,7 @@ class Predicate:
     """
 
     condition: Scalar
-    scope: frozenset[Scan]
+    scope: frozenset[Scan | Derived]
     keys: tuple[Scalar, Scalar] | None = None
 
 
@@ -62,14 +118,25 @@ class Block:
     Steps are in the order in which the SQL reads: subqueries, then joins from left to right, then `WHERE`.
     """
 
-    scans: tuple[Scan, ...]
+    scans: tuple[Scan | Derived, ...]
     steps: tuple[Predicate | LeftJoin, ...] = ()
 
     @property
     def variables(self) -> set[Variable]:
-        return {variable for scan in self.list_all_scans() for variable in scan.variables.values()}
+        return set(self.list_variables())
 
-    def list_all_scans(self) -> list[Scan]:
+    def list_variables(self) -> list[Variable]:
+        return [variable for scan in self.list_all_scans() for variable in scan.variables.values()]
+
+    def list_predicates(self) -> list[Predicate]:
+        """Return the conditions of `steps`, without those within the right sides of left joins."""
+        return [
+            item
+            for step in self.steps
+            for item in (step.predicates if isinstance(step, LeftJoin) else [step])
+        ]
+
+    def list_all_scans(self) -> list[Scan | Derived]:
         """Return `scans`, and those of the right sides of left joins."""
         right_sides = (step.right for step in self.steps if isinstance(step, LeftJoin))
         return [*self.scans, *(scan for right in right_sides for scan in right.list_all_scans())]
@@ -101,7 +168,7 @@ class EquiJoin:
     conditions: tuple[Scalar, ...]
 
 
-LogicalNode = Scan | Block | Filter | EquiJoin
+LogicalNode = Scan | Derived | Block | Filter | EquiJoin
 
 
 @dataclass(frozen=True)
@@ -113,4 +180,25 @@ class LogicalView:
 
 
 def rewrite_blocks(view: LogicalView, rewrite_block: Callable[[Block], LogicalNode]) -> LogicalView:
-    return replace(view, root=rewrite_block(view.root)) if isinstance(view.root, Block) else view
+    """Rewrite the root block of `view` and of each derived relation in it, innermost first."""
+
+    def rewrite_view(view: LogicalView) -> LogicalView:
+        assert isinstance(view.root, Block)
+        return replace(view, root=rewrite_block(rewrite_leaves(view.root)))
+
+    def rewrite_leaves(block: Block) -> Block:
+        scans = (rewrite_derived(scan) if isinstance(scan, Derived) else scan for scan in block.scans)
+        steps = (
+            replace(item, right=rewrite_leaves(item.right)) if isinstance(item, LeftJoin) else item
+            for item in block.steps
+        )
+        return Block(tuple(scans), tuple(steps))
+
+    @functools.cache  # A relation may have several readers.
+    def rewrite_derived(relation: Derived) -> Derived:
+        if isinstance(relation, Applied):
+            return replace(relation, inputs=tuple(map(rewrite_derived, relation.inputs)))
+        assert isinstance(relation, Projection)
+        return replace(relation, source=rewrite_view(relation.source))
+
+    return rewrite_view(view)

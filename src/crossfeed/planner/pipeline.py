@@ -7,8 +7,19 @@ the partition of all the rows that it matches. A `Pipeline` tracks its partition
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
-from crossfeed.model.plan import ROW_ID_COLUMN
-from crossfeed.planner.logical import EquiJoin, Filter, JoinKind, KeyPair, LogicalNode, Scan
+from crossfeed.model.operations import has_unique_key
+from crossfeed.model.plan import ROW_ID_COLUMN, Placement
+from crossfeed.planner.logical import (
+    Applied,
+    Block,
+    Derived,
+    EquiJoin,
+    Filter,
+    JoinKind,
+    KeyPair,
+    LogicalNode,
+    Scan,
+)
 from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars, guard_scalar
 
 SMALL_TABLE_ROW_COUNT = 100_000
@@ -29,6 +40,7 @@ class Exchange:
     computed: dict[Variable, Scalar]
     partition_by: tuple[Variable, ...]
     cancels_updates: bool = False
+    placement: Placement = "join"
 
 
 @dataclass(frozen=True)
@@ -54,7 +66,7 @@ class Pipeline:
         is_identity_unique: Whether the values of `identity` are also unique across shards.
     """
 
-    inputs: tuple[Scan | Exchange, ...]
+    inputs: tuple[Scan | Derived | Exchange, ...]
     input_indexes: dict[Variable, int]
     partitioning: tuple[tuple[Variable, ...], ...]
     estimated_row_count: int
@@ -64,16 +76,20 @@ class Pipeline:
     filters: tuple[Scalar, ...] = ()
 
     @staticmethod
-    def from_scan(scan: Scan) -> "Pipeline":
+    def from_scan(scan: Scan | Derived) -> "Pipeline":
+        is_identified = isinstance(scan, Scan) or (
+            isinstance(scan, Applied) and has_unique_key(scan.operation)
+        )
         # A source may hold both 0.0 and -0.0 as keys, which a join treats as equal.
         has_float_key = any(variable.type in ("FLOAT", "DOUBLE") for variable in scan.primary_key)
         return Pipeline(
             inputs=(scan,),
             input_indexes=dict.fromkeys(scan.variables.values(), 0),
             partitioning=tuple((variable,) for variable in scan.primary_key),
-            estimated_row_count=max(scan.table.estimated_row_count, 0),
-            identity=frozenset(scan.primary_key),
-            is_identity_unique=scan.table.shard_count == 1 and not has_float_key,
+            estimated_row_count=scan.estimated_row_count,
+            identity=frozenset(scan.primary_key) if is_identified else None,
+            is_identity_unique=isinstance(scan, Derived)
+            or (scan.table.shard_count == 1 and not has_float_key),
         )
 
     def can_evaluate(self, scalar: Scalar) -> bool:
@@ -95,7 +111,7 @@ def build_pipeline(node: LogicalNode) -> Pipeline:
     if isinstance(node, EquiJoin):
         left, right = build_pipeline(node.left), build_pipeline(node.right)
         return join_pipelines(node.kind, left, right, node.pairs, node.conditions)
-    assert isinstance(node, Scan)
+    assert not isinstance(node, Block)
     pipeline = Pipeline.from_scan(node)
     if node.is_projected:
         return replace(pipeline, inputs=(Exchange(pipeline, {}, node.primary_key, cancels_updates=True),))
@@ -184,7 +200,7 @@ def _match_partitioning(pipeline: Pipeline, keys: Sequence[Scalar]) -> list[int]
         if not matches:
             return None
         indexes.append(matches[0])
-    return indexes
+    return indexes or None
 
 
 def _should_replicate(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair]) -> bool:
@@ -211,7 +227,7 @@ def _choose_probe_pairs(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair
             indexes_by_input.setdefault(left.input_indexes[pair.left.variable], []).append(index)
     for input_index, indexes in indexes_by_input.items():
         relation = left.inputs[input_index]
-        origin = Pipeline.from_scan(relation) if isinstance(relation, Scan) else relation.source
+        origin = relation.source if isinstance(relation, Exchange) else Pipeline.from_scan(relation)
         if (
             len(indexes) == len(pairs)
             or right.is_identified_by([pairs[index].right for index in indexes])
@@ -234,9 +250,12 @@ def _finish_stage(
     partitioning = () if can_replicate else pipeline.partitioning
     if partition_indexes is not None:
         partitioning = tuple((variables[index],) for index in partition_indexes)
+    placement: Placement = "join" if partitioning or can_replicate else "local"
     reader = replace(
         pipeline,
-        inputs=(Exchange(pipeline, computed, tuple(column[0] for column in partitioning)),),
+        inputs=(
+            Exchange(pipeline, computed, tuple(column[0] for column in partitioning), placement=placement),
+        ),
         input_indexes=dict.fromkeys([*pipeline.input_indexes, *computed], 0),
         partitioning=partitioning,
         joins=(),

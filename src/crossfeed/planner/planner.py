@@ -1,17 +1,20 @@
 """Plans a view: parse and check, bind and inline, rewrite the tree, emit the stages, rewrite the plan."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import closing
 
 from crossfeed.model.plan import Plan
-from crossfeed.planner.binder import NULL_TYPE, Binder, DescribeTable
+from crossfeed.model.schema import TableDescription
+from crossfeed.planner.binder import Binder, DescribeTable
+from crossfeed.planner.clauses.state import NULL_TYPE
 from crossfeed.planner.emit import emit_plan
 from crossfeed.planner.logical import LogicalView
 from crossfeed.planner.pipeline import build_pipeline
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.rules.bind_dimensions_late import bind_dimensions_late
 from crossfeed.planner.rules.detach_left_dimensions import detach_left_dimensions
+from crossfeed.planner.rules.limit_row_numbers import limit_row_numbers
 from crossfeed.planner.rules.merge_dimensions import merge_dimensions
 from crossfeed.planner.rules.order_joins import order_joins
 from crossfeed.planner.rules.push_down_conditions import push_down_conditions
@@ -19,7 +22,7 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.syntax import build_refusal, name_view_in_errors
 
-_TREE_RULES = (push_down_conditions, detach_left_dimensions, order_joins)
+_TREE_RULES = (push_down_conditions, limit_row_numbers, detach_left_dimensions, order_joins)
 _PLAN_RULES = (merge_dimensions, bind_dimensions_late)
 
 # The text form of these types cannot be cast back. It omits the type of the value, or in a list of JSON
@@ -33,15 +36,21 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
     `view_sql` has every configured view. `describe_table(source_name, name_parts)` receives names as
     typed, raises `ConfigError` for an unknown source or table, and returns one schema for all spellings.
     """
+    sizes: dict[str, int] = {}
+
+    def record_size(source_name: str, name_parts: Sequence[str]) -> TableDescription:
+        table = describe_table(source_name, name_parts)
+        sizes[table.schema.label] = table.estimated_row_count
+        return table
+
     with closing(Sandbox()) as sandbox:
         queries = parse_views(view_name, view_sql, sandbox)
-        query = Binder(queries, describe_table, sandbox).bind_view(view_name)
+        query = Binder(queries, record_size, sandbox).bind_view(view_name)
     with name_view_in_errors(view_name):
         view = LogicalView(query.block, tuple((n, _make_storable(n, value)) for n, value in query.outputs))
         for rewrite_tree in _TREE_RULES:
             view = rewrite_tree(view)
         plan = emit_plan(build_pipeline(view.root), view.outputs)
-    sizes = {scan.table.schema.label: scan.table.estimated_row_count for scan in query.block.list_all_scans()}
     return rewrite_plan(plan, {mirror.name: sizes[mirror.table.label] for mirror in plan.mirrors})
 
 

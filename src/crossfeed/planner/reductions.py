@@ -1,6 +1,6 @@
 """Finds the rows of a mirror that cannot affect the view: those that fail a predicate or a semijoin."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 
 from crossfeed.model.plan import InputColumn, Mirror, Plan, Semijoin, Stage
@@ -14,7 +14,8 @@ class ReductionFinder:
         self._plan = plan
         self._sandbox = sandbox
         self._uses: dict[str, list[tuple[Stage, int]]] = defaultdict(list)
-        for stage in plan.stages:
+        self._use_counts = Counter(name for stage in plan.stages for name in stage.inputs)
+        for stage in plan.join_stages:
             for index, name in enumerate(stage.inputs):
                 self._uses[name].append((stage, index))
         self._partitioning = {mirror.name: mirror.table.primary_key for mirror in plan.mirrors}
@@ -50,7 +51,7 @@ class ReductionFinder:
 
     def _follow_columns(self, relation: str, origins: Mapping[str, str]) -> Iterator[Semijoin]:
         """`origins` has the mirror's column for each column of `relation` that is a copy of one."""
-        if len(self._uses[relation]) != 1:
+        if not len(self._uses[relation]) == self._use_counts[relation] == 1:
             return
         [(stage, index)] = self._uses[relation]
         for right, join in enumerate(stage.joins, start=1):

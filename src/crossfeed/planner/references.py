@@ -16,6 +16,7 @@ from crossfeed.planner.syntax import (
     find_view_name,
     get_common_table_expressions,
     get_name_path,
+    iterate_children,
     iterate_nodes,
     name_view_in_errors,
 )
@@ -80,19 +81,17 @@ def parse_views(view_name: str, view_sql: Mapping[str, str], sandbox: Sandbox) -
 
 
 def _find_table_paths(node: Node, cte_names: frozenset[str]) -> Iterator[list[str]]:
-    """Yield the dotted names of the source tables and views in the query or table reference `node`."""
-    if node["type"] == "SELECT_NODE":
+    """Yield the dotted names of the source tables and views in `node`."""
+    if "cte_map" in node:
         for name, definition in get_common_table_expressions(node).items():
             yield from _find_table_paths(definition["query_node"], cte_names)
             cte_names |= {name}
-        yield from _find_table_paths(node["from_table"], cte_names)
-    elif node["type"] == "JOIN":
-        yield from _find_table_paths(node["left"], cte_names)
-        yield from _find_table_paths(node["right"], cte_names)
-    elif node["type"] == "SUBQUERY":
-        yield from _find_table_paths(node["subquery"]["node"], cte_names)
-    elif len(path := get_name_path(node)) > 1 or path[0].lower() not in cte_names:
+    if node["type"] == "BASE_TABLE" and (
+        len(path := get_name_path(node)) > 1 or path[0].lower() not in cte_names
+    ):
         yield path
+    for child in iterate_children(node | {"cte_map": None}):
+        yield from _find_table_paths(child, cte_names)
 
 
 def _normalize_sql(sql: str, query: Node) -> str:

@@ -9,14 +9,16 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.syntax import Node, build_refusal, iterate_children, iterate_nodes
 
 MAX_EXPANDED_NODE_COUNT = 50_000
+SUPPORTED_AGGREGATES = {name: name for name in ("count", "sum", "avg", "min", "max")}
+SUPPORTED_AGGREGATES |= {"count_star": "count", "mean": "avg", "bool_and": "min", "bool_or": "max"}
+UNNEST_FUNCTIONS = ("unnest", "unlist")
 
 _QUERY_HINT = "Apply it in the queries that read the view."
 _CONSTRUCTS_BY_TYPE = {
-    "DISTINCT_MODIFIER": "DISTINCT",
     "ORDER_MODIFIER": "ORDER BY",
     "LIMIT_MODIFIER": "LIMIT or OFFSET",
     "RECURSIVE_CTE_NODE": "a recursive common table expression (WITH RECURSIVE)",
-    "TABLE_FUNCTION": "a table function (such as UNNEST, range or read_csv)",
+    "TABLE_FUNCTION": "a table function (such as range or read_csv)",
     "EXPRESSION_LIST": "VALUES",
     "PIVOT": "PIVOT or UNPIVOT",
     "SHOW_REF": "SHOW, DESCRIBE or SUMMARIZE",
@@ -24,20 +26,14 @@ _CONSTRUCTS_BY_TYPE = {
     "GROUPING_FUNCTION": "GROUPING",
 }
 _CONSTRUCTS_BY_CLASS = {
-    "SUBQUERY": "a subquery in an expression (scalar, IN, EXISTS or ANY)",
-    "WINDOW": "a window function (OVER)",
     "PARAMETER": "a query parameter",
     "POSITIONAL_REFERENCE": "a positional column reference (#n)",
 }
 _CONSTRUCTS_BY_CLAUSE = {
-    "group_expressions": "GROUP BY",
-    "group_sets": "GROUP BY",
-    "having": "HAVING",
-    "qualify": "QUALIFY",
     "sample": "sampling (USING SAMPLE or TABLESAMPLE)",
     "at_clause": "time travel (AT)",
 }
-_TABLE_TYPES = {"BASE_TABLE", "JOIN", "SUBQUERY", "SELECT_NODE", "ORDER_MODIFIER"}
+_TABLE_TYPES = {"BASE_TABLE", "JOIN", "SUBQUERY", "SELECT_NODE", "ORDER_MODIFIER", "DISTINCT_MODIFIER"}
 
 # DuckDB's catalog marks these as stable within a query, the same as `year` and `+`, or as constant.
 _CONTEXT_PREFIXES = ("current_", "get_current_", "__internal_", "json_serialize_")
@@ -62,11 +58,19 @@ def check_query(query: Node) -> None:
     """Raise `ConfigError` for the first unsupported construct in `query`."""
     nodes = list(iterate_nodes(query))
     for node in nodes:
-        if node.get("class") == "FUNCTION":
+        name = node.get("function_name", "").lower()
+        if node.get("class") == "FUNCTION" and name not in (*SUPPORTED_AGGREGATES, *UNNEST_FUNCTIONS):
             _check_function(node)
+        elif node.get("class") == "WINDOW" and (name != "row_number" or node["arg_orders"]):
+            raise build_refusal(f"the window function {name}() (OVER)", _QUERY_HINT)
         elif node.get("class") in _CONSTRUCTS_BY_CLASS:
             raise build_refusal(_CONSTRUCTS_BY_CLASS[node["class"]], _QUERY_HINT)
+    distinct_modifiers = [item["modifiers"] for item in nodes if _has_distinct_on(item)]
     for node in nodes:
+        if node["type"] == "ORDER_MODIFIER" and any(
+            node is item for group in distinct_modifiers for item in group
+        ):
+            continue
         if construct := _find_unsupported_construct(node):
             raise build_refusal(construct, "Rewrite the view without it. Queries on the view may use it.")
         if node["type"] == "SELECT_NODE":
@@ -104,14 +108,26 @@ def _check_expanded_size(select: Node) -> None:
             alias_sizes[expression["alias"].lower()] = size
 
 
+def _has_distinct_on(node: Node) -> bool:
+    return any(modifier.get("distinct_on_targets") for modifier in node.get("modifiers", ()))
+
+
 def _find_unsupported_construct(node: Node) -> str | None:
     node_type = node["type"]
     if node_type == "SET_OPERATION_NODE":
-        return f"a set operation ({node['setop_type'].replace('_', ' ')})"
+        return (
+            None
+            if node["setop_type"] == "UNION"
+            else f"a set operation ({node['setop_type'].replace('_', ' ')})"
+        )
+    if node_type == "TABLE_FUNCTION" and node["function"]["function_name"].lower() in UNNEST_FUNCTIONS:
+        return None
+    if node.get("subquery_type") == "ANY" and node["comparison_type"] != "COMPARE_EQUAL":
+        return "ANY or ALL with an operator other than that of IN or NOT IN"
     if node_type in _CONSTRUCTS_BY_TYPE and node.get("orders") != []:
         return _CONSTRUCTS_BY_TYPE[node_type]
-    if node.get("aggregate_handling") == "FORCE_AGGREGATES":
-        return "GROUP BY"
+    if len(node.get("group_sets", ())) > 1 or node.get("group_sets") == [[]]:
+        return "GROUPING SETS, ROLLUP or CUBE"
     if node_type == "JOIN":
         return _find_unsupported_join(node)
     if node_type == "STAR" and (node["columns"] or node["expr"]):
@@ -122,17 +138,17 @@ def _find_unsupported_construct(node: Node) -> str | None:
 
 
 def _find_unsupported_join(join: Node) -> str | None:
-    if join["ref_type"] not in ("REGULAR", "NATURAL") and not join["is_implicit"]:
+    if join["ref_type"] not in ("REGULAR", "NATURAL", "CROSS"):
         return f"{join['ref_type']} JOIN"
-    if join["join_type"] not in ("INNER", "LEFT"):
-        return f"{join['join_type'].replace('OUTER', 'FULL')} JOIN"
+    if join["join_type"] not in ("INNER", "LEFT", "RIGHT", "FULL"):
+        return f"{join['join_type']} JOIN"
     return None
 
 
 def _check_function(call: Node) -> None:
     name = call["function_name"].lower()
     catalog = _load_function_catalog()
-    if name in ("unnest", "unlist"):
+    if name in UNNEST_FUNCTIONS:
         raise build_refusal("UNNEST", _QUERY_HINT)
     if name in catalog.aggregates:
         raise build_refusal(f"the aggregate function {name.removesuffix('_star')}()", _QUERY_HINT)
@@ -185,7 +201,7 @@ def _find_macro_refusal(name: str) -> str | None:
                 if node.get("class") == "COLUMN_REF":
                     check_unresolved_name(node["column_names"][0])
                 elif node.get("class") == "SUBQUERY":
-                    raise build_refusal(_CONSTRUCTS_BY_CLASS["SUBQUERY"])
+                    raise build_refusal("a subquery in a macro")
                 elif node.get("class") == "FUNCTION" and node["function_name"] not in (name, "error"):
                     _check_function(node)
         except ConfigError as error:

@@ -32,7 +32,7 @@ class _UnknownOperatorError(Exception):
 
 
 def build_binding(plan: Plan, fact_input_count: int) -> Binding:
-    view = plan.stages[-1]
+    view = plan.view
     conditions = filter(None, [view.filter, *(join.condition for join in view.joins)])
     expressions = [conjunct for condition in conditions for conjunct in condition.list_conjuncts()]
     expressions += [output.expression for output in view.outputs if not output.expression.is_column]

@@ -73,11 +73,10 @@ class Scope:
         for length in range(len(names), 0, -1):
             if column := self.find_column(names[:length]):
                 return column.get_scalar(), names[length:]
-        if self.outer is not None:
-            return self.outer.resolve_name(names)
-        if len(names) > 1 and names[0].lower() == "alias":
-            names = names[1:]
-        return (self.aliases[names[0].lower()], names[1:]) if names[0].lower() in self.aliases else None
+        alias_names = names[1:] if len(names) > 1 and names[0].lower() == "alias" else names
+        if value := self.aliases.get(alias_names[0].lower()):
+            return value, alias_names[1:]
+        return self.outer.resolve_name(names) if self.outer else None
 
     def qualify_merged_name(self, names: list[str]) -> list[str]:
         """Return a form of `names` that stays unambiguous if `ON` replaces `USING`."""

@@ -163,7 +163,11 @@ class AccessController:
             }
             return StepAccess(accesses, targets)
 
-        step_count = step_count or any([*gaps.values(), *tokens.values(), *evicted.values()])
+        # An aggregate without GROUP BY has a row even if all tables are empty.
+        lacks_first_step = base.version is None and record.version is not None and base.next_row_id == 1
+        step_count = step_count or any(
+            [lacks_first_step, *gaps.values(), *tokens.values(), *evicted.values()]
+        )
         steps = [plan_step(index == 0, None) for index in range(step_count)]
         if any(gaps.values()):
             row_count = max((size.row_count for size in record.mirror_sizes.values()), default=0)

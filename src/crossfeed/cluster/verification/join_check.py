@@ -15,10 +15,12 @@ import duckdb
 from crossfeed.cluster.verification.database import CATALOG_NAME, define_columns, insert_rows
 from crossfeed.cluster.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
 from crossfeed.cluster.verification.version_copy import VersionCopy
+from crossfeed.engine.accumulators import sum_exactly
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableDescription
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.planner.binder import Binder, DescribeTable
+from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import Sandbox, get_catalog_name
 from crossfeed.planner.syntax import get_name_path, iterate_nodes
@@ -44,6 +46,10 @@ def compare_with_join(
         database.execute(f"CREATE TABLE {name} ({', '.join(define_columns(mirror.table.columns))})")
         shards = (version.read_mirror_rows(mirror, shard) for shard in range(mirror.shard_count))
         insert_rows(database, name, itertools.chain.from_iterable(shards))
+    for sql_type, name in EXACT_SUM_FUNCTIONS.items():
+        database.create_function(
+            name, sum_exactly, [database.sqltype(f"{sql_type}[]")], database.sqltype("VARCHAR")
+        )
     _create_views(database, definition, view_sql, describe_table)
     # A table for the join's rows drops any collation, under which different strings would be equal.
     for name in ("actual", "expected"):

@@ -12,8 +12,9 @@ from crossfeed.engine.relation import Relation
 from crossfeed.engine.routing import Delivery, Router
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
+from crossfeed.model.operations import Operation
 from crossfeed.model.plan import Plan
-from crossfeed.model.row_errors import NO_ERRORS, ViewErrors
+from crossfeed.model.row_errors import NO_ERRORS, ErrorSample, ViewErrors
 
 
 @dataclass(frozen=True)
@@ -58,3 +59,29 @@ class Operator(ABC):
 
     def clear_caches(self) -> None:  # noqa: B027
         """Forget what was derived from the relations, which have changed other than by a step."""
+
+
+class LocalOperator(Operator):
+    """An operator whose output rows, which `relation` holds, stay in the range of its input rows."""
+
+    def __init__(self, operation: Operation, state: RangeState) -> None:
+        self._input_names = operation.inputs
+        self.relation = state.relations[operation.name]
+        self.relation.create_index(self.relation.key_names)
+
+    @abstractmethod
+    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+        """Called only if an input has changed."""
+
+    def sample_errors(self) -> ErrorSample:
+        """Return the errors of the inputs that the output's rows cannot carry."""
+        return ErrorSample()
+
+    def list_inputs(self, step: Step) -> Sequence[str]:
+        return self._input_names
+
+    def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
+        yield from ()
+        if any(deltas):
+            self.relation.apply_delta(self.compute_delta(deltas))
+        return OperatorResult(self.relation.read_delta(), ViewErrors(self.sample_errors()))

@@ -20,7 +20,7 @@ class ExchangeOperator(Operator):
         self._relation, self._layout = state.relations[name], state.layouts[name]
         self._key_names = self._layout.get_stored_names(state.plan.get_partition_key(name))
         self._relation.create_index(self._relation.key_names)
-        self._cancels_updates = state.plan.get_stage(name).cancels_updates
+        self._stage = state.plan.get_join_stage(name)
         self._channels = [(name, 0), (name, 1)]
 
     def list_inputs(self, step: Step) -> Sequence[str]:
@@ -28,10 +28,14 @@ class ExchangeOperator(Operator):
 
     def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
         [delta] = deltas
-        if received := (yield self._list_deliveries(delta) if delta else []):
-            delta = Delta.from_tables(*(received[channel] for channel in self._channels))
+        if self._stage.placement != "local":
+            received = yield self._list_deliveries(delta) if delta else []
+            delta = (
+                Delta.from_tables(*(received[channel] for channel in self._channels)) if received else None
+            )
+        if delta:
             self._relation.apply_delta(
-                self._relation.cancel_updates(delta) if self._cancels_updates else delta
+                self._relation.cancel_updates(delta) if self._stage.cancels_updates else delta
             )
         if hot_keys := context.step.hot_keys.get(self._name):
             yield from move_rows(self._relation, self._key_names, hot_keys, self._router)

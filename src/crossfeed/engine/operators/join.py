@@ -17,7 +17,7 @@ from crossfeed.engine.hot_keys import HotKeyJoin
 from crossfeed.engine.layout import FACT_ERRORS_NAME, get_lineage_name
 from crossfeed.engine.lineage import Lineage
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
-from crossfeed.engine.partitioning import assign_partitions
+from crossfeed.engine.partitioning import assign_group_partitions, assign_partitions, hash_groups
 from crossfeed.engine.relation import UNCHANGED
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.engine.tuple_evaluator import EvaluatedTuples
@@ -42,7 +42,7 @@ class JoinOperator(Operator):
         self._partition_indexes = list(map(output_names.index, stage.partition_by))
         relation = state.relations.get(get_lineage_name(stage.name))
         self._lineage = Lineage(relation, self._reader) if relation else None
-        is_view = stage.name == state.plan.stages[-1].name
+        is_view = stage.name == state.plan.view.name
         self._fact_errors = state.relations.get(FACT_ERRORS_NAME) if is_view else None
 
     def list_inputs(self, step: Step) -> Sequence[str]:
@@ -86,14 +86,25 @@ class JoinOperator(Operator):
             self._lineage.add_tuples(added.tuples, added_keys, added_values)
 
         names = self._layout.schema.names
-        inserted = [*_route_keys(added_keys, added_values, hot_keys.after), *added.values]
+        inserted = [*self._route_keys(added_keys, added_values, hot_keys.after), *added.values]
+        inserted += [hash_groups(added_values)] if self._stage.placement == "group" else []
         inserted += [added.error_masks, added.causes] if self._layout.error_names else []
         delta = Delta(
-            pa.table(_route_keys(deleted_keys, deleted_values, hot_keys.before), names[:key_column_count]),
+            pa.table(
+                self._route_keys(deleted_keys, deleted_values, hot_keys.before), names[:key_column_count]
+            ),
             pa.table(inserted, names),
         )
         self._record_fact_errors(delta.deleted, added_keys, added)
         return delta
+
+    def _route_keys(
+        self, keys: list[pa.Array], values: Sequence[pa.Array], hot_keys: KeyDigests
+    ) -> list[pa.Array]:
+        """Replace the tuple's partition, which leads `keys`, by that of the partition key's `values`."""
+        if self._stage.placement == "group":
+            return [assign_group_partitions(values), *keys[1:]]
+        return [assign_partitions(values, keys[1:], hot_keys), *keys[1:]] if values else keys
 
     def _record_fact_errors(
         self, deleted: pa.Table, added_keys: Sequence[pa.Array], added: EvaluatedTuples
@@ -107,8 +118,3 @@ class JoinOperator(Operator):
         if added.causes.null_count < len(added.causes):
             rows = pa.table([*added_keys, added.causes], errors.schema.names)
             errors.add_rows(rows.filter(added.causes.is_valid()))
-
-
-def _route_keys(keys: list[pa.Array], values: Sequence[pa.Array], hot_keys: KeyDigests) -> list[pa.Array]:
-    """Replace the tuple's partition, which leads `keys`, by that of the partition key's `values`, if any."""
-    return [assign_partitions(values, keys[1:], hot_keys), *keys[1:]] if values else keys

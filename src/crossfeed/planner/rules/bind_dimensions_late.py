@@ -14,7 +14,7 @@ from crossfeed.planner.safety import build_binding
 
 
 def bind_dimensions_late(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
-    view, fact_inputs, dimensions = plan.stages[-1], {0}, []
+    view, fact_inputs, dimensions = plan.view, {0}, []
     for right, join in reversed(list(enumerate(view.joins, start=1))):
         condition_inputs = (
             {item.input_index for item in join.condition.arguments} if join.condition else set()

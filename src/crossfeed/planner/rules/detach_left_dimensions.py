@@ -9,7 +9,7 @@
 from dataclasses import replace
 
 from crossfeed.model.plan import ROW_ID_COLUMN
-from crossfeed.planner.logical import Block, LeftJoin, LogicalView, Predicate
+from crossfeed.planner.logical import Block, LeftJoin, LogicalView, Predicate, Scan
 from crossfeed.planner.pipeline import MAX_LATE_BOUND_ROW_COUNT, REPLICATION_SIZE_RATIO
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
 
@@ -19,17 +19,18 @@ def detach_left_dimensions(view: LogicalView) -> LogicalView:
     if not isinstance(block, Block) or len(block.scans) > 1:
         return view
     scan, *right_scans = block.list_all_scans()
-    right_row_count = max((item.table.estimated_row_count for item in right_scans), default=0)
-    row_count = max(scan.table.estimated_row_count, 1)
-    if row_count > min(MAX_LATE_BOUND_ROW_COUNT, right_row_count / REPLICATION_SIZE_RATIO):
+    right_row_count = max((item.estimated_row_count for item in right_scans), default=0)
+    row_count = max(scan.estimated_row_count, 1)
+    if not isinstance(scan, Scan) or row_count > min(
+        MAX_LATE_BOUND_ROW_COUNT, right_row_count / REPLICATION_SIZE_RATIO
+    ):
         return view
-    predicates = [
-        p for step in block.steps for p in (step.predicates if isinstance(step, LeftJoin) else [step])
-    ]
     detached = {*scan.variables.values()} & {
         variable for _, value in view.outputs for variable in value.variables
     }
-    detached -= {variable for predicate in predicates for variable in predicate.condition.variables}
+    detached -= {
+        variable for predicate in block.list_predicates() for variable in predicate.condition.variables
+    }
     if not detached:
         return view
 

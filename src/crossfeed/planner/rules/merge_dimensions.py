@@ -16,18 +16,18 @@ from crossfeed.planner.emit import make_unique_name
 
 
 def merge_dimensions(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
-    for child in reversed(range(1, len(plan.stages[-1].inputs))):
+    for child in reversed(range(1, len(plan.view.inputs))):
         plan = _merge_into_parent(plan, child, row_counts) or plan
     return plan
 
 
 def _merge_into_parent(plan: Plan, child: int, row_counts: Mapping[str, int]) -> Plan | None:
-    *stages, view = plan.stages
+    stages, view = list(plan.stages[:-1]), plan.view
     join = view.joins[child - 1]
     parent = join.left_input
     if not (parent and is_dimension(plan, parent, row_counts) and is_dimension(plan, child, row_counts)):
         return None
-    stage = plan.get_stage(view.inputs[parent])
+    stage = plan.get_join_stage(view.inputs[parent])
     origins = {
         item.column.name: item.expression.arguments[0] for item in stage.outputs if item.expression.is_column
     }
@@ -63,7 +63,7 @@ def _build_merged_stage(
     plan: Plan, parent: Stage, child: int, origins: Mapping[str, InputColumn]
 ) -> tuple[Stage, dict[str, str]]:
     """Return `parent` joined to the view's input `child`, and the new name of each column of that."""
-    view, index = plan.stages[-1], len(parent.inputs)
+    view, index = plan.view, len(parent.inputs)
     join = view.joins[child - 1].map_columns(
         lambda column: (
             InputColumn(index, column.name) if column.input_index == child else origins[column.name]

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 
 from crossfeed.planner.logical import (
     Block,
+    Derived,
     EquiJoin,
     Filter,
     JoinKind,
@@ -177,10 +178,10 @@ class _JoinOrderer:
                 if pairs:
                     yield _Candidate("left", left, right, pairs, conditions, [join])
 
-    def _find_unjoined_scan(self) -> Scan:
+    def _find_unjoined_scan(self) -> Scan | Derived:
         scans = [s for step in self._steps if isinstance(step, LeftJoin) for s in step.right.scans]
         if len(self._pipelines) > 1:
-            scans = [s for s in self._scans if s.primary_key[0] not in self._pipelines[0].input_indexes]
+            scans = [s for s in self._scans if s.indicator not in self._pipelines[0].input_indexes]
         return scans[0]
 
 

@@ -17,7 +17,11 @@ def _rewrite_block(block: Block) -> Block:
 def _rewrite_join(join: LeftJoin) -> LeftJoin:
     variables = join.right.variables
     pushed = [
-        p for p in join.predicates if not p.condition.is_fallible and variables >= {*p.condition.variables}
+        predicate
+        for predicate in join.predicates
+        if not predicate.condition.is_fallible
+        and variables.issuperset(predicate.condition.variables)
+        and all(key.variables for key in predicate.keys or ())  # A single group is joined by a constant key.
     ]
     right = _rewrite_block(replace(join.right, steps=(*join.right.steps, *pushed)))
     return LeftJoin(right, tuple(predicate for predicate in join.predicates if predicate not in pushed))

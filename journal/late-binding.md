@@ -1,0 +1,37 @@
+# Late-bound dimensions
+
+A view is stored as fact rows, plus the small tables that are joined to them on a unique key. Readers do that join, so
+a change to such a table writes its own rows and nothing else. This replaces [overlays and staged
+fan-outs](fan-out.md). The last commit that has them is a986771.
+
+Overlays covered only updates of plain output columns, and slowed the first analyst query from 819 ms to between 2,851
+and 5,149 ms while one was pending. Staging covered the rest, at three times the dimension's lag, and gained nothing
+without spare CPU in the gateway. In a scan kernel, a lookup in a dimension took the cost of a row from 1.6 to 2.4 ns.
+
+## Expressions that can fail
+
+`amount * rate` can overflow, and a published version must be readable. This was the reason to reject wider overlays.
+
+| Option | Outcome |
+|---|---|
+| Let the query fail | The view would be fresh and unreadable, and so would its export |
+| Bind late only if nothing can fail | Excludes nearly all arithmetic |
+| Evaluate the affected rows at each change | The work of a fan-out, without the writes |
+| Keep the largest magnitude of each operand, and evaluate only if the bounds do not exclude a failure | Chosen, with the previous option as the fallback |
+
+Bounds only rise, so they need no rollback. A worker computes them again when it loads the view.
+
+## Migration from format 1
+
+| Option | Outcome |
+|---|---|
+| Keep reading the old form | Keeps both mechanisms in every reader |
+| Start a successor with the old build as its donor | Online, but the old build would have to be served meanwhile, and a partial mirror cannot be a donor, so its source would be read again |
+| Compute the stages again from the stored mirrors, before any role starts | Chosen. It reads no table of a source, and works for partial mirrors |
+
+The price is an outage in proportion to the mirrors, in one process, and one rewrite of each Delta export.
+
+## What still rewrites rows
+
+A change to a partitioned table, to one of more than 10M rows, or to one with a left join condition on both sides is
+applied in one step, and the view's other sources wait for it. Staging used to slice some of these.

@@ -1,0 +1,131 @@
+"""The operator of a `TopRows`. Its input has all rows of a group in one partition.
+
+A changed group is ranked again, and the result is compared with the stored one. A small group is read whole.
+For one of n rows, a cache holds a *prefix* of its order that is sqrt(n) rows longer than the limit. Without
+the deleted rows, and with the added rows that sort before its last one, it is still a prefix. The group is
+read again only once that is shorter than the limit, so a change costs O(limit + sqrt(n)), amortized.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.columnar.arrays import Indexes
+from crossfeed.columnar.hashing import assign_group_ids_by_hash
+from crossfeed.columnar.indexed_table import ANY_STATE, NO_SLOTS, IndexedTable
+from crossfeed.engine.error_causes import sample_deciding_errors
+from crossfeed.engine.layout import GROUP_HASH_COLUMN
+from crossfeed.engine.operators.base import LocalOperator, RangeState
+from crossfeed.engine.relation import AFTER_STEP, UNCHANGED
+from crossfeed.model.deltas import Delta
+from crossfeed.model.operations import TopRows
+from crossfeed.model.row_errors import ErrorSample
+
+_HASH_INDEX = (GROUP_HASH_COLUMN,)
+_PREFIX_SCHEMA = pa.schema([(GROUP_HASH_COLUMN, pa.uint64()), ("slot", pa.int64()), ("capacity", pa.int64())])
+_MIN_CACHED_EXCESS_ROW_COUNT = 16
+
+
+class _Ranking(NamedTuple):
+    """Slots of the input, each with its index in its group and the length to which that group is cached."""
+
+    slots: Indexes = NO_SLOTS
+    ranks: Indexes = NO_SLOTS
+    capacities: Indexes = NO_SLOTS
+
+
+def _compute_ranks(sorted_group_ids: Indexes) -> Indexes:
+    return np.arange(len(sorted_group_ids)) - np.searchsorted(sorted_group_ids, sorted_group_ids)
+
+
+class TopRowsOperator(LocalOperator):
+    def __init__(self, operation: TopRows, state: RangeState) -> None:
+        super().__init__(operation, state)
+        [input_name] = operation.inputs
+        self._operation = operation
+        self._evaluator = state.evaluator
+        self._input, self._input_layout = state.relations[input_name], state.layouts[input_name]
+        self._rank_name = state.layouts[operation.name].stored_names[operation.columns[-1].name]
+        types = {column.name: column.type for column in operation.columns}
+        self._order = [(types[name], direction) for name, direction in operation.order]
+        self._order_names = [name for name, _ in operation.order]
+        self._input.create_index(_HASH_INDEX)
+        self.relation.create_index(_HASH_INDEX)
+        self._prefixes = IndexedTable(_PREFIX_SCHEMA)
+
+    def clear_caches(self) -> None:
+        if len(self._prefixes.states) > 1:
+            self._prefixes = IndexedTable(_PREFIX_SCHEMA)
+
+    def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
+        changed = np.concatenate([self._input.deleted, self._input.added])
+        hashes = pa.array(np.unique(self._read_hashes(changed)))
+        cached = self._rank_prefixes(changed, hashes)
+        unknown = pa.array(np.setdiff1d(hashes.to_numpy(), self._read_hashes(cached.slots)))
+        slots, ranks, capacities = map(np.concatenate, zip(cached, self._rank_groups(unknown), strict=True))
+
+        is_cached, is_kept = ranks < capacities, ranks < self._operation.limit
+        prefixes = [self._read_hashes(slots[is_cached]), slots[is_cached], capacities[is_cached]]
+        self._prefixes.insert(pa.table(prefixes, schema=_PREFIX_SCHEMA), 1)
+        rows = self._input.read_rows(self._input.schema.names, slots[is_kept])
+        _, old_slots = self.relation.probe(_HASH_INDEX, [hashes], UNCHANGED)
+        old_keys = self.relation.read_rows(self.relation.key_names, old_slots)
+        return self.relation.cancel_updates(
+            Delta(old_keys, rows.append_column(self._rank_name, [ranks[is_kept] + 1]))
+        )
+
+    def sample_errors(self) -> ErrorSample:
+        names = [*self._operation.partition_by, *self._order_names]
+        return sample_deciding_errors(self._input, self._input_layout, names)
+
+    def _rank_prefixes(self, changed: Indexes, hashes: pa.Array) -> _Ranking:
+        """Remove the prefixes of `hashes` from the cache. Return those that the changes leave long enough."""
+        _, entries = self._prefixes.probe(_HASH_INDEX, [hashes], ANY_STATE)
+        if len(entries) == 0:
+            return _Ranking()
+        columns = self._prefixes.read_columns(_PREFIX_SCHEMA.names, entries)
+        cached_hashes, cached_slots, capacities = (column.to_numpy() for column in columns)
+        self._prefixes.remove(entries)
+        # The deleted rows take part, so that a group which has lost its whole prefix is noticed.
+        changed = changed[np.isin(self._read_hashes(changed), cached_hashes)]
+        slots = np.concatenate([cached_slots, changed])
+        order, group_ids = self._sort_rows(slots)
+        slots, capacities = slots[order], np.append(capacities, np.zeros(len(changed), np.int64))[order]
+        is_live = AFTER_STEP[self._input.states[slots]]
+        [survivors] = (is_live & (capacities > 0)).nonzero()
+        last_rows = np.full(group_ids[-1] + 1, -1)
+        np.maximum.at(last_rows, group_ids[survivors], survivors)
+        is_known = is_live & (np.arange(len(slots)) <= last_rows[group_ids])
+        is_short = (np.bincount(group_ids, is_known) < self._operation.limit)[group_ids]
+        row_hashes = self._read_hashes(slots)
+        is_known &= ~np.isin(row_hashes, row_hashes[is_short])
+        group_ids = group_ids[is_known]
+        return _Ranking(slots[is_known], _compute_ranks(group_ids), capacities[last_rows[group_ids]])
+
+    def _rank_groups(self, hashes: pa.Array) -> _Ranking:
+        _, slots = self._input.probe(_HASH_INDEX, [hashes], AFTER_STEP)
+        if len(slots) == 0:
+            return _Ranking()
+        order, group_ids = self._sort_rows(slots)
+        sizes, limit = np.bincount(group_ids), self._operation.limit
+        capacities = (limit + np.sqrt(sizes).astype(np.int64)) * (
+            sizes > limit + _MIN_CACHED_EXCESS_ROW_COUNT
+        )
+        return _Ranking(slots[order], _compute_ranks(group_ids), capacities[group_ids])
+
+    def _sort_rows(self, slots: Indexes) -> tuple[Indexes, Indexes]:
+        """Return the indexes of `slots` by group and rank, and the group of each of those."""
+        key_count, layout = len(self._operation.partition_by), self._input_layout
+        names = layout.get_stored_names([*self._operation.partition_by, *self._order_names])
+        arrays = self._input.read_columns([*names, *self._input.key_names], slots)
+        group_ids, _ = assign_group_ids_by_hash(arrays[:key_count])
+        id_order = [("BIGINT", "ASC")]
+        order = self._evaluator.sort_rows(
+            [pa.array(group_ids), *arrays[key_count:]], id_order + self._order + id_order * layout.key_count
+        )
+        return order, group_ids[order]
+
+    def _read_hashes(self, slots: Indexes) -> np.ndarray:
+        return self._input.read_column(GROUP_HASH_COLUMN, slots).to_numpy()

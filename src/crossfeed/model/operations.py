@@ -1,0 +1,69 @@
+"""The stages of a plan other than joins. Earlier stages compute their arguments and place their rows."""
+
+from typing import Literal
+
+import msgspec
+
+from crossfeed.model.schema import Column
+
+
+class BaseOperation(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    """Produces the relation `name`. If `partition_by` is empty, a row stays in its input's partition."""
+
+    name: str = ""
+    inputs: tuple[str, ...] = ()
+    columns: tuple[Column, ...] = ()
+    partition_by: tuple[str, ...] = ()
+
+
+class Accumulator(msgspec.Struct, frozen=True):
+    """One column of an `Aggregate`, computed from the columns `arguments` of one input.
+
+    | `function` | Result |
+    |---|---|
+    | `count` | The rows whose argument, if there is one, is not NULL |
+    | `sum` | The sum of integers or decimals, as a DECIMAL with 38 digits |
+    | `exact_sum` | The sum of finite doubles or of numbers in text form, as text with all of its digits |
+    | `value` | The argument of the input's only row in the group, or NULL |
+    """
+
+    function: Literal["count", "sum", "exact_sum", "value"]
+    input_index: int = 0
+    arguments: tuple[str, ...] = ()
+
+
+class Aggregate(BaseOperation, frozen=True):
+    """A row for each value of the columns `partition_by`, which all inputs have, followed by `accumulators`.
+
+    The first accumulator counts the rows of input 0. A group exists while that is positive. If the aggregate
+    `is_global`, its key is one column that is always true, and that group always exists.
+    """
+
+    accumulators: tuple[Accumulator, ...]
+    is_global: bool = False
+
+
+class TopRows(BaseOperation, frozen=True):
+    """The first `limit` rows for each value of `partition_by`, each followed by its number from 1.
+
+    `order` has the name and the SQL direction of each sort key. Row ids break ties.
+    """
+
+    order: tuple[tuple[str, str], ...]
+    limit: int
+
+
+class UnionAll(BaseOperation, frozen=True):
+    """The rows of all inputs, which have the same columns."""
+
+
+class Unnest(BaseOperation, frozen=True):
+    """A row for each element of the input's last column, which it replaces by the element and its number."""
+
+
+Operation = Aggregate | TopRows | UnionAll | Unnest
+
+
+def has_unique_key(operation: Operation) -> bool:
+    """Return whether `operation` has at most one row for each value of its `partition_by`."""
+    return isinstance(operation, Aggregate) or (isinstance(operation, TopRows) and operation.limit == 1)

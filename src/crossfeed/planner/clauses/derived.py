@@ -1,0 +1,196 @@
+"""Builds the derived relations of a logical tree.
+
+Each is planned apart from the block that reads it. So a column that passes through one keeps its variable.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Literal
+
+from crossfeed.model.operations import Accumulator, Aggregate, TopRows, UnionAll, Unnest
+from crossfeed.model.types import get_carried_type
+from crossfeed.planner.emit import make_unique_name
+from crossfeed.planner.logical import Applied, Block, Derived, LeftJoin, LogicalView, Predicate, Projection
+from crossfeed.planner.scalar import Scalar, Variable, cast_scalar, compose_scalar
+from crossfeed.planner.syntax import build_refusal
+
+TRUE = Scalar(("true",), "BOOLEAN")
+NO_LIMIT = 0
+# A group's minimum is first found in this many parts, so that a hot group is shared by as many workers.
+_EXTREME_PART_COUNT = 32
+
+
+@dataclass(frozen=True)
+class Call:
+    """An `Accumulator` over expressions. A `value` is that of the group's first row in `order`."""
+
+    function: Literal["count", "sum", "exact_sum", "value"]
+    arguments: tuple[Scalar, ...] = ()
+    is_distinct: bool = False
+    order: tuple[tuple[Scalar, str], ...] = ()
+
+
+def create_variable(value: Scalar, default_name: str) -> Variable:
+    return replace(value.variable) if value.variable else Variable(default_name, value.type)
+
+
+def build_aggregate(
+    block: Block, keys: Mapping[Variable, Scalar], calls: Mapping[Call, Variable], is_global: bool = False
+) -> Applied:
+    """Return the groups of `block`. Without `keys` there is one, which may be empty if it `is_global`."""
+    keys = keys or {Variable("all", "BOOLEAN"): TRUE}
+    is_projected = all(call.function == "value" for call in calls)  # Most changes alter only the row count.
+    calls = {Call("count"): Variable("count", "BIGINT"), **calls}
+    values = dict(keys)
+    scalars = [item for call in calls for item in (*call.arguments, *dict(call.order))]
+    arguments = {scalar: _store_value(values, scalar) for scalar in scalars}
+    values |= _pass_variables(block.scans[0].indicator for call in calls if call.function == "value")
+    rows = _build_projection(block, values)
+    key_names = tuple(map(rows.get_name, keys))
+
+    def group_rows(inputs: Sequence[Derived], variables: Iterable[Variable], operation: Aggregate) -> Applied:
+        named = _name_variables(variables, {name: rows.variables[name] for name in operation.partition_by})
+        row_count = (
+            rows.estimated_row_count if any(values[v].variables for v in values if v in named.values()) else 1
+        )
+        return Applied(
+            named, [*named.values()][len(operation.partition_by)], row_count, operation, tuple(inputs)
+        )
+
+    inputs: dict[object, Derived] = {None: rows}
+    accumulators = []
+    for call in calls:
+        input_key: object = None
+        variables = [arguments[scalar] for scalar in call.arguments]
+        if call.function == "value":
+            order = [(Scalar.from_variable(arguments[key]), direction) for key, direction in call.order]
+            inputs[input_key := call] = _build_first_rows(rows, list(keys), order, variables)
+        elif call.is_distinct:
+            distinct_names = tuple(dict.fromkeys([*key_names, *map(rows.get_name, variables)]))
+            operation = Aggregate(partition_by=distinct_names, accumulators=(Accumulator("count"),))
+            inputs[input_key := call.arguments] = group_rows([rows], [Variable("count", "BIGINT")], operation)
+        argument_names = tuple(map(inputs[input_key].get_name, variables))
+        accumulators.append(Accumulator(call.function, list(inputs).index(input_key), argument_names))
+    operation = Aggregate(partition_by=key_names, accumulators=tuple(accumulators), is_global=is_global)
+    return replace(group_rows(list(inputs.values()), calls.values(), operation), is_projected=is_projected)
+
+
+def build_top_rows(
+    block: Block,
+    keys: Sequence[Scalar],
+    order: Sequence[tuple[Scalar, str]],
+    passed: Sequence[Variable],
+    limit: int = NO_LIMIT,
+) -> Applied:
+    """Return the first rows of each group, with the variables `passed`. Its `indicator` is their number."""
+    values: dict[Variable, Scalar] = {}
+    partition_by = list(dict.fromkeys(_store_value(values, key) for key in keys or [TRUE]))
+    sort_keys = [(_store_value(values, key), direction) for key, direction in order]
+    optional = frozenset(passed).difference(values)
+    rows = _build_projection(block, values | _pass_variables(passed), partition_by, optional)
+    sort_names = tuple((rows.get_name(variable), direction) for variable, direction in sort_keys)
+    operation = TopRows(partition_by=rows.partition_by, order=sort_names, limit=limit)
+    number = Variable("row_number", "BIGINT")
+    variables = _name_variables([number], rows.variables)
+    return Applied(variables, number, rows.estimated_row_count, operation, (rows,), optional=optional)
+
+
+def build_union(branches: Sequence[tuple[Block, Sequence[Scalar]]], variables: Sequence[Variable]) -> Applied:
+    """Return the rows of all `branches`, each of which has a value for each of `variables`."""
+    indicator = Variable("exists", "BOOLEAN")
+    optional = frozenset([*variables, indicator])
+    inputs = tuple(
+        _build_projection(block, dict(zip(variables, values, strict=True)) | {indicator: TRUE}, (), optional)
+        for block, values in branches
+    )
+    row_count = sum(item.estimated_row_count for item in inputs)
+    return Applied(inputs[0].variables, indicator, row_count, UnionAll(), inputs, optional=optional)
+
+
+def build_unnest(block: Block, values: Scalar, element: Variable, keeps_empty: bool) -> Applied:
+    """Return a row of `block` for each `element` of the list `values`. Its `indicator` is their number."""
+    if values.type != (list_type := f"{get_carried_type(element.type)}[]"):
+        values = cast_scalar(values, list_type)
+    if keeps_empty:
+        values = compose_scalar(
+            list_type, "CASE WHEN len(", values, ") > 0 THEN ", values, " ELSE [NULL] END"
+        )
+    passed, number = block.list_variables(), Variable("number", "BIGINT")
+    rows = _build_projection(
+        block, _pass_variables(passed) | {Variable("list", list_type): values}, (), passed
+    )
+    variables = _name_variables([*passed, element, number])
+    return Applied(variables, number, rows.estimated_row_count, Unnest(), (rows,), optional=rows.optional)
+
+
+def build_left_join(right: Block, pairs: Sequence[tuple[Scalar, Scalar]]) -> LeftJoin:
+    """Return the join on `pairs` of a left and a right key. Without any, `right` is one group."""
+    pairs = pairs or [(TRUE, Scalar.from_variable(right.scans[0].primary_key[0]))]
+    conditions = (compose_scalar("BOOLEAN", "(", left, " = ", key, ")") for left, key in pairs)
+    scope = frozenset(right.scans)
+    return LeftJoin(
+        right, tuple(Predicate(item, scope, pair) for item, pair in zip(conditions, pairs, strict=True))
+    )
+
+
+def check_correlation(block: Block, values: Iterable[Scalar]) -> None:
+    """Refuse `values`, and conditions of `block`, that read a column from outside `block`."""
+    scalars, variables = [*values, *(item.condition for item in block.list_predicates())], block.variables
+    if not all(variables.issuperset(scalar.variables) for scalar in scalars):
+        raise build_refusal(
+            "this reference from a subquery to an enclosing query",
+            "Refer only to the query directly around the subquery, and only in the subquery's WHERE.",
+        )
+
+
+def _build_first_rows(
+    rows: Projection,
+    keys: Sequence[Variable],
+    order: Sequence[tuple[Scalar, str]],
+    passed: Sequence[Variable],
+) -> Applied:
+    key_values = list(map(Scalar.from_variable, keys))
+    row, value = map(Scalar.from_variable, [rows.indicator, *passed])
+    part = compose_scalar("UBIGINT", "(hash(", row, ", ", value, f") % {_EXTREME_PART_COUNT})")
+    candidates = build_top_rows(Block((rows,)), [*key_values, part], order, passed, 1)
+    return build_top_rows(Block((candidates,)), key_values, order, passed, 1)
+
+
+def _build_projection(
+    block: Block,
+    values: Mapping[Variable, Scalar],
+    partition_by: Sequence[Variable] = (),
+    optional: Iterable[Variable] = (),
+) -> Projection:
+    check_correlation(block, values.values())
+    variables = _name_variables(values)
+    names = {variable: name for name, variable in variables.items()}
+    return Projection(
+        variables,
+        block.scans[0].indicator,
+        max(scan.estimated_row_count for scan in block.list_all_scans()),
+        LogicalView(block, tuple((names[variable], value) for variable, value in values.items())),
+        tuple(names[variable] for variable in partition_by),
+        optional=frozenset(optional),
+    )
+
+
+def _store_value(values: dict[Variable, Scalar], value: Scalar) -> Variable:
+    """Return the variable that has `value` in `values`, and add one if there is none."""
+    known = (variable for variable, other in values.items() if other == value)
+    variable = next(known, value.variable or Variable("value", value.type))
+    values[variable] = value
+    return variable
+
+
+def _pass_variables(variables: Iterable[Variable]) -> dict[Variable, Scalar]:
+    return {variable: Scalar.from_variable(variable) for variable in variables}
+
+
+def _name_variables(
+    variables: Iterable[Variable], earlier: Mapping[str, Variable] | None = None
+) -> dict[str, Variable]:
+    named = dict(earlier or {})
+    for variable in variables:
+        named[make_unique_name(variable.name, named)] = variable
+    return named

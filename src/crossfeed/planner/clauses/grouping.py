@@ -1,0 +1,197 @@
+"""Binds `GROUP BY`, and lowers each aggregate function to accumulators and an expression over them."""
+
+import re
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import replace
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.planner.clauses.derived import Call, build_aggregate, create_variable
+from crossfeed.planner.clauses.state import (
+    NULL_TYPE,
+    Bound,
+    QueryState,
+    iterate_expression,
+    transform_expression,
+)
+from crossfeed.planner.expressions import normalize_call
+from crossfeed.planner.logical import Block
+from crossfeed.planner.restrictions import SUPPORTED_AGGREGATES, UNNEST_FUNCTIONS
+from crossfeed.planner.scalar import Scalar, Variable
+from crossfeed.planner.scope import Scope
+from crossfeed.planner.source_types.numerics import NUMERIC
+from crossfeed.planner.source_types.terms import list_operands
+from crossfeed.planner.syntax import Node, build_refusal
+
+EXACT_SUM_FUNCTIONS = {"DOUBLE": "sum_doubles_exactly", "VARCHAR": "sum_texts_exactly"}
+"""By element type, the functions of a list that stand for an `exact_sum` in `Query.syntax`."""
+
+_SUMMED_TYPES = {
+    "BOOLEAN": "INTEGER",
+    NULL_TYPE: "INTEGER",
+    "HUGEINT": "DECIMAL(38,0)",
+    "UHUGEINT": "DOUBLE",
+    "FLOAT": "DOUBLE",
+}
+_EXACT_TYPE_PATTERN = re.compile(r"U?(?:TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\(\d+,(\d+)\)")
+
+
+def is_aggregate(node: Node) -> bool:
+    return node["class"] == "FUNCTION" and node["function_name"].lower() in SUPPORTED_AGGREGATES
+
+
+def is_scalar(node: Node) -> bool:
+    """Return whether `node` depends on its own row alone."""
+    return not any(
+        is_aggregate(part)
+        or part["class"] in ("SUBQUERY", "WINDOW")
+        or part.get("function_name", "").lower() in UNNEST_FUNCTIONS
+        for part in iterate_expression(node)
+    )
+
+
+def _get_identity(value: Scalar) -> str:
+    return value.format_sql(lambda variable: f"\0{id(variable)}")
+
+
+class Grouping:
+    """Collects the keys and the aggregates of one `SELECT`. `bind_value` binds over the ungrouped rows."""
+
+    def __init__(self, state: QueryState, bind_value: Callable[[Node], Bound]) -> None:
+        self.key_syntax: list[Node] = []
+        self._state = state
+        self._bind_value = bind_value
+        self._keys: dict[Variable, Scalar] = {}
+        self._key_values: dict[str, Bound] = {}
+        self._calls: dict[Call, Variable] = {}
+
+    def add_hidden_key(self, value: Scalar) -> Scalar:
+        variable = create_variable(value, "key")
+        self._keys[variable] = value
+        return replace(Scalar.from_variable(variable), source_type=value.source_type)
+
+    def add_key(self, node: Node) -> None:
+        bound = self._bind_value(node)
+        key = self._state.bind_key(bound, is_ordered=False)
+        is_constant = key.syntax["class"] == "CONSTANT"  # It would stand for a position in the select list.
+        self.key_syntax.append(
+            self._state.build_syntax("coalesce($1)", key.syntax) if is_constant else key.syntax
+        )
+        result = Bound(self.add_hidden_key(key.value), key.syntax)
+        if (
+            key.value.parts != bound.value.parts
+        ):  # Equal values have several spellings. The first one is shown.
+            result = self._add_first_value(
+                bound, self._state.bind_template("CAST($1 AS VARCHAR)", bound), "min"
+            )
+        if bound.value.variables:
+            self._key_values[_get_identity(bound.value)] = result
+
+    def lower_expression(self, node: Node) -> Node:
+        """Return `node` over the groups, with names for its keys and its aggregates."""
+        return transform_expression(node, self._find_replacement)
+
+    def finish(self) -> None:
+        """Make the groups the rows of the query."""
+        state = self._state
+        state.block = Block((build_aggregate(state.block, self._keys, self._calls, not self._keys),))
+        columns = tuple(
+            replace(column, value=key.value)
+            for column in state.scope.columns
+            if isinstance(column.value, Scalar) and (key := self._key_values.get(_get_identity(column.value)))
+        )
+        state.set_scope(Scope(columns, state.scope.outer))
+
+    def _find_replacement(self, node: Node) -> Node | None:
+        if is_aggregate(node):
+            return self._state.create_reference(self._lower_aggregate(node))
+        if self._key_values and is_scalar(node):
+            with suppress(ConfigError):  # A part of a lambda cannot be bound by itself.
+                if key := self._key_values.get(_get_identity(self._bind_value(node).value)):
+                    return self._state.create_reference(key)
+        return None
+
+    def _lower_aggregate(self, node: Node) -> Bound:
+        state, name = self._state, SUPPORTED_AGGREGATES[node["function_name"].lower()]
+        operands = list_operands({"arguments": normalize_call(node)["arguments"]})
+        arguments = [self._bind_value(operand) for operand in operands]
+        if len(arguments) > 1:
+            raise build_refusal(f"the aggregate function {name}() with several arguments")
+        if node["filter"]:
+            [value] = arguments or [state.bind_template("true")]
+            condition, source_type = self._bind_value(node["filter"]), value.value.source_type
+            arguments = [
+                state.bind_template("CASE WHEN $1 THEN $2 END", condition, value, source_type=source_type)
+            ]
+        if name == "count":
+            keys = [
+                state.bind_key(item, is_ordered=False) if node["distinct"] else item for item in arguments
+            ]
+            return state.bind_template("coalesce($1, 0)", self._add_count(keys, node["distinct"]))
+        [argument] = arguments
+        if name in ("min", "max"):
+            return self._add_first_value(argument, state.bind_key(argument, is_ordered=True), name)
+        is_decimal = argument.value.type.startswith("DECIMAL")
+        if summed_type := _SUMMED_TYPES.get(argument.value.type):
+            argument = state.bind_template(f"CAST($1 AS {summed_type})", argument)
+        is_numeric = argument.value.source_type == NUMERIC and not node["distinct"]
+        if is_numeric or argument.value.type == "DOUBLE":
+            total, count = self._lower_unbounded_sum(argument, node["distinct"])
+            mean = "numeric_divide($1, CAST($2 AS VARCHAR))" if is_numeric else "$1 / $2"
+            return state.bind_template(
+                "$1" if name == "sum" else mean, total, count, source_type=argument.value.source_type
+            )
+        if not (match := _EXACT_TYPE_PATTERN.fullmatch(argument.value.type)):
+            raise build_refusal(
+                f"this form of {name}() for the type {argument.value.type}", "Cast it to a DECIMAL."
+            )
+        sum_type, count = f"DECIMAL(38,{match[1] or 0})", self._add_count([argument], node["distinct"])
+        call = Call("sum", (argument.value,), node["distinct"])
+        total = self._add_call(call, sum_type, f"CAST(sum({{}}) AS {sum_type})", argument)
+        result = "$1" if is_decimal else "CAST($1 AS HUGEINT)"
+        if name == "avg":
+            # DuckDB's own result is this one only if its optimizer rewrites the call.
+            result, state.rewriter.has_source_types = "CAST($1 AS DOUBLE) / $2", True
+        return state.bind_template(f"CASE WHEN $2 > 0 THEN {result} END", total, count)
+
+    def _lower_unbounded_sum(self, argument: Bound, is_distinct: bool) -> tuple[Bound, Bound]:
+        """Return the sum and the count of doubles or numerics. Only finite values can be subtracted."""
+        state, sql_type = self._state, argument.value.type
+        state.rewriter.has_source_types = True  # DuckDB's own sum depends on the order of the rows.
+        positive, negative = (
+            self._add_count(
+                [state.bind_template(f"CASE WHEN $1 IN ('NaN', '{text}') THEN true END", argument)], False
+            )
+            for text in ("Infinity", "-Infinity")
+        )
+        finite = state.bind_template(
+            "CASE WHEN $1 NOT IN ('NaN', 'Infinity', '-Infinity') THEN $1 END", argument
+        )
+        call = Call("exact_sum", (finite.value,), is_distinct)
+        digits = self._add_call(call, "VARCHAR", f"{EXACT_SUM_FUNCTIONS[sql_type]}(list({{}}))", finite)
+        if sql_type == "VARCHAR":
+            scale = state.bind_template("CAST(length(split_part($1, '.', 2)) AS INTEGER)", finite)
+            digits = state.bind_template(
+                "numeric_round($1, $2)", digits, self._add_first_value(scale, scale, "max")
+            )
+        count = self._add_count([argument], is_distinct)
+        cases = "WHEN $2 > 0 AND $3 > 0 THEN 'NaN' WHEN $2 > 0 THEN 'Infinity' WHEN $3 > 0 THEN '-Infinity'"
+        template = f"CAST(CASE {cases} WHEN $4 > 0 THEN $1 END AS {sql_type})"
+        return state.bind_template(template, digits, positive, negative, count), count
+
+    def _add_count(self, arguments: Sequence[Bound], is_distinct: bool) -> Bound:
+        call = Call("count", tuple(argument.value for argument in arguments), is_distinct)
+        return self._add_call(call, "BIGINT", "count({})" if arguments else "count(*)", *arguments)
+
+    def _add_first_value(self, bound: Bound, key: Bound, name: str) -> Bound:
+        order = ((key.value, f"{'ASC' if name == 'min' else 'DESC'} NULLS LAST"),)
+        call = Call("value", (bound.value,), order=order)
+        value, syntax = self._add_call(call, bound.value.type, f"arg_{name}($1, $2)", bound, key)
+        return Bound(replace(value, source_type=bound.value.source_type), syntax)
+
+    def _add_call(self, call: Call, sql_type: str, template: str, *operands: Bound) -> Bound:
+        variable = self._calls.setdefault(call, Variable(call.function, sql_type))
+        sql = template.format("DISTINCT $1" if call.is_distinct else "$1")
+        return Bound(
+            Scalar.from_variable(variable), self._state.build_syntax(sql, *(item.syntax for item in operands))
+        )

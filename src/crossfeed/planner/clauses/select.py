@@ -1,0 +1,239 @@
+"""Binds the clauses of a `SELECT` after `FROM`, in the order in which SQL applies them."""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from typing import NamedTuple
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.planner.clauses import subqueries
+from crossfeed.planner.clauses.derived import build_top_rows, build_unnest
+from crossfeed.planner.clauses.grouping import Grouping, is_aggregate, is_scalar
+from crossfeed.planner.clauses.state import Bound, Query, QueryState, iterate_expression, transform_expression
+from crossfeed.planner.expressions import normalize_call
+from crossfeed.planner.logical import Block
+from crossfeed.planner.restrictions import UNNEST_FUNCTIONS
+from crossfeed.planner.scalar import Scalar, Variable
+from crossfeed.planner.scope import Scope
+from crossfeed.planner.source_types.terms import list_operands
+from crossfeed.planner.syntax import (
+    Node,
+    build_column_reference,
+    build_refusal,
+    join_conjuncts,
+    split_conjuncts,
+)
+
+
+class EnclosingQuery(NamedTuple):
+    """The names that a subquery may use, and rows that have all of their values."""
+
+    scope: Scope
+    block: Block
+
+
+def find_select_item(node: Node, items: Sequence[Node]) -> Node:
+    """Return the one of `items` whose position or alias `node` is, or else `node`."""
+    if node["class"] == "CONSTANT" and node["literal"]["kind"] == "INTEGER":
+        position = int(node["literal"]["text"])
+        if not 0 < position <= len(items) or any(item["class"] == "STAR" for item in items[:position]):
+            raise ConfigError(f"position {position} is not that of a listed column", "Use the column's name.")
+        return items[position - 1] | {"alias": ""}
+    names = [name.lower() for name in node.get("column_names", ())]
+    return next((item | {"alias": ""} for item in items if [item["alias"].lower()] == names), node)
+
+
+def bind_unnest(state: QueryState, call: Node, keeps_empty: bool = False) -> tuple[Bound, Scalar]:
+    """Give `state` a row for each element in the `unnest` `call`. Return the element and its number."""
+    call = normalize_call(call)
+    if len(operands := list_operands(call)) != 1 or not is_scalar(operands[0]):
+        raise build_refusal("UNNEST with options, of a subquery or of another UNNEST")
+    values, syntax = state.bind_value(operands[0])
+    if not values.type.endswith("]"):
+        raise build_refusal(
+            f"UNNEST of the type {values.type}", "Cast a JSON array to a list, such as JSON[]."
+        )
+    element = Variable("element", values.type.rpartition("[")[0])
+    rows = build_unnest(state.block, values, element, keeps_empty)
+    state.block = Block((rows,))
+    number = Scalar.from_variable(rows.indicator)
+    if keeps_empty:
+        number = state.bind_template(
+            "CASE WHEN len($1) > 0 THEN $2 END", Bound(values, syntax), Bound(number, syntax)
+        ).value
+    value = replace(Scalar.from_variable(element), source_type=values.source_type)
+    return Bound(value, state.build_syntax("unnest($1)", syntax)), number
+
+
+class SelectBinder:
+    """`subquery_stubs` has the stub of each subquery in an expression, by the `id` of its query node."""
+
+    def __init__(self, state: QueryState, bind_query: Callable[[Node, EnclosingQuery], Query]) -> None:
+        self.subquery_stubs: dict[int, Node] = {}
+        self._state = state
+        self._bind_query = bind_query
+        self._domain = state.block
+        self._correlation: subqueries.KeyPairs = ()
+        self._references: dict[str, Node] = {}
+
+    def bind_clauses(self, select: Node, enclosing: EnclosingQuery | None) -> Query:
+        """Return the query without the names of its outputs, its stub, or the syntax of its `FROM`."""
+        state = self._state
+        items = [item for node in select["select_list"] for item in self._expand_star(node)]
+        self._add_aliases(items)
+        syntax = select | {"where_clause": self._add_conditions(select["where_clause"])}
+        if enclosing:
+            state.block, self._correlation = subqueries.decorrelate_block(state.block, enclosing.block)
+        having, qualify = select["having"], select["qualify"]
+        keys, nodes = self._list_group_keys(select, items), [*items, *filter(None, [having, qualify])]
+        is_grouped = (
+            keys or having or any(is_aggregate(part) for n in nodes for part in iterate_expression(n))
+        )
+        if is_grouped:
+            if having and self._correlation and not keys:
+                raise build_refusal("HAVING without GROUP BY in a correlated subquery")
+            grouping = Grouping(state, self._bind_value)
+            for key in keys:
+                grouping.add_key(key)
+            self._correlation = tuple(
+                (outer, grouping.add_hidden_key(key)) for outer, key in self._correlation
+            )
+            items = list(map(grouping.lower_expression, items))
+            having, qualify = (node and grouping.lower_expression(node) for node in (having, qualify))
+            grouping.finish()
+            self._add_aliases(items)
+            syntax |= {
+                "group_expressions": grouping.key_syntax,
+                "group_sets": [list(range(len(keys)))] if keys else [],
+                "aggregate_handling": "STANDARD_HANDLING",
+                "having": self._add_conditions(having),
+            }
+        outputs = [self._bind_item(item) for item in items]
+        syntax |= {"select_list": [item.syntax for item in outputs], "qualify": self._add_conditions(qualify)}
+        is_single_row = bool(is_grouped and not (keys or state.block.steps or self._references))
+        if is_grouped and self._correlation and not (keys or is_single_row):
+            raise build_refusal("a subquery or a window beside the aggregate of a correlated subquery")
+        values = tuple((item["alias"], output.value) for item, output in zip(items, outputs, strict=True))
+        return Query(state.block, values, syntax, select, self._correlation, is_single_row)
+
+    def _expand_star(self, node: Node) -> list[Node]:
+        if node["class"] != "STAR":
+            return [node]
+        return [
+            replacement | {"alias": ""}
+            if replacement
+            else self._state.create_reference(
+                Bound(column.get_scalar(), build_column_reference(*column.path))
+            )
+            for column, replacement in self._state.scope.expand_star(node)
+        ]
+
+    def _add_aliases(self, items: Sequence[Node]) -> None:
+        """Let the clauses before the select list use those of its aliases that can be computed by then."""
+        for item in items:
+            if item["alias"] and is_scalar(item):
+                with suppress(ConfigError):
+                    self._bind_item(item)
+
+    def _bind_item(self, item: Node) -> Bound:
+        bound = self._bind_value(item)
+        if item["alias"]:
+            self._state.scope.aliases[item["alias"].lower()] = bound.value
+        return bound
+
+    def _list_group_keys(self, select: Node, items: Sequence[Node]) -> list[Node]:
+        scope = self._state.scope
+        if select["aggregate_handling"] != "FORCE_AGGREGATES":
+            return [
+                node
+                if "column_names" in node and scope.find_column(node["column_names"])
+                else find_select_item(node, items)
+                for node in select["group_expressions"]
+            ]
+        keys = []
+        for item in filter(is_scalar, items):
+            with suppress(ConfigError):  # It uses the alias of an aggregate.
+                keys += [item] if self._bind_value(item).value.variables else []
+        has_aggregate = any(is_aggregate(part) for item in items for part in iterate_expression(item))
+        return keys if keys or has_aggregate else list(items)
+
+    def _add_conditions(self, clause: Node | None) -> Node | None:
+        """Return the syntax of `clause`. Conjuncts without a subquery come first, and reduce its domain."""
+        conjuncts = split_conjuncts(clause)
+        conjuncts += [common for node in conjuncts for common in self._list_common_equalities(node)]
+        syntax, self._domain = [], self._state.block
+        for node in sorted(conjuncts, key=lambda node: not is_scalar(node)):
+            lowered = self._lower_subquery(node, is_condition=True) if node["class"] == "SUBQUERY" else node
+            predicate, conjunct = self._state.bind_predicate(transform_expression(lowered, self._lower_node))
+            self._state.add_step(predicate)
+            self._domain = self._state.block if is_scalar(node) else self._domain
+            syntax.append(conjunct)
+        return join_conjuncts(syntax)
+
+    def _list_common_equalities(self, node: Node) -> list[Node]:
+        """Return the equalities that every operand of an `OR` has, since they may be the keys of a join."""
+        if node["type"] != "CONJUNCTION_OR" or not is_scalar(node):
+            return []
+        first, *others = (
+            {self._state.sandbox.format_expression(item): item for item in split_conjuncts(child)}
+            for child in node["children"]
+        )
+        common = (item for sql, item in first.items() if all(sql in other for other in others))
+        return [item for item in common if item["type"] == "COMPARE_EQUAL"]
+
+    def _bind_value(self, node: Node) -> Bound:
+        return self._state.bind_value(transform_expression(node, self._lower_node))
+
+    def _lower_node(self, node: Node) -> Node | None:
+        if node["class"] == "SUBQUERY":
+            return self._lower_subquery(node, is_condition=False)
+        is_window = node["class"] == "WINDOW"
+        if not is_window and node.get("function_name", "").lower() not in UNNEST_FUNCTIONS:
+            return None
+        if (sql := self._state.sandbox.format_expression(node)) not in self._references:
+            if self._references:
+                raise build_refusal("more than one window function or UNNEST in a SELECT", "Nest subqueries.")
+            bound = self._bind_row_number(node) if is_window else bind_unnest(self._state, node)[0]
+            self._references[sql] = self._state.create_reference(bound)
+        return self._references[sql]
+
+    def _bind_row_number(self, node: Node) -> Bound:
+        state = self._state
+        keys = [state.bind_key(self._bind_value(key), is_ordered=False) for key in node["partitions"]]
+        order, order_syntax = [], []
+        for item in node["orders"]:
+            key = state.bind_key(self._bind_value(item["expression"]), is_ordered=True)
+            nulls = "NULLS FIRST" if item["null_order"] == "NULLS FIRST" else "NULLS LAST"
+            order.append((key.value, f"{'DESC' if item['type'] == 'DESCENDING' else 'ASC'} {nulls}"))
+            order_syntax.append(item | {"expression": key.syntax})
+        values = [*(key.value for key in keys), *(inner for _, inner in self._correlation)]
+        rows = build_top_rows(state.block, values, order, state.block.list_variables())
+        state.block = Block((rows,))
+        syntax = node | {"partitions": [key.syntax for key in keys], "orders": order_syntax}
+        return Bound(Scalar.from_variable(rows.indicator), syntax)
+
+    def _lower_subquery(self, node: Node, is_condition: bool) -> Node:
+        state, kind, select = self._state, node["subquery_type"], node["subquery"]["node"]
+        operands, child = [], node["child"]
+        if kind == "ANY":
+            is_row = child.get("function_name") == "row"
+            operands = [self._bind_value(item) for item in (list_operands(child) if is_row else [child])]
+            parameters = ", ".join(f"${number}" for number in range(1, len(operands) + 1))
+            child = state.build_syntax(f"({parameters})", *(operand.syntax for operand in operands))
+        if kind != "SCALAR" and select["type"] == "SELECT_NODE":
+            select = select | {
+                "modifiers": [m for m in select["modifiers"] if m.get("distinct_on_targets") != []]
+            }
+            if kind == "EXISTS" and all(item["class"] == "STAR" for item in select["select_list"]):
+                select["select_list"] = [state.build_syntax("true")]
+        query = self._bind_query(select, EnclosingQuery(state.scope, self._domain))
+        self.subquery_stubs[id(node["subquery"]["node"])] = query.stub
+        if kind == "ANY":
+            value = subqueries.bind_membership(state, operands, query, is_condition)
+        else:
+            value = (subqueries.bind_exists if kind == "EXISTS" else subqueries.bind_scalar_subquery)(
+                state, query
+            )
+        return state.create_reference(
+            Bound(value, node | {"child": child, "subquery": {"node": query.syntax}})
+        )

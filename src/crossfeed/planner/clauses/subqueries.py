@@ -1,0 +1,130 @@
+"""Lowers subqueries in expressions to left joins with aggregates.
+
+A subquery is computed for all rows of the enclosing query at once, grouped by its correlation keys. `EXISTS`
+is then a match among the distinct keys, and `NOT EXISTS` the lack of one.
+
+If all correlated conditions are equalities, they are the keys. Otherwise the subquery is joined to the
+*domain*, which is the distinct values of the enclosing query's columns that it reads, and those values are
+the keys.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+
+from crossfeed.planner.clauses.derived import (
+    TRUE,
+    Call,
+    build_aggregate,
+    build_left_join,
+    create_variable,
+)
+from crossfeed.planner.clauses.state import Bound, Query, QueryState
+from crossfeed.planner.logical import Block, Predicate
+from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
+from crossfeed.planner.syntax import build_refusal
+
+KeyPairs = tuple[tuple[Scalar, Scalar], ...]
+
+
+def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
+    """Return `block` without its references to `enclosing`, and its `Query.correlation`."""
+    rest, correlated = _split_correlated(block)
+    variables = block.variables
+    pairs = tuple(
+        (outer, inner)
+        for predicate in correlated
+        if predicate.keys
+        for outer, inner in (predicate.keys, predicate.keys[::-1])
+        if variables.isdisjoint(outer.variables) and variables.issuperset(inner.variables)
+    )
+    if len(pairs) == len(correlated):
+        return rest, pairs
+    read = (
+        variable for item in correlated for variable in item.condition.variables if variable not in variables
+    )
+    values = {variable: Scalar.from_variable(variable) for variable in read}
+    # Unlike the value, the text of a list matches for NULL, and tells -0.0 from 0.0.
+    plain = {outer.variable for outer, _ in pairs if outer.type not in ("FLOAT", "DOUBLE")}
+    keys = [
+        value
+        if variable in plain
+        else compose_scalar("VARCHAR", "CAST([CAST(", value, " AS VARCHAR)] AS VARCHAR)")
+        for variable, value in values.items()
+    ]
+    values |= {Variable("key", key.type): key for key in keys if not key.variable}
+    domain = build_aggregate(_split_correlated(enclosing)[0], values, {})
+    return Block((*block.scans, domain), block.steps), tuple((key, key) for key in keys)
+
+
+def bind_exists(state: QueryState, query: Query) -> Scalar:
+    return TRUE if query.is_single_row else _join_groups(state, query.block, query.correlation, {})
+
+
+def bind_scalar_subquery(state: QueryState, query: Query) -> Scalar:
+    if len(query.outputs) > 1:
+        raise build_refusal("a scalar subquery with several columns")
+    [(_, value)] = query.outputs
+    if query.is_single_row:
+        state.add_step(build_left_join(query.block, query.correlation))
+        return value
+    count, first = Variable("count", "BIGINT"), create_variable(value, "value")
+    _join_groups(
+        state, query.block, query.correlation, {Call("count"): count, Call("value", (value,)): first}
+    )
+    row_count = Scalar.from_variable(count)
+    failure = compose_scalar(
+        "BOOLEAN", "CAST('a scalar subquery returned ' || ", row_count, " || ' rows' AS BOOLEAN)"
+    )
+    check = compose_scalar(
+        "BOOLEAN", "CASE WHEN ", row_count, " > 1 THEN ", failure, " ELSE true END", is_fallible=True
+    )
+    result = compose_scalar(value.type, "CASE WHEN ", check, " THEN ", Scalar.from_variable(first), " END")
+    return replace(result, source_type=value.source_type)
+
+
+def bind_membership(state: QueryState, operands: Sequence[Bound], query: Query, is_condition: bool) -> Scalar:
+    """Bind `operands IN query`. `is_condition` allows false in place of NULL."""
+    values = [value for _, value in query.outputs]
+    if len(operands) != len(values) or (len(values) > 1 and (query.is_single_row or not is_condition)):
+        raise build_refusal("IN with several columns, other than as a condition by itself,", "Use EXISTS.")
+    predicates = [
+        state.bind_equality(operand, Bound(value, operand.syntax))[0]
+        for operand, value in zip(operands, values, strict=True)
+    ]
+    if query.is_single_row:
+        bind_scalar_subquery(state, query)
+        return predicates[0].condition
+    pairs = tuple(predicate.keys for predicate in predicates if predicate.keys)
+    if len(pairs) < len(predicates):
+        raise build_refusal(
+            "IN with a subquery on a constant, or on a type that cannot be a join key,", "Use EXISTS."
+        )
+    has_match = _join_groups(state, query.block, query.correlation + pairs, {})
+    if is_condition:
+        return has_match
+    [(operand, value)] = pairs
+    is_null = Predicate(compose_scalar("BOOLEAN", "(", value, " IS NULL)"), frozenset(query.block.scans))
+    has_rows = _join_groups(state, query.block, query.correlation, {})
+    has_null = _join_groups(
+        state, replace(query.block, steps=(*query.block.steps, is_null)), query.correlation, {}
+    )
+    is_unknown = compose_scalar("BOOLEAN", has_null, " OR (", has_rows, " AND ", operand, " IS NULL)")
+    return compose_scalar(
+        "BOOLEAN", "CASE WHEN ", has_match, " THEN true WHEN ", is_unknown, " THEN NULL ELSE false END"
+    )
+
+
+def _join_groups(state: QueryState, block: Block, pairs: KeyPairs, calls: Mapping[Call, Variable]) -> Scalar:
+    """Join the groups of `block` by the inner keys of `pairs`. Return whether a row has a match."""
+    keys = {create_variable(inner, "key"): inner for _, inner in pairs}
+    groups = build_aggregate(block, keys, calls)
+    joined = [(outer, Scalar.from_variable(key)) for (outer, _), key in zip(pairs, keys, strict=True)]
+    state.add_step(build_left_join(Block((groups,)), joined))
+    return compose_scalar("BOOLEAN", "(", Scalar.from_variable(groups.primary_key[0]), " IS NOT NULL)")
+
+
+def _split_correlated(block: Block) -> tuple[Block, list[Predicate]]:
+    variables = block.variables
+    predicates = (step for step in block.steps if isinstance(step, Predicate))
+    correlated = [item for item in predicates if not variables.issuperset(item.condition.variables)]
+    return Block(block.scans, tuple(step for step in block.steps if step not in correlated)), correlated
