@@ -60,7 +60,8 @@ def test_changes_reach_queries_verification_and_the_export(shop):
     shop.wait_until_exact()
     config = load_config(shop.pipeline.config_path)
     for name in shop.views:
-        assert not any(result.differences for result in verify_view(config, open_storage(config), name, 60))
+        for result in verify_view(config, open_storage(config), name, 60):
+            assert not result.differences, name
     export_path = shop.pipeline.config_path.parent / "export"
     expected = Counter(shop.execute("SELECT id, (quantity * price)::text FROM items"))
     shop.pipeline.wait_for(lambda: DeltaTable.is_deltatable(str(export_path)) and read_export() == expected)

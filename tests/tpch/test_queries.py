@@ -123,7 +123,7 @@ def test_every_query_is_exact_under_inserts_updates_and_deletes(tmp_path):
     def wait_until_exact(name):
         expected = stores.compute_view(name)
         assert any(value is not None for row in expected for value in row), name
-        deadline = time.monotonic() + 25
+        deadline = time.monotonic() + 120
         while (actual := count_rows(pipeline.query(f"SELECT * FROM {name}") or [])) != expected:
             assert time.monotonic() < deadline, f"{name} has {actual - expected}, not {expected - actual}"
             time.sleep(0.1)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.cluster.source_types import update_source_types
+from crossfeed.cluster.table_growth import find_outgrown_builds, measure_row_counts, update_estimates
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.pipeline import Config
 from crossfeed.model.access import AccessEstimate
@@ -21,6 +22,7 @@ from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.planner.access import add_reductions, choose_first_paths
 from crossfeed.planner.cost_model import can_shrink_mirrors
+from crossfeed.planner.plan_cost import is_worth_rebuilding
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import find_all_references, find_references
 from crossfeed.sources.base import Source
@@ -180,7 +182,8 @@ class _Reconciliation:
     def __init__(self, config: Config, pipeline_id: str, stored: ViewSnapshot) -> None:
         self._config = config
         self._stored = stored
-        self._sources = SourceCatalog(config, pipeline_id)
+        self._row_counts = measure_row_counts(stored)
+        self._sources = SourceCatalog(config, pipeline_id, self._row_counts)
         self._sql_digests = _compute_sql_digests(config)
         self._added: dict[str, ViewDefinition] = {}
         self._planning_errors: dict[str, str] = {}
@@ -202,6 +205,8 @@ class _Reconciliation:
                         self._outdated_builds.add(item.build)
 
     def create_catalog(self, blocked_shards: Collection[ShardId]) -> Catalog:
+        outgrown = find_outgrown_builds(self._stored)
+        self._definitions = [self._replan_build(d) if d.build in outgrown else d for d in self._definitions]
         self._plan_missing_builds()
         # A new plan has the current schemas, which must not be mixed with older ones in one log.
         for shard_id in sorted({*blocked_shards, *merge_tables(self._added.values())}):
@@ -255,17 +260,38 @@ class _Reconciliation:
             if self._config.sources[mirror.table.source].access == "mirror"
         )
 
+    def _plan_build(self, name: str) -> ViewDefinition:
+        build = self._stored.catalog.next_build + len(self._added)
+        return plan_build(self._config, name, build, self._sources)
+
+    def _add_build(self, definition: ViewDefinition) -> None:
+        self._sources.check_prerequisites([definition])
+        definition = add_donors(definition, self._definitions, self._stored)
+        self._added[definition.name] = estimate_build(self._config, definition, self._sources)
+
+    def _replan_build(self, definition: ViewDefinition) -> ViewDefinition:
+        """Return `definition` with current estimates, and add a successor if that has a much cheaper plan."""
+        definition, name = update_estimates(definition, self._row_counts), definition.name
+        if definition.is_removed or name not in self._config.views or not self._is_current(definition):
+            return definition
+        row_counts = {m.table.label: definition.get_estimate(m).row_count for m in definition.plan.mirrors}
+        try:
+            successor = self._plan_build(name)
+            if is_worth_rebuilding(definition.plan, successor.plan, row_counts):
+                self._add_build(successor)
+                _logger.info("view %r is rebuilt with a new plan, since its tables have grown", name)
+                return replace(definition, is_outdated=True)
+        except CrossfeedError as error:
+            _logger.warning("view %r keeps its plan, although its tables have grown: %s", name, error)
+        return definition
+
     def _plan_missing_builds(self) -> None:
         for name in self._config.views:
             builds = self._list_kept_builds(name)
             if name in self._added or name in self._planning_errors or any(map(self._is_current, builds)):
                 continue
             try:
-                build = self._stored.catalog.next_build + len(self._added)
-                definition = plan_build(self._config, name, build, self._sources)
-                self._sources.check_prerequisites([definition])
-                definition = add_donors(definition, self._definitions, self._stored)
-                self._added[name] = estimate_build(self._config, definition, self._sources)
+                self._add_build(self._plan_build(name))
             except CrossfeedError as error:
                 # The source has changed and the configuration has not, so the other views must go on.
                 if not builds or builds[-1].sql_digest != self._sql_digests[name]:

@@ -54,9 +54,15 @@ def merge_tables(definitions: Iterable[ViewDefinition]) -> dict[ShardId, list[Ta
 
 
 class SourceCatalog:
-    """Read-only access to the schemas and settings of the configured sources."""
+    """Read-only access to the schemas and settings of the configured sources.
 
-    def __init__(self, config: Config, pipeline_id: str) -> None:
+    `min_row_counts`, by table label, correct the sources' statistics, which can be out of date.
+    """
+
+    def __init__(
+        self, config: Config, pipeline_id: str, min_row_counts: dict[str, int] | None = None
+    ) -> None:
+        self._min_row_counts = min_row_counts or {}
         self._config = config
         self._pipeline_id = pipeline_id
         self._descriptions: dict[tuple[str, tuple[str, ...]], TableDescription] = {}
@@ -80,6 +86,7 @@ class SourceCatalog:
                 schema = _add_enum_values(schema, description.schema)
                 _check_same_schema(schema, _add_enum_values(description.schema, schema), shard)
             row_count = sum(description.estimated_row_count for description in shards)
+            row_count = max(row_count, self._min_row_counts.get(shards[0].schema.label, row_count))
             shards[0] = _add_null_on_error(
                 replace(shards[0], schema=schema), self._config.sources[source_name].tables
             )

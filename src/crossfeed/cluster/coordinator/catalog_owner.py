@@ -17,6 +17,7 @@ from crossfeed.cluster.coordinator.maintainer import Builds
 from crossfeed.cluster.damaged_builds import read_damaged_builds, replace_damaged_builds
 from crossfeed.cluster.node import RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
+from crossfeed.cluster.table_growth import find_outgrown_builds
 from crossfeed.config.definitions import check_url_is_known, extract_definitions, merge_definitions
 from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, FencedError, TransientError
 from crossfeed.storage.definition_records import (
@@ -79,7 +80,8 @@ class CatalogOwner:
             blocked_shards = [key for key, item in builds.membership.captures.items() if item.is_blocked]
             inputs = (request_revision, self._watcher.file_config)
             is_due = inputs != tried_inputs or time.monotonic() >= retry_at
-            if is_due and (request or self._first_request or blocked_shards or self._lacks_builds()):
+            needs_plans = self._lacks_builds() or find_outgrown_builds(get_views())
+            if is_due and (request or self._first_request or blocked_shards or needs_plans):
                 async with builds.catalog_lock:
                     previous = self.catalog
                     arguments = (request, request_revision, get_views(), blocked_shards)

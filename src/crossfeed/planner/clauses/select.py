@@ -230,6 +230,8 @@ class SelectBinder:
         self.subquery_stubs[id(node["subquery"]["node"])] = query.stub
         if kind == "ANY":
             value = subqueries.bind_membership(state, operands, query, is_condition)
+            child, syntax = subqueries.rewrite_membership(state, operands, query)
+            query = replace(query, syntax=syntax)
         else:
             value = (subqueries.bind_exists if kind == "EXISTS" else subqueries.bind_scalar_subquery)(
                 state, query

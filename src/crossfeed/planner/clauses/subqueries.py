@@ -21,7 +21,7 @@ from crossfeed.planner.clauses.derived import (
 from crossfeed.planner.clauses.state import Bound, Query, QueryState
 from crossfeed.planner.logical import Block, Predicate
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
-from crossfeed.planner.syntax import build_refusal
+from crossfeed.planner.syntax import Node, build_refusal
 
 KeyPairs = tuple[tuple[Scalar, Scalar], ...]
 
@@ -112,6 +112,17 @@ def bind_membership(state: QueryState, operands: Sequence[Bound], query: Query, 
     return compose_scalar(
         "BOOLEAN", "CASE WHEN ", has_match, " THEN true WHEN ", is_unknown, " THEN NULL ELSE false END"
     )
+
+
+def rewrite_membership(state: QueryState, operands: Sequence[Bound], query: Query) -> tuple[Node, Node]:
+    """Return the syntax of both sides of `operands IN query`, with the comparison keys of source types."""
+    lefts, rights = [], []
+    for operand, (_, value), item in zip(operands, query.outputs, query.syntax["select_list"], strict=True):
+        _, equality = state.bind_equality(operand, Bound(value, item))
+        lefts.append(equality["left"])
+        rights.append(equality["right"])
+    row = state.build_syntax(f"({', '.join(f'${index + 1}' for index in range(len(lefts)))})", *lefts)
+    return row, query.syntax | {"select_list": rights}
 
 
 def _join_groups(state: QueryState, block: Block, pairs: KeyPairs, calls: Mapping[Call, Variable]) -> Scalar:
