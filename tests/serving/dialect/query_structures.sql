@@ -87,6 +87,8 @@ SELECT b, grouping(b) FROM typed GROUP BY b
 SELECT (SELECT max(name) FROM customers WHERE customer_id = i2 + 10), count(*) FROM typed GROUP BY 1
 SELECT i2, (SELECT count(*) FROM customers WHERE customer_id < max(id) + i2) FROM typed GROUP BY i2
 SELECT (SELECT max(id)) FROM typed
+SELECT sum(9 / id) FILTER (WHERE id > 0), percentile_disc(0.5) WITHIN GROUP (ORDER BY 99 / id) FILTER (WHERE id > 0), sum(coalesce(n2, 9 / id)) FILTER (WHERE id > 0) FROM typed
+SELECT id, s.* FROM typed o, LATERAL (SELECT o.i2, count(*) FROM customers WHERE customer_id < id GROUP BY o.i2) s
 SELECT b, sum(CASE WHEN b THEN n2 ELSE 0 END), coalesce(sum(n2) FILTER (WHERE b), 0) FROM typed GROUP BY b
 
 -- Joins

@@ -224,6 +224,10 @@ def _format_literal(node: Node) -> str:
     return quote_literal(text) if kind == "STRING" else f"({syntax.format_expression(node)})"
 
 
+def _is_literal(node: Node) -> bool:
+    return node["class"] == "CONSTANT" or node == syntax.parse_expression("a[:]")["children"][1]
+
+
 def _split_operands(node: Node) -> tuple[Node, list[Node]]:
     """Return `node` with numbered references in place of its operands, and the operands."""
     operands: list[Node] = []
@@ -235,6 +239,12 @@ def _split_operands(node: Node) -> tuple[Node, list[Node]]:
             return part
         if "class" not in part:
             return {key: copy_part(item) for key, item in part.items()}
+        # DuckDB formats a field's name, and a slice's omitted bound, from these constants themselves.
+        is_constant_part = (
+            node["type"] in ("STRUCT_EXTRACT", "ARRAY_SLICE") and operands and _is_literal(part)
+        )
+        if is_constant_part:
+            return part
         operands.append(part)
         return syntax.build_column(f"{PLACEHOLDER_PREFIX}operand{len(operands) - 1}")
 

@@ -78,7 +78,15 @@ class QueryEmitter(ScalarEmitter):
         """Emit the group keys. Set-returning calls in them are appended to `sources`."""
         assert select.group_alias
         unnests = self._hoisted_unnests = DerivedTable(next(self._names))
+        outer_aliases, read_count = (
+            self._sources.keys() - _list_aliases(select.sources),
+            len(self._read_aliases),
+        )
         values = list(map(self._emit_scalar, select.group_keys))
+        if select.grouping_sets and not outer_aliases.isdisjoint(self._read_aliases[read_count:]):
+            raise_unsupported(
+                "a column of an outer query in a grouping set"
+            )  # DuckDB would not make it NULL.
         self._hoisted_unnests = None
         if unnests.names_by_sql:
             sources.append(unnests.format_table)

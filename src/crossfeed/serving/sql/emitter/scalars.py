@@ -14,7 +14,7 @@ from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.columns import read_column
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.folding import ConstantFolder
-from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping
+from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, list_stored_parts
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
 from crossfeed.serving.sql.values.comparison import (
@@ -254,27 +254,38 @@ class ScalarEmitter(ABC):
 
     def _emit_aggregate(self, node: tree.Aggregate) -> Expression:
         self._read_aliases.append(node.group_alias)
+        filter_sql = self._emit_scalar(node.filter).sql if node.filter else None
+
+        def emit_input(input_node: tree.Scalar) -> Expression:
+            """DuckDB would also evaluate it, and perhaps fail, on the rows that FILTER excludes."""
+            value = self._emit_scalar(input_node)
+            if (
+                not filter_sql
+                or value.is_constant
+                or value.fields
+                or isinstance(input_node, tree.ColumnReference)
+            ):
+                return value
+            return value.replace_sql(
+                *(f"CASE WHEN {filter_sql} THEN {sql} END" for sql in list_stored_parts([value]))
+            )
+
         clauses = AggregateClauses(
             node.is_distinct,
-            self._emit_order(node.order),
+            tuple(SortItem(emit_input(key.value), *key[1:]) for key in node.order),
             node.is_ordered_set,
-            self._emit_scalar(node.filter).sql if node.filter else None,
+            filter_sql,
             self._emit_window(node.window) if node.window else None,
             None if node.window else self._groupings[node.group_alias].add_column,
         )
-        arguments = tuple(map(self._emit_scalar, node.call.arguments))
+        arguments = tuple(map(emit_input, node.call.arguments))
         return translate_call(
             Call(node.call.function, arguments, node.type, self._context.time_zone, clauses=clauses)
         )
 
-    def _emit_order(self, keys: Sequence[tree.SortKey]) -> tuple[SortItem, ...]:
-        return tuple(
-            SortItem(self._emit_scalar(key.value), key.is_descending, key.has_nulls_first) for key in keys
-        )
-
     def _emit_window(self, window: tree.Window) -> str:
         partition = [build_equality_key(self._emit_scalar(key)) for key in window.partition]
-        order = list(self._emit_order(window.order))
+        order = [SortItem(self._emit_scalar(key.value), *key[1:]) for key in window.order]
         offsets = [self._emit_scalar(bound.offset) for bound in (window.start, window.end) if bound.offset]
         if not all(offset.is_constant for offset in offsets):
             raise_unsupported("a frame offset that is not constant")
