@@ -30,3 +30,6 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     kernel.merge_states(matrix, matrix, vector, vector, vector)
     kernel.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))
     kernel.build_word_set(vector)
+    kernel.set_flags(np.empty(0, np.bool_), vector)
+    for values in (vector, vector.astype(np.uint32)):
+        kernel.find_runs(values, vector, 1, vector, vector)

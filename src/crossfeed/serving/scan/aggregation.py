@@ -28,7 +28,7 @@ from crossfeed.serving.scan.requests import Aggregate, Value
 from crossfeed.serving.scan.sorted_values import SortedValues
 from crossfeed.serving.store.words import NULL_WORD
 
-_MAX_INDEXED_STATE_BYTES = 64 << 20
+_MAX_INDEXED_STATE_BYTES = 128 << 20
 _SMALL_STATE_BYTES = 256 << 10
 _STATE_SET_COUNT = 8
 _MAX_REPLICATED_STATE_BYTES = 128 << 10
@@ -77,9 +77,8 @@ class _Aggregation:
         assert argument is not None
         if function == "count_distinct":
             values = SortedValues(self._plan, self._group, _check_equality(coded), is_distinct=True)
-            return lambda numbers, _: self._sorted_values.setdefault((argument, True), values).count_values(
-                numbers
-            )
+            values = self._sorted_values.setdefault((argument, True), values)
+            return lambda numbers, _: values.count_values(numbers)
         operand = self._decoded.setdefault(coded, decode_operand(coded))
         if function == "quantile":
             values = SortedValues(self._plan, self._group, operand, is_distinct=False)
@@ -95,7 +94,7 @@ class _Aggregation:
         """Return the number and the state of each group."""
         plan, state_count = self._plan, self._group.maximum + 2
         byte_count = 8 * state_count * self._width
-        max_bytes = min(max(8 * plan.max_row_count, _SMALL_STATE_BYTES), _MAX_INDEXED_STATE_BYTES)
+        max_bytes = min(max(32 * plan.max_row_count, _SMALL_STATE_BYTES), _MAX_INDEXED_STATE_BYTES)
         if byte_count > min(max_bytes, plan.context.max_state_bytes):
             return self._compute_hashed_states()
 
@@ -147,6 +146,8 @@ class _Aggregation:
             states = np.zeros((group_count, self._width), np.int64)
             states[groups, 0] = partial_states[:, 0]
             self._merge_states(states, partial_states, groups)
+        if self._sorted_values:
+            states = states.take(np.argsort(np.ascontiguousarray(states[:, 0])), axis=0)
         return states[:, 0], states
 
     def _list_tasks(self, grouping: Opcode, parameters: tuple[int, int] = (0, 0)) -> list[Task]:

@@ -425,6 +425,37 @@ def merge_states(
 
 
 @numba.njit(cache=True, nogil=True)
+def set_flags(flags: np.ndarray, indexes: np.ndarray) -> None:
+    for index in indexes:
+        if not flags[index]:  # Threads that only read a cache line can share it.
+            flags[index] = True
+
+
+@numba.njit
+def _gallop(numbers: np.ndarray, index: int, target: int) -> int:
+    """Return the first index from `index` on at which the ascending `numbers` reach `target`."""
+    step = 1
+    while step:
+        if index + step <= len(numbers) and numbers[index + step - 1] < target:
+            index, step = index + step, 2 * step
+        else:
+            step //= 2
+    return index
+
+
+@numba.njit(cache=True, nogil=True)
+def find_runs(
+    numbers: np.ndarray, groups: np.ndarray, span: int, starts: np.ndarray, lengths: np.ndarray
+) -> None:
+    """Locate the `numbers` from `group * span` up to the next multiple, for each group. Both ascend."""
+    end = 0
+    for index, group in enumerate(groups):
+        starts[index] = _gallop(numbers, end, group * span)
+        end = _gallop(numbers, starts[index], (group + 1) * span)
+        lengths[index] = end - starts[index]
+
+
+@numba.njit(cache=True, nogil=True)
 def read_zones(blocks: np.ndarray, zone_addresses: np.ndarray, zones: np.ndarray) -> None:
     """`zone_addresses` is indexed by segment number."""
     for index, block in enumerate(blocks):

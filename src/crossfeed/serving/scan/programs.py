@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -56,9 +55,8 @@ class Program:
         self._instructions.append((opcode, target, *sources, *parameters))
         return target
 
-    @cached_property
-    def arrays(self) -> tuple[np.ndarray, np.ndarray]:
-        """The `program` and the `tables` of `run_program`."""
+    def build_arrays(self) -> tuple[np.ndarray, np.ndarray]:
+        """Return the `program` and the `tables` of `run_program`."""
         tables = [(array.ctypes.data, array.itemsize, base, len(array)) for array, base in self._tables]
         return np.array(self._instructions, np.int64), np.array(tables, np.int64).reshape(-1, 4)
 
@@ -130,7 +128,7 @@ class Task(NamedTuple):
         columns = np.array(descriptors, np.int64).reshape(len(segments), len(program.column_indexes), 4)
         sizes = np.array([(segment.number, segment.row_count) for segment in segments], np.int64)
         registers = np.empty((program.register_count + 3, _REGISTER_LENGTH), np.int64)
-        (instructions, tables), counters = program.arrays, workspace.counters
+        (instructions, tables), counters = program.build_arrays(), workspace.counters
         counters[Counter.NEXT_BLOCK] = 0
         while True:
             targets = (registers, workspace.states, workspace.buckets, workspace.output, counters)

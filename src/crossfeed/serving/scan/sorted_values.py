@@ -2,13 +2,12 @@
 
 import threading
 from collections.abc import Callable, Iterator
-from functools import cached_property
 
 import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes
-from crossfeed.serving.scan.kernel import Opcode
+from crossfeed.serving.scan.kernel import Opcode, find_runs, set_flags
 from crossfeed.serving.scan.operands import Operand, UnsupportedError
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter, Task
@@ -24,6 +23,7 @@ class SortedValues:
         self._plan = plan
         self._operand = operand
         self._is_distinct = is_distinct
+        self._numbers = np.empty(0, np.int64)
         self._combined = Operand(Opcode.COMBINE, (group, operand), (operand.domain_size, operand.minimum - 1))
         self._number_count = (group.maximum + 1) * operand.domain_size
         self._dtype = np.dtype(np.uint32 if self._number_count < 2**32 else np.int64)
@@ -34,7 +34,7 @@ class SortedValues:
 
     def count_values(self, groups: Indexes) -> pa.Array:
         if self._uses_flags:
-            flags = self._flags.reshape(-1, self._operand.domain_size)
+            flags = self._mark_numbers().reshape(-1, self._operand.domain_size)
             if len(groups) > self._operand.domain_size:
                 return pa.array(np.count_nonzero(flags, axis=1)[groups])
             return pa.array([np.count_nonzero(flags[group]) for group in groups], pa.int64())
@@ -52,20 +52,20 @@ class SortedValues:
         return pa.StructArray.from_arrays(arrays, ["count", "lower", "upper", "next"])
 
     def _find_runs(self, groups: Indexes) -> tuple[Indexes, Indexes]:
-        """Return the start and the length of each group's values."""
-        bounds = (np.stack([groups, groups + 1], axis=1) * self._operand.domain_size).astype(self._dtype)
-        starts, ends = np.searchsorted(self._numbers, bounds).T
-        return starts, ends - starts
+        """Return the start and the length of the values of each of the ascending `groups`."""
+        if not len(self._numbers):
+            self._numbers = self._sort_numbers()
+        starts, lengths = np.empty((2, len(groups)), np.int64)
+        find_runs(self._numbers, np.ascontiguousarray(groups), self._operand.domain_size, starts, lengths)
+        return starts, lengths
 
-    @cached_property
-    def _flags(self) -> np.ndarray:
-        """Whether each number occurs, which needs no sort."""
+    def _mark_numbers(self) -> np.ndarray:
+        """Return whether each number occurs, which needs no sort."""
         flags = np.zeros(self._number_count, np.bool_)
-        self._consume_numbers(lambda numbers: flags.put(numbers, True))
+        self._consume_numbers(lambda numbers: set_flags(flags, numbers))
         return flags
 
-    @cached_property
-    def _numbers(self) -> np.ndarray:
+    def _sort_numbers(self) -> np.ndarray:
         numbers, end, lock = np.empty(self._plan.max_row_count, self._dtype), 0, threading.Lock()
 
         def append_numbers(batch: Indexes) -> None:

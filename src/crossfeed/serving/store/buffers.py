@@ -66,11 +66,15 @@ class BufferPool:
             with self._lock:
                 buffers = sorted(self._resident, key=lambda buffer: buffer.used_at, reverse=True)
             while buffers and self.count_resident_bytes() > self.max_bytes * (1 - _EVICTED_SHARE):
-                (buffer := buffers.pop()).write_file()
-                with self._lock:
-                    buffer.resident = None
-                    self._resident.remove(buffer)
-                    self._resident_bytes -= buffer.size
+                self.evict_buffer(buffers.pop())
+
+    def evict_buffer(self, buffer: "Buffer") -> None:
+        buffer.write_file()
+        with self._lock:
+            if buffer.resident:
+                buffer.resident = None
+                self._resident.remove(buffer)
+                self._resident_bytes -= buffer.size
 
 
 class BufferGroup:

@@ -5,6 +5,7 @@ Zone maps, indexes, delete bitmaps and the kernel all work on *blocks* of `BLOCK
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import TypeAlias
@@ -14,6 +15,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, build_array, get_values
+from crossfeed.model.errors import LocalDiskError
 from crossfeed.serving.store.buffers import Buffer, BufferGroup
 from crossfeed.serving.store.hash_table import hash_keys
 from crossfeed.serving.store.packed_strings import pack_strings, unpack_strings
@@ -22,6 +24,8 @@ from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words, decode_wor
 BLOCK_ROW_COUNT = 1024
 BLOCKS_PER_SEGMENT = 512
 MAX_SEGMENT_ROW_COUNT = BLOCK_ROW_COUNT * BLOCKS_PER_SEGMENT
+# Few queries read documents and attachments, so those start on disk.
+_MAX_RESIDENT_VALUE_BYTES, _MIN_EVICTED_BYTES = 4096, 1 << 20
 _PACKED_TYPES = {1: pa.uint8(), 2: pa.uint16(), 4: pa.uint32(), 8: pa.uint64()}
 
 ColumnValues: TypeAlias = Words | pa.Array
@@ -117,7 +121,11 @@ def _choose_packing(zones: np.ndarray) -> tuple[int, int, int, int]:
 
 def build_chunk(group: BufferGroup, values: ColumnValues) -> Chunk:
     if not isinstance(values, np.ndarray):
-        return Chunk(Buffer(group, pack_strings(values)))
+        buffer = Buffer(group, pack_strings(values))
+        if buffer.size > max(_MAX_RESIDENT_VALUE_BYTES * len(values), _MIN_EVICTED_BYTES):
+            with suppress(LocalDiskError):
+                group.pool.evict_buffer(buffer)
+        return Chunk(buffer)
     has_nulls = _compute_zones(values, zones := np.empty((-(-len(values) // BLOCK_ROW_COUNT), 2), np.int64))
     _, _, width, base = _choose_packing(zones)
     words = np.maximum(values, base) if has_nulls and width < 8 else values
