@@ -40,14 +40,14 @@ public class JdbcClient {
         assertEmpty(metadata.getBestRowIdentifier(null, "public", "freight", 0, true));
         assertEmpty(metadata.getProcedures(null, "public", "%"));
         assertEmpty(metadata.getFunctions(null, "public", "%"));
-        assertEmpty(metadata.getUDTs(null, "public", "%", null));
+        assertEqual(List.of("freight"), readRows(metadata.getUDTs(null, "public", "f%", null), "TYPE_NAME"));
         assertEqual(true,
             readRows(metadata.getTablePrivileges(null, "public", "freight"), "PRIVILEGE").contains("SELECT"));
     }
 
     static void checkPreparedStatement(Connection connection) throws SQLException {
         PreparedStatement statement = connection.prepareStatement(
-            "SELECT *, ['a', NULL] AS tags, ?::timestamptz AS instant FROM freight "
+            "SELECT *, ARRAY['a', NULL] AS tags, ?::timestamptz AS instant FROM freight "
             + "WHERE order_id = ? AND day = ? AND amount >= ? AND tier = ANY(?)");
         assertEqual(6, statement.getMetaData().getColumnCount());
         Timestamp instant = new Timestamp(1719835200250L);
@@ -85,7 +85,7 @@ public class JdbcClient {
         connection.setAutoCommit(false);
         Statement statement = connection.createStatement();
         statement.setFetchSize(1000);
-        ResultSet rows = statement.executeQuery("SELECT order_id FROM freight, range(300)");
+        ResultSet rows = statement.executeQuery("SELECT order_id FROM freight, generate_series(1, 300)");
         assertEqual(true, rows.next());
         assertEqual(List.of("1"), readRows(
             connection.createStatement().executeQuery("SELECT version FROM crossfeed.views LIMIT 1"), "version"));

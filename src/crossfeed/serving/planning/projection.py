@@ -1,8 +1,8 @@
-"""Finishes a query in Arrow if it only selects, sorts and limits the rows of one scan.
+"""Finishes a query in Arrow if it only selects, merges, sorts and limits the few rows of one scan.
 
-DuckDB needs about 5 ms to register a table and run such a query, whatever its size
-(journal/query-overhead.md). Only what both evaluate alike is accepted: qualified columns, casts between exact
-numbers that lose nothing, the functions of `model.exact`, and sorts of types other than floating point.
+DuckDB needs about 5 ms to register a table and run such a query (journal/query-overhead.md). Only what both
+evaluate alike is accepted: columns, casts of exact numbers that lose nothing, the functions of `model.exact`,
+and groups and sorts of types other than floating point. After any failure, DuckDB runs the query.
 """
 
 import functools
@@ -19,26 +19,20 @@ from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.syntax import Node
 from crossfeed.serving.wire.encoding import format_decimals
 
-_SELECT_FIELDS = {"type", "modifiers", "cte_map", "select_list", "from_table", "aggregate_handling"}
+MAX_ROW_COUNT = 20_000
+# A sum of `MAX_ROW_COUNT` such values has at most 38 digits. Arrow does not report an overflow.
+_MAX_SUMMAND_PRECISION = 33
+_SELECT_FIELDS = {
+    *("type", "modifiers", "cte_map", "select_list", "from_table", "where_clause"),
+    *("aggregate_handling", "group_expressions", "group_sets"),
+}
 _TABLE_FIELDS = {
-    "type",
-    "alias",
-    "subquery",
-    "column_name_alias",
-    "schema_name",
-    "table_name",
-    "qualified_name",
+    *("type", "alias", "column_name_alias", "subquery"),
+    *("schema_name", "table_name", "qualified_name"),
 }
 _CAST_TYPES = {
-    "SMALLINT",
-    "INTEGER",
-    "BIGINT",
-    "DECIMAL",
-    "DOUBLE",
-    "DATE",
-    "TIMESTAMP",
-    "HUGEINT",
-    "VARCHAR",
+    *("BOOLEAN", "SMALLINT", "INTEGER", "BIGINT", "HUGEINT", "DECIMAL", "DOUBLE"),
+    *("DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE", "VARCHAR"),
 }
 
 
@@ -55,7 +49,31 @@ class _SortKey(NamedTuple):
     has_nulls_first: bool
 
 
+class _Grouping(NamedTuple):
+    """`aggregates` has a column and a function for each. The result has the name `column_function`."""
+
+    keys: list[str]
+    aggregates: list[tuple[str, str]]
+
+    def merge_rows(self, columns: Mapping[str, pa.Array]) -> dict[str, pa.Array]:
+        inputs = {name: columns[name] for name in [*self.keys, *(name for name, _ in self.aggregates)]}
+        _require(not any(pa.types.is_floating(values.type) for values in inputs.values()))
+        sum_types = {}
+        for name in (name for name, function in self.aggregates if function == "sum"):
+            _require(name not in self.keys and [column for column, _ in self.aggregates].count(name) == 1)
+            scale = getattr(inputs[name].type, "scale", 0)
+            inputs[name] = _cast_values(inputs[name], pa.decimal128(_MAX_SUMMAND_PRECISION, scale))
+            sum_types[f"{name}_sum"] = pa.decimal128(38, scale)
+        groups = pa.table(inputs).group_by(self.keys, use_threads=False).aggregate(self.aggregates)
+        results = {name: groups[name].combine_chunks() for name in groups.column_names}
+        return results | {name: results[name].cast(sum_type) for name, sum_type in sum_types.items()}
+
+
 class _Select(NamedTuple):
+    """`positive_name` is the column of the condition `column > 0`, which omits an empty group."""
+
+    positive_name: str | None
+    grouping: _Grouping | None
     outputs: Mapping[str, _Operand]
     order: Sequence[_SortKey]
     rows: slice
@@ -70,13 +88,24 @@ class Projection(NamedTuple):
     @property
     def max_row_count(self) -> int | None:
         """The number of leading rows that suffice, if any does."""
-        return None if self.selects[0].order else self.selects[0].rows.stop
+        first = self.selects[0]
+        return None if first.order or first.grouping or first.positive_name else first.rows.stop
+
+    @property
+    def is_grouped(self) -> bool:
+        return any(select.grouping for select in self.selects)
 
     def evaluate(self, rows: pa.RecordBatch) -> list[pa.Array] | None:
         """Return the result's columns, or None if DuckDB must compute them."""
         columns = {name: _normalize_type(rows[name]) for name in rows.schema.names}
         try:
             for select in self.selects:
+                if select.positive_name:
+                    _require(pa.types.is_signed_integer(columns[select.positive_name].type))
+                    mask = pc.greater(columns[select.positive_name], 0)
+                    columns = {name: values.filter(mask) for name, values in columns.items()}
+                if select.grouping:
+                    columns = select.grouping.merge_rows(columns)
                 if select.order:
                     indexes = _sort_rows(columns, select.order)[select.rows]
                     columns = {name: values.take(indexes) for name, values in columns.items()}
@@ -130,8 +159,38 @@ def _match_select(query: Node, names: Sequence[str]) -> Projection:
     operands = [_match_operand(item, table["alias"]) for item in query["select_list"]]
     names = names or [item["alias"] for item in query["select_list"]]
     _require(len(set(names)) == len(operands))
-    select = _Select(dict(zip(names, operands, strict=True)), order, rows)
+    select = _Select(
+        _match_condition(query), _match_grouping(query), dict(zip(names, operands, strict=True)), order, rows
+    )
     return Projection(source.table_name, [*source.selects, select])
+
+
+def _match_condition(query: Node) -> str | None:
+    if not (condition := query.get("where_clause")):
+        return None
+    _require(condition["type"] == "COMPARE_GREATERTHAN" and _match_count(condition["right"]) == 0)
+    return _match_column(condition["left"], query["from_table"]["alias"])
+
+
+def _match_grouping(query: Node) -> _Grouping | None:
+    alias = query["from_table"]["alias"]
+    keys = [_match_column(node, alias) for node in query["group_expressions"]]
+    _require(query["group_sets"] == ([list(range(len(keys)))] if keys else []))
+    nodes = syntax.walk_tree([query["select_list"], query["modifiers"]])
+    aggregates = sorted({aggregate for node in nodes if (aggregate := _match_aggregate(node, alias))})
+    return _Grouping(keys, aggregates) if keys or aggregates else None
+
+
+def _match_aggregate(node: Node, table_alias: str) -> tuple[str, str] | None:
+    if (name := syntax.get_function_name(node)) not in ("sum", "min", "max"):
+        return None
+    _require(len(node["arguments"]) == 1 and not _list_fields(node) & {"distinct", "filter", "export_state"})
+    return _match_column(node["arguments"][0]["expression"], table_alias), str(name)
+
+
+def _match_column(node: Node, table_alias: str) -> str:
+    _require(node["class"] == "COLUMN_REF" and node["column_names"][:-1] in ([], [table_alias]))
+    return str(node["column_names"][-1])
 
 
 def _match_operand(node: Node, table_alias: str) -> _Operand:
@@ -146,8 +205,13 @@ def _match_operand(node: Node, table_alias: str) -> _Operand:
         function, types = load_function(name), list(map(get_arrow_type, EXACT_FUNCTIONS[name][2]))
         operands = [_match_operand(item["expression"], table_alias) for item in node["arguments"]]
         return lambda columns: function(*map(_cast_values, (operand(columns) for operand in operands), types))
-    _require(node["class"] == "COLUMN_REF" and node["column_names"][:-1] in ([], [table_alias]))
-    return operator.itemgetter(node["column_names"][-1])
+    if node["type"] == "OPERATOR_COALESCE":
+        _require(len(node["children"]) == 2 and _match_count(node["children"][1]) == 0)
+        _require(syntax.get_function_name(node["children"][0]) == "sum")
+        total = _match_operand(node["children"][0], table_alias)
+        return lambda columns: total(columns).fill_null(0)
+    aggregate = _match_aggregate(node, table_alias)
+    return operator.itemgetter("_".join(aggregate) if aggregate else _match_column(node, table_alias))
 
 
 def _cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:

@@ -16,7 +16,7 @@ from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.carried_values import build_carried_value, build_restored_value, is_carried
 from crossfeed.serving.planning.plan import Decision, EvaluationRequest, Plan, ScanRequest
 from crossfeed.serving.planning.planner import QueryPlanner
-from crossfeed.serving.planning.projection import match_projection
+from crossfeed.serving.planning.projection import MAX_ROW_COUNT, match_projection
 from crossfeed.serving.planning.shapes import replace_placeholders, split_literals
 from crossfeed.serving.sql.functions import FunctionClasses
 
@@ -24,7 +24,6 @@ MAX_KEY_COUNT = 10_000
 _MAX_CONSTANT_LENGTH = 2**20
 _MAX_TABLE_BYTES = 64 * 2**20
 _MAX_CACHED_LENGTH = 50_000
-_MAX_PROJECTED_ROW_COUNT = 20_000
 
 
 class PlanRunner(ABC):
@@ -82,6 +81,8 @@ class PlanRunner(ABC):
         projection = match_projection(sql) if len(sql) <= _MAX_CACHED_LENGTH else None
         if not projection or (rows := self._unregistered_tables.get(projection.table_name)) is None:
             return None
+        if projection.is_grouped and not isinstance(rows, pa.Table):  # Such a stream is rarely short.
+            return None
         batches, row_count, byte_count = [], 0, 0
         for batch in rows.to_batches() if isinstance(rows, pa.Table) else rows.read_batches():
             limit = projection.max_row_count
@@ -90,7 +91,7 @@ class PlanRunner(ABC):
                 row_count + batches[-1].num_rows,
                 byte_count + batch.get_total_buffer_size(),
             )
-            if row_count > _MAX_PROJECTED_ROW_COUNT or byte_count > _MAX_TABLE_BYTES:
+            if row_count > MAX_ROW_COUNT or byte_count > _MAX_TABLE_BYTES:
                 return None
             if row_count == limit:
                 break

@@ -13,9 +13,11 @@ from crossfeed.cluster.messages import Done, FragmentDone, FragmentRows, RunFrag
 from crossfeed.model.deltas import get_data_name
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors
+from crossfeed.serving.planning.shapes import split_literals
 from crossfeed.serving.scan.evaluation import CursorPool
 from crossfeed.serving.sharding.snapshots import SnapshotMissingError, SnapshotPool
 from crossfeed.serving.sql.access import check_query
+from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import QUERY_NICENESS
 from crossfeed.serving.watchdog import watch_queries
@@ -24,6 +26,7 @@ from crossfeed.storage.encoding import compress_table
 
 # Each waiting fragment has a thread, so that the admission queue decides their order.
 _MAX_THREAD_COUNT = 1024
+_CHECKED_SHAPE_BYTES = 16 * 2**20
 
 
 class FragmentServer:
@@ -34,6 +37,7 @@ class FragmentServer:
         self._cursors = CursorPool(database.open_query_cursor)
         # A calling thread does half of a scan's work. At full priority they starve a gateway on this machine.
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "fragment", os.nice, (QUERY_NICENESS,))
+        self._checked_shapes: SizedCache[bool] = SizedCache(_CHECKED_SHAPE_BYTES)
         self._loop = asyncio.get_running_loop()
         self._running: dict[tuple[Connection, int], Cancellation] = {}
 
@@ -74,8 +78,15 @@ class FragmentServer:
                 cancellation.allow_interrupt(cursor.interrupt),
                 self._database.create_local_query(cursor, versions, request.time_zone, cancellation) as query,
             ):
-                check_query(cursor, request.sql, [request.view_name], self._database.system_catalog)
-                relation = cursor.sql(query.run_steps(request.sql, is_generated=True))
+                key = (split_literals(request.sql)[0], request.view_name)
+                if not self._checked_shapes.get(key):
+                    check_query(cursor, request.sql, [request.view_name], self._database.system_catalog)
+                    self._checked_shapes.put(key, True, len(request.sql))
+                sql = query.prepare_steps(request.sql, is_generated=True)
+                if columns := query.project_rows(sql):
+                    return FragmentDone("complete", _encode_rows(request, columns))
+                query.register_tables()
+                relation = cursor.sql(sql)
                 return FragmentDone("complete", self._send_rows(connection, request, relation, cancellation))
         except SnapshotMissingError as error:
             return FragmentDone("lost" if error.is_lost else "unavailable")
@@ -93,11 +104,14 @@ class FragmentServer:
     ) -> FragmentRows:
         """Send each chunk once the gateway has stored the previous one, and return the last."""
         with relation.to_arrow_reader(VECTOR_ROW_COUNT) as reader:
-            names = [get_data_name(index) for index in range(len(reader.schema))]
             while True:
                 batches, is_last = read_chunk(reader)
-                table = pa.Table.from_batches(batches, reader.schema).rename_columns(names)
-                rows = FragmentRows(request.attempt_id, compress_table(table), table.get_total_buffer_size())
+                rows = _encode_rows(request, pa.Table.from_batches(batches, reader.schema).columns)
                 if is_last:
                     return rows
                 cancellation.wait_for_coroutine(connection.request(rows, Done), self._loop)
+
+
+def _encode_rows(request: RunFragment, columns: list[pa.Array]) -> FragmentRows:
+    table = pa.table(columns, [get_data_name(index) for index in range(len(columns))])
+    return FragmentRows(request.attempt_id, compress_table(table), table.nbytes)

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 
 import duckdb
 import msgspec
+import pyarrow as pa
 
 from crossfeed.cluster.messages import RunFragment
 from crossfeed.model.types import get_carried_type, quote_identifier
@@ -61,10 +62,10 @@ class ShardedQuery(PlanRunner):
         self._spools: list[Spool] = []
         self._slot = ExitStack()
 
-    def run_steps(self, sql: str, is_generated: bool) -> str:
+    def prepare_steps(self, sql: str, is_generated: bool) -> str:
         with self._slot:
             self._acquire_slot(is_continuation=False)
-            return super().run_steps(sql, is_generated)
+            return super().prepare_steps(sql, is_generated)
 
     def close(self) -> None:
         super().close()
@@ -74,7 +75,10 @@ class ShardedQuery(PlanRunner):
     def _run_scan(self, request: ScanRequest) -> str | None:
         view_sql = f"{VIEW_SCHEMA}.{quote_identifier(request.view_name)}"
         unfiltered_sql = msgspec.structs.replace(request, conditions=()).format_select(view_sql)
-        types = list(map(str, self._cursor.sql(unfiltered_sql).types))
+        cache, key = self._context.translation_cache, (unfiltered_sql, self._planner_arguments[0])
+        if (types := cache.get(key)) is None:
+            types = list(map(str, self._cursor.sql(unfiltered_sql).types))
+            cache.put(key, types, len(unfiltered_sql))
         if not all(sql_type == STATE_TYPE or is_carried(sql_type) for sql_type in types):
             return None
         try:
@@ -105,7 +109,7 @@ class ShardedQuery(PlanRunner):
         queue = self._context.database.query_queue
         self._slot.enter_context(queue.hold_slot(self._cancellation, is_continuation))
 
-    def _gather_rows(self, request: ScanRequest, sql: str) -> Spool:
+    def _gather_rows(self, request: ScanRequest, sql: str) -> Spool | pa.Table:
         view_name = request.view_name
         query_nodes, snapshot_id = self._context.query_nodes, self._views[view_name].status.snapshot_id
         assert query_nodes is not None and snapshot_id is not None
@@ -116,7 +120,7 @@ class ShardedQuery(PlanRunner):
         gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard=request.kind == "groups")
         self._cancellation.wait_for_coroutine(gathering, self._context.loop)
         self._acquire_slot(is_continuation=True)
-        return spool
+        return spool if spool.small_table is None else spool.small_table
 
 
 def _format_fragment(request: ScanRequest, view_sql: str, types: list[str]) -> str:

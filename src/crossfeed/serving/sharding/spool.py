@@ -61,29 +61,34 @@ class Spool:
             self._file.close()
 
     def __arrow_c_schema__(self) -> object:
-        return self._schema.__arrow_c_schema__()
+        return self.schema.__arrow_c_schema__()
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        if self._small_table is not None:
-            return self._small_table.to_reader().__arrow_c_stream__()
-        return pa.RecordBatchReader.from_batches(self._schema, self._read_batches()).__arrow_c_stream__()
+        if self.small_table is not None:
+            return self.small_table.to_reader().__arrow_c_stream__()
+        return pa.RecordBatchReader.from_batches(self.schema, self.read_batches()).__arrow_c_stream__()
 
     @cached_property
-    def _small_table(self) -> pa.Table | None:
+    def small_table(self) -> pa.Table | None:
         """All rows, if they are few. DuckDB's low-priority threads then never hold the interpreter lock."""
         if self.budget.used_bytes > _MAX_DECOMPRESSED_BYTES:
             return None
-        return pa.concat_tables(map(self._read_chunk, self.locations)).combine_chunks()
+        return pa.concat_tables(self._read_tables()).combine_chunks()
 
     @cached_property
-    def _schema(self) -> pa.Schema:
-        return (
-            self._read_chunk(self.locations[0]) if self._small_table is None else self._small_table
-        ).schema
+    def schema(self) -> pa.Schema:
+        return (self._read_chunk(self.locations[0]) if self.small_table is None else self.small_table).schema
 
-    def _read_batches(self) -> Iterator[pa.RecordBatch]:
-        for location in self.locations:
-            yield from self._read_chunk(location).to_batches()
+    def read_batches(self) -> Iterator[pa.RecordBatch]:
+        for table in self._read_tables():
+            yield from table.to_batches()
+
+    def _read_tables(self) -> Iterator[pa.Table]:
+        """Shards differ in offset widths and time zone labels if only some of them have used DuckDB."""
+        schema = None
+        for table in map(self._read_chunk, self.locations):
+            schema = schema or table.schema
+            yield table if table.schema == schema else table.cast(schema)
 
     def _read_chunk(self, location: ChunkLocation) -> pa.Table:
         with self._lock:

@@ -25,6 +25,7 @@ from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors, translate_transient_errors
+from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
 from crossfeed.serving.sharding.query import ShardedQuery
 from crossfeed.serving.sql import status
@@ -251,7 +252,7 @@ class SnapshotReader:
         return result.columns, stream
 
     def _compute_result(self, prefix: str, query: DuckDbQuery, row_format: RowFormat) -> QueryResult:
-        sql, references, plan_lines = query.sql, query.references, []
+        sql, references = query.sql, query.references
         with ExitStack() as resources:
             columns = (
                 [_PLAN_COLUMN]
@@ -260,36 +261,22 @@ class SnapshotReader:
             )
             _check_result_types(columns, row_format.expected_columns)
             flags = expand_format_flags(row_format.binary_flags, len(columns))
-            if self._context.query_nodes and references.view_names:
-                sharded = ShardedQuery(
-                    self._context,
-                    self._cursor,
-                    self._snapshot,
-                    references.view_names,
-                    self._time_zone,
-                    self._cancellation,
-                    is_dry_run=prefix == "EXPLAIN",
-                )
-                resources.callback(sharded.close)
-                sql = sharded.run_steps(sql, is_generated=query.columns is not None)
-                plan_lines = sharded.explanations
-            with self._hold_slot(references, is_continuation=bool(plan_lines)):
-                batches = None
-                if references.view_names and not self._context.query_nodes:
-                    versions = {n: table for n in references.view_names if (table := self._snapshot[n].table)}
-                    local = self._database.create_local_query(
-                        self._cursor, versions, self._time_zone, self._cancellation
-                    )
-                    resources.enter_context(local)
-                    sql = local.prepare_steps(sql, is_generated=query.columns is not None)
-                    plan_lines = local.explanations
-                    if query.columns and not prefix:
-                        batches = self._format_rows(local.project_rows(sql), columns, flags)
-                    if not batches:
-                        local.register_tables()
+            is_generated, batches = query.columns is not None, None
+            runner = self._create_runner(references, prefix, resources) if references.view_names else None
+            is_sharded = isinstance(runner, ShardedQuery)
+            if runner and is_sharded:  # It holds no slot while the query nodes work.
+                sql = runner.prepare_steps(sql, is_generated)
+            with self._hold_slot(references, is_continuation=is_sharded):
+                if runner and not is_sharded:
+                    sql = runner.prepare_steps(sql, is_generated)
+                if runner and is_generated and not prefix:
+                    batches = self._format_rows(runner.project_rows(sql), columns, flags)
+                if runner and not batches:
+                    runner.register_tables()
                 if prefix:
-                    plan = "\n".join([*plan_lines, self._cursor.execute(f"{prefix} {sql}").fetchall()[0][1]])
-                    sql = f"SELECT unnest(split({quote_literal(plan.rstrip())}, chr(10)))"
+                    [(_, plan), *_] = self._cursor.execute(f"{prefix} {sql}").fetchall()
+                    plan = "\n".join([*(runner.explanations if runner else ()), plan.rstrip()])
+                    sql = f"SELECT unnest(split({quote_literal(plan)}, chr(10)))"
                 batches = batches or self._run_in_duckdb(sql, columns, flags)
                 encode = partial(encode_values, convert_to_binary=self.front_end.convert_to_binary)
                 column_encoders = [
@@ -302,6 +289,26 @@ class SnapshotReader:
                 later_chunks = self._stream_chunks(encoder, references, resources.pop_all())
                 next(later_chunks)
         return QueryResult(columns, first_chunk, later_chunks)
+
+    def _create_runner(self, references: QueryReferences, prefix: str, resources: ExitStack) -> PlanRunner:
+        if not self._context.query_nodes:
+            versions = {
+                name: table for name in references.view_names if (table := self._snapshot[name].table)
+            }
+            return resources.enter_context(
+                self._database.create_local_query(self._cursor, versions, self._time_zone, self._cancellation)
+            )
+        sharded = ShardedQuery(
+            self._context,
+            self._cursor,
+            self._snapshot,
+            references.view_names,
+            self._time_zone,
+            self._cancellation,
+            is_dry_run=prefix == "EXPLAIN",
+        )
+        resources.callback(sharded.close)
+        return sharded
 
     def _format_rows(
         self, arrays: list[pa.Array] | None, columns: list[ResultColumn], flags: list[bool]
