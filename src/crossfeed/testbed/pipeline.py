@@ -141,7 +141,7 @@ class Pipeline:
         except psycopg.Error as error:
             return error.diag.message_primary or "Waiting for the gateway"
         for source, shard, text in shards:
-            if parse_position(source, text) < positions.get((source, shard), 0):
+            if (source, shard) in positions and parse_position(source, text) < positions[source, shard]:
                 return f"Shard {shard} of {source} is only at {text}"
         return None
 
