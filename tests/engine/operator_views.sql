@@ -25,6 +25,8 @@ SELECT c, count(*) AS groups FROM (SELECT name, count(*) AS c FROM db.t0 GROUP B
 SELECT id, d - m AS excess FROM db.t0, (SELECT min(d) AS m FROM db.t1) WHERE d >= m;
 -- distinct
 SELECT DISTINCT k, name, 1 AS one FROM db.t0;
+-- constant key
+SELECT one, count(*) AS c FROM (SELECT 1 AS one FROM db.t0 WHERE k = 1) GROUP BY ALL;
 -- exists
 SELECT id, name FROM db.t0 a WHERE EXISTS (SELECT * FROM db.t1 b WHERE b.k = a.k AND b.n = a.n AND d > 0);
 -- not exists

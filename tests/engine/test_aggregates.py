@@ -17,9 +17,9 @@ TABLE = build_table("db.readings", "id BIGINT; sensor BIGINT; value DOUBLE", 10*
 
 
 class ReadingsView:
-    def __init__(self, sql):
+    def __init__(self, sql, worker_count=2):
         self.plan = plan_sql(sql, [TABLE])
-        self.cluster = RestartableCluster(self.plan, 2, Random(0))
+        self.cluster = RestartableCluster(self.plan, worker_count, Random(0))
 
     def build_inputs(self, rows, operation=Operation.UPSERT):
         [mirror], schema = self.plan.mirrors, TABLE.schema.arrow_schema
@@ -39,6 +39,16 @@ def test_deleted_double_leaves_no_trace_in_a_sum(outlier):
     assert repr(view.apply_rows([(10, 0, outlier)])) == repr([(1.0 + outlier,)])
     view.cluster.restart_workers(3)
     assert view.apply_rows([(10, 0, outlier)], Operation.DELETE) == expected
+
+
+def test_workers_share_one_large_group():
+    view = ReadingsView("SELECT sum(value), max(value), count(DISTINCT value) FROM db.readings", 4)
+    view.apply_rows([(index, 0, float(index)) for index in range(4000)])
+    row_counts = [
+        sum(np.count_nonzero(relation.states) for relation in dataflow.relations.values())
+        for dataflow in view.cluster.dataflows
+    ]
+    assert max(row_counts) < sum(row_counts) / 3
 
 
 def test_scalar_subquery_with_two_rows_blocks_the_view_until_one_is_deleted():

@@ -23,6 +23,11 @@ REFUSALS = [
     ("WITH RECURSIVE r AS (FROM crm.tiers UNION FROM r) FROM r", "WITH RECURSIVE"),
     ("FROM crm.tiers WHERE customer_id > ALL (SELECT order_id FROM erp.orders)", "ANY or ALL"),
     ("SELECT (SELECT max(status || tier) FROM erp.orders) FROM crm.tiers", "enclosing query"),
+    (
+        "FROM crm.tiers WHERE EXISTS (FROM erp.orders a JOIN erp.orders b ON a.order_id = b.order_id "
+        "AND b.status = tier RIGHT JOIN tms.shipments s ON s.order_id = a.order_id WHERE city = tier)",
+        "enclosing query",
+    ),
     (TWO_TABLES.format("LEFT JOIN", f"{EQUALITY} AND EXISTS (FROM erp.orders)"), "subquery in ON"),
     ("FROM crm.tiers t JOIN LATERAL (FROM erp.orders o WHERE o.status = t.tier) ON true", "LATERAL"),
     (TWO_TABLES.format("SEMI JOIN", EQUALITY), "SEMI JOIN"),

@@ -11,7 +11,7 @@ import psycopg
 import pyarrow as pa
 import pymongo
 from bson import Decimal128
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 
 from crossfeed.cluster.verification.verifier import verify_view
 from crossfeed.config.loader import load_config
@@ -114,9 +114,8 @@ def write_config(path, postgres_url, mongo_url):
             text += "".join(f'{column} = "{sql_type}"\n' for column, sql_type in table.types.items())
         elif table.source == "lake":
             text += f"[sources.lake.tables.{name}]\nprimary_key = {json.dumps(list(table.keys))}\n"
-    path.write_text(
-        text + "".join(f"[views.{name}]\nsql = {json.dumps(sql)}\n" for name, sql in VIEWS.items())
-    )
+    text += "".join(f"[views.{name}]\nsql = {json.dumps(sql)}\n" for name, sql in VIEWS.items())
+    path.write_text(f'{text}[views.q1.export]\nurl = "export"\ninterval_seconds = 1\n')
 
 
 def test_every_query_is_exact_under_inserts_updates_and_deletes(tmp_path):
@@ -127,6 +126,11 @@ def test_every_query_is_exact_under_inserts_updates_and_deletes(tmp_path):
         while (actual := count_rows(pipeline.query(f"SELECT * FROM {name}") or [])) != expected:
             assert time.monotonic() < deadline, f"{name} has {actual - expected}, not {expected - actual}"
             time.sleep(0.1)
+
+    def read_export():
+        rows = DeltaTable(tmp_path / "export").to_pyarrow_table(engine="datafusion")
+        names = [name for name in rows.column_names if not name.startswith("_")]
+        return count_rows(row.values() for row in rows.select(names).to_pylist())
 
     config_path = tmp_path / "crossfeed.toml"
     with (
@@ -146,6 +150,7 @@ def test_every_query_is_exact_under_inserts_updates_and_deletes(tmp_path):
             pipeline.worker_count += 1
             pipeline.start()
             list(map(wait_until_exact, VIEWS))
+            pipeline.wait_for(lambda: read_export() == stores.compute_view("q1"))
             config = load_config(config_path)
             for name in ("q1", "q2", "q21"):
                 assert not any(

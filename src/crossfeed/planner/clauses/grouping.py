@@ -95,12 +95,15 @@ class Grouping:
         """Make the groups the rows of the query."""
         state = self._state
         state.block = Block((build_aggregate(state.block, self._keys, self._calls, not self._keys),))
-        columns = tuple(
-            replace(column, value=key.value)
-            for column in state.scope.columns
-            if isinstance(column.value, Scalar) and (key := self._key_values.get(_get_identity(column.value)))
-        )
-        state.set_scope(Scope(columns, state.scope.outer))
+        columns = []
+        for column in state.scope.columns:
+            if not isinstance(column.value, Scalar):
+                continue
+            if key := self._key_values.get(_get_identity(column.value)):
+                columns.append(replace(column, value=key.value))
+            elif not column.value.variables:
+                columns.append(column)
+        state.set_scope(Scope(tuple(columns), state.scope.outer))
 
     def _find_replacement(self, node: Node) -> Node | None:
         if is_aggregate(node):

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.planner.clauses.derived import build_left_join, build_union
+from crossfeed.planner.clauses.derived import build_left_join, build_union, check_correlation
 from crossfeed.planner.clauses.grouping import is_scalar
 from crossfeed.planner.clauses.select import bind_unnest
 from crossfeed.planner.clauses.state import Bound, QueryState
@@ -137,6 +137,7 @@ def _join_blocks(
             if left_item.is_single_row:
                 return add_steps(right, build_left_join(left, []), *predicates)
         return Block(left.scans + right.scans, left.steps + right.steps + predicates)
+    check_correlation(right if kind == "LEFT" else left, [])
     left_join, right_join = (
         add_steps(left, LeftJoin(right, predicates)),
         add_steps(right, LeftJoin(left, predicates)),

@@ -153,7 +153,11 @@ class SelectBinder:
         keys = []
         for item in filter(is_scalar, items):
             with suppress(ConfigError):  # It uses the alias of an aggregate.
-                keys += [item] if self._bind_value(item).value.variables else []
+                value, syntax = self._bind_value(item)
+                paths = (
+                    part["column_names"] for part in iterate_expression(syntax) if "column_names" in part
+                )
+                keys += [item] if value.variables or any(map(scope.find_column, paths)) else []
         has_aggregate = any(is_aggregate(part) for item in items for part in iterate_expression(item))
         return keys if keys or has_aggregate else list(items)
 
