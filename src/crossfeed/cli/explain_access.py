@@ -5,9 +5,11 @@ from collections.abc import Iterator, Sequence
 from rich.filesize import decimal
 
 from crossfeed.config.pipeline import Config
+from crossfeed.config.sources import PostgresConfig
 from crossfeed.model.access import AccessReport
 from crossfeed.monitoring.report import CaptureStatus
 from crossfeed.planner.cost_model import CostModel
+from crossfeed.sources.postgres.log_method import choose_log_method
 from crossfeed.storage.records import ViewDefinition, ViewRecord
 
 _SECONDS_PER_DAY = 86_400
@@ -30,6 +32,8 @@ def format_access_paths(
             "" if estimate.path == "mirror" else f", against {_format_size(full_size, price)} in full"
         )
         yield f"  estimated load {_format_size(load_size, price)}{alternative}"
+        if isinstance(source, PostgresConfig):
+            yield "  log: {} ({})".format(*choose_log_method(source))
         if report:
             yield from _format_report(report, price)
 

@@ -61,10 +61,14 @@ class PostgresConfig(BaseSourceConfig):
             That saves half or more of the bytes between the server and capture. It is off because it blocks
             migrations of used columns, and makes writes fail after a change of the replica identity. Turn it
             on if capture cannot run in the source's network (journal/postgres-log-filters.md).
+        capture_is_local: Capture runs in the server's network, so the bytes between the two are not billed.
+        catch_up_parallelism: The server processes that may decode a backlog at once. 0 always streams.
     """
 
     type: Literal["postgres"]
     filter_publication: bool = False
+    capture_is_local: bool = False
+    catch_up_parallelism: int = Field(default=4, ge=0, le=16)
     tables: dict[str, PostgresTableConfig] = {}
 
 

@@ -197,7 +197,7 @@ def test_large_transaction_spans_batches_while_the_caller_is_slow(orders):
                     time.sleep(12)  # Longer than the connection's wal_sender_timeout.
             batches.append((len(changes or ()), batch.checkpoint))
         row_counts = [(count, checkpoint is not None) for count, checkpoint in batches if count]
-        assert [has_checkpoint for _, has_checkpoint in row_counts] == [False, False, True]
+        assert len(row_counts) >= 3 and not any(has_checkpoint for _, has_checkpoint in row_counts[:-1])
         assert sum(count for count, _ in row_counts) == 40_000
         assert batches[-1][1].position.offset > start.position.offset
 

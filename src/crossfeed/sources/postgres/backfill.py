@@ -18,7 +18,7 @@ from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection
-from crossfeed.sources.postgres.copy_stream import CopyStream
+from crossfeed.sources.postgres.copy_stream import COPY_HEADER_SIZE, CopyStream
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, split_fields
 from crossfeed.sources.postgres.names import quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
@@ -31,7 +31,6 @@ _DECODE_BYTES = 4 << 20
 _READ_INTERVAL_SECONDS = 0.005
 _CANCELLATION_CHECK_SECONDS = 0.2
 _SILENCE_TIMEOUT_SECONDS = 30
-_COPY_HEADER_SIZE = 19
 _PAGE_COUNT_QUERY = """
 SELECT coalesce(sum(pg_relation_size(oid)), 0)::bigint / current_setting('block_size')::int
 FROM unnest(%s::oid[]) AS oid
@@ -110,7 +109,7 @@ def copy_rows(
         silence_timeout,
     )
     stream = CopyStream(connection)
-    header_size = _COPY_HEADER_SIZE
+    header_size = COPY_HEADER_SIZE
     while not stream.has_ended:
         stream.receive()
         # The last message may be the trailer, so it is never decoded as a row.

@@ -17,6 +17,7 @@ from crossfeed.sources.postgres.libpq import consume_input, copy_memory, free_me
 
 _NO_MESSAGE, _COPY_ENDED, _CONNECTION_FAILED, _BUFFER_FULL, _LIMIT_REACHED = 0, -1, -2, -3, -4
 MAX_BYTES_PER_CALL = 4 << 20
+COPY_HEADER_SIZE = 19
 
 
 class CopyStream:

@@ -16,6 +16,8 @@ Integers = NDArray[np.int64]
 
 NULL = -1
 UNCHANGED = -2
+SKIP_MARKER = 128
+"""In a tuple, the byte `SKIP_MARKER + n` stands for `n + 1` fields that `projection` has removed."""
 
 _compile = numba.njit(cache=True, nogil=True)
 _NEW_TUPLE, _BINARY_VALUE, _TEXT_VALUE, _UNCHANGED_VALUE, _UPDATE = b"NbtuU"
@@ -243,9 +245,13 @@ def split_tuples(
         for tuple_index in range(2 if has_old_tuple else 1):
             field_count = _read_int16(data, position + 1)
             position += 3
-            for field in range(field_count):
+            field = -1
+            while (field := field + 1) < field_count:
                 marker = data[position]
                 position += 1
+                if marker >= SKIP_MARKER:
+                    field += np.int64(marker) - SKIP_MARKER  # type: ignore[assignment]
+                    continue
                 length = NULL
                 if marker == _BINARY_VALUE or marker == _TEXT_VALUE:  # noqa: SIM109
                     length = _read_int32(data, position)

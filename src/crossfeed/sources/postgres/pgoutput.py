@@ -1,20 +1,23 @@
-"""Parsing of the replication stream's messages (pgoutput protocol version 1).
+"""Parsing of pgoutput's messages.
 
 The server sends whole transactions in commit order. So the stream is complete up to a Commit message's
 end LSN, and up to the LSN of a keepalive that arrives between transactions.
 """
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from crossfeed.sources.postgres.decoding import read_integers
+from crossfeed.sources.postgres.decoding import Fields, read_integers
 from crossfeed.sources.postgres.kernels import Bytes, Integers
 
 BEGIN, COMMIT, INSERT, UPDATE, DELETE, RELATION, TRUNCATE, KEEPALIVE = b"BCIUDRTk"
-_BODY_OFFSET = 26  # After the XLogData header and the pgoutput message's type.
+STREAM_START, STREAM_STOP, STREAM_COMMIT, STREAM_ABORT = b"SEcA"
+CHANGE_KINDS = (INSERT, UPDATE, DELETE, TRUNCATE)
+_XLOG_DATA_HEADER_SIZE = 25
 
 
 def get_commit_lsn(begin: bytes) -> int:
@@ -41,24 +44,44 @@ class Relation:
 
 @dataclass(frozen=True)
 class Messages:
-    """Consecutive messages. Message `i` has the type `kinds[i]` and is `data[offsets[i]:offsets[i + 1]]`."""
+    """Message `i` is `data[starts[i]:ends[i]]`, whose first byte stands for its type, `kinds[i]`."""
 
     data: Bytes
-    offsets: Integers
+    starts: Integers
+    ends: Integers
     kinds: Bytes
 
     @staticmethod
     def parse(data: Bytes, offsets: Integers) -> "Messages":
-        kinds = data[offsets[:-1]]
-        has_body = kinds != KEEPALIVE
-        kinds[has_body] = data[offsets[:-1][has_body] + _BODY_OFFSET - 1]
-        return Messages(data, offsets, kinds)
+        """Parse the CopyData messages of a replication connection."""
+        starts = offsets[:-1] + _XLOG_DATA_HEADER_SIZE * (data[offsets[:-1]] != KEEPALIVE)
+        return Messages(data, starts, offsets[1:], data[starts])
+
+    @staticmethod
+    def from_bytes(*messages: bytes) -> "Messages":
+        fields = Fields.from_values(messages)
+        return Messages(
+            fields.data, fields.starts, fields.starts + fields.lengths, fields.data[fields.starts]
+        )
+
+    @staticmethod
+    def concatenate(parts: Sequence["Messages"]) -> "Messages":
+        """Return a copy of `parts`, none of which is empty."""
+        ranges = [part.data[part.starts[0] : part.ends[-1]] for part in parts]
+        shifts = np.cumsum([len(data) for data in ranges]) - [part.ends[-1] for part in parts]
+        shifts = np.repeat(shifts, [len(part) for part in parts])
+        return Messages(
+            np.concatenate(ranges),
+            np.concatenate([part.starts for part in parts]) + shifts,
+            np.concatenate([part.ends for part in parts]) + shifts,
+            np.concatenate([part.kinds for part in parts]),
+        )
 
     def __len__(self) -> int:
         return len(self.kinds)
 
-    def get_prefix(self, count: int) -> "Messages":
-        return Messages(self.data, self.offsets[: count + 1], self.kinds[:count])
+    def __getitem__(self, selection: slice | NDArray) -> "Messages":
+        return Messages(self.data, self.starts[selection], self.ends[selection], self.kinds[selection])
 
     def find_last_boundary(self, is_in_transaction: bool) -> tuple[int, int] | None:
         """Return the number of messages up to the last transaction boundary, and the highest boundary LSN."""
@@ -68,31 +91,32 @@ class Messages:
         first = int(commits[-1]) + 1 if len(commits) else 0
         count = int(begins[-1]) if len(begins) and begins[-1] >= first else len(self)
         keepalives = first + np.flatnonzero(self.kinds[first:count] == KEEPALIVE)
-        lsn_starts = np.concatenate(
-            [self.offsets[commits[-1:]] + _BODY_OFFSET + 9, self.offsets[keepalives] + 1]
-        )
+        lsn_starts = np.concatenate([self.starts[commits[-1:]] + 10, self.starts[keepalives] + 1])
         return (count, int(read_integers(self.data, lsn_starts, 8).max())) if len(lsn_starts) else None
 
     def read_xids(self) -> Integers:
         """Return the 32-bit transaction id of each Begin message."""
-        return self._read_uint32(np.flatnonzero(self.kinds == BEGIN), 16)
+        return self.read_uint32(np.flatnonzero(self.kinds == BEGIN), 16)
 
     def read_begin(self, rank: int) -> bytes | None:
         """Return the first (0) or last (-1) Begin message. Its LSN, time and xid identify a transaction."""
         begins = np.flatnonzero(self.kinds == BEGIN)
-        if not len(begins):
-            return None
-        return self.data[
-            self.offsets[begins[rank]] + _BODY_OFFSET - 1 : self.offsets[begins[rank] + 1]
-        ].tobytes()
+        return self.read_message(begins[rank]) if len(begins) else None
+
+    def read_commit_lsns(self) -> Integers:
+        """Return `get_commit_lsn` of each Begin message."""
+        return read_integers(self.data, self.starts[self.kinds == BEGIN] + 1, 8)
+
+    def read_message(self, index: int) -> bytes:
+        return self.data[self.starts[index] : self.ends[index]].tobytes()
 
     def read_row_changes(self) -> tuple[Integers, Integers]:
         """Return the indexes of the Insert, Update and Delete messages, and their relations' OIDs."""
         indexes = np.flatnonzero((self.kinds == INSERT) | (self.kinds == UPDATE) | (self.kinds == DELETE))
-        return indexes, self._read_uint32(indexes, 0)
+        return indexes, self.read_uint32(indexes, 0)
 
     def get_tuple_positions(self, indexes: Integers) -> Integers:
-        return self.offsets[indexes] + _BODY_OFFSET + 4
+        return self.starts[indexes] + 5
 
     def read_relations(self) -> Iterator[tuple[int, Relation]]:
         """Yield the index and contents of each Relation message."""
@@ -116,9 +140,20 @@ class Messages:
         for index, body in self._read_bodies(TRUNCATE):
             yield index, set(np.frombuffer(body, ">u4", offset=5).tolist())
 
-    def _read_uint32(self, indexes: Integers, body_offset: int) -> Integers:
-        return read_integers(self.data, self.offsets[indexes] + _BODY_OFFSET + body_offset, 4) & 0xFFFFFFFF
+    def read_uint32(self, indexes: Integers | slice, body_offset: int) -> Integers:
+        return read_integers(self.data, self.starts[indexes] + 1 + body_offset, 4) & 0xFFFFFFFF
 
     def _read_bodies(self, kind: int) -> Iterator[tuple[int, bytes]]:
         for index in np.flatnonzero(self.kinds == kind).tolist():
-            yield index, self.data[self.offsets[index] + _BODY_OFFSET : self.offsets[index + 1]].tobytes()
+            yield index, self.read_message(index)[1:]
+
+
+@dataclass(frozen=True)
+class LogPart:
+    """The next `messages` of committed transactions, valid until their reader is called again.
+
+    With them, the log is complete up to `lsn`. That is None if they end inside a transaction.
+    """
+
+    messages: Messages
+    lsn: int | None

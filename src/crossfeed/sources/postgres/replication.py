@@ -38,16 +38,23 @@ def connect_replication(pool: ConnectionPool) -> Connection:
 
 
 class ReplicationStream:
-    """The slot's messages after `start_lsn`.
+    """The slot's messages after `start_lsn`, and if `has_open_transactions`, those of large uncommitted ones.
 
     A thread sends a status update every second, so the server keeps the connection while the caller is busy.
     """
 
-    def __init__(self, connection: Connection, pool: ConnectionPool, start_lsn: int) -> None:
+    def __init__(
+        self,
+        connection: Connection,
+        pool: ConnectionPool,
+        start_lsn: int,
+        has_open_transactions: bool = False,
+    ) -> None:
         name = get_object_name(pool.context)
         connection.start_copy(
             f"START_REPLICATION SLOT {name} LOGICAL {format_lsn(start_lsn)} "
-            f"(proto_version '1', publication_names '{name}', binary 'true')"
+            f"(proto_version '2', publication_names '{name}', binary 'true', "
+            f"streaming '{has_open_transactions}')"
         )
         self.messages = CopyStream(connection)
         self._connection = connection
@@ -55,7 +62,7 @@ class ReplicationStream:
         self._read_interval = (
             _READ_INTERVAL_SECONDS if connection.info.hostaddr else _UNIX_READ_INTERVAL_SECONDS
         )
-        self._sender_pid = connection.info.backend_pid
+        self.sender_pid = connection.info.backend_pid
         self._acknowledged_lsn = 0
         self._lock = threading.Lock()
         threading.Thread(target=self._send_status_periodically, name="postgres-status", daemon=True).start()
@@ -97,7 +104,7 @@ class ReplicationStream:
         # The server ends a sender that gets no status message for wal_sender_timeout. So one that still
         # exists is spilling a large transaction, or its stream is late. Reconnecting would help neither.
         with self._pool.acquire_reserved() as connection:
-            if not connection.query(_SENDER_QUERY, [self._sender_pid], timeout=2):
+            if not connection.query(_SENDER_QUERY, [self.sender_pid], timeout=2):
                 raise TransientError(
                     f"{self._pool.context.label}: the replication stream has been silent for "
                     f"{RESPONSE_TIMEOUT_SECONDS} seconds"

@@ -26,14 +26,15 @@ from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits, SnapshotKeeper
+from crossfeed.sources.postgres.log_reader import LogReader
 from crossfeed.sources.postgres.lookups import Lookups
 from crossfeed.sources.postgres.moved_rows import Key, MovedRows
 from crossfeed.sources.postgres.opaque_values import print_values
-from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, Messages, get_commit_lsn
+from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import is_published, update_publication
 from crossfeed.sources.postgres.publication_filters import update_filters
-from crossfeed.sources.postgres.replication import MAX_BATCH_BYTES, ReplicationStream, connect_replication
+from crossfeed.sources.postgres.replication import connect_replication
 from crossfeed.sources.postgres.schema_changes import CapturedSchema, SchemaMonitor
 from crossfeed.sources.postgres.table_log import IndexedMessages, TableLog
 from crossfeed.sources.postgres.transactions import (
@@ -81,7 +82,7 @@ class PostgresSession(SourceSession):
         )
         self._lsn = request.checkpoint.position.offset if request.checkpoint else 0
         self._checkpoint: Checkpoint | None = None  # None if changes have been returned since the last one.
-        self._is_in_transaction = False
+        self._delayed_part: LogPart | None = None
         self._current_xid = 0
         self._invisible_xids: list[int] = []
         self._last_begin = b""
@@ -101,29 +102,21 @@ class PostgresSession(SourceSession):
 
     def read_log(self, duration: float) -> LogBatch:
         with translate_errors(self._context):
-            buffer = self._stream.messages
-            self._stream.receive(duration)
-            messages = Messages.parse(buffer.data, buffer.offsets)
-            boundary = messages.find_last_boundary(self._is_in_transaction)
-            if boundary is None and buffer.byte_count < MAX_BATCH_BYTES:
-                return LogBatch({}, self._checkpoint)
-            count, lsn = boundary or (len(messages), self._lsn)
-            if (begin := messages.read_begin(0)) and get_commit_lsn(begin) < self._lsn:
-                raise slot.build_divergence_error(self._context.label, self._lsn)
-            if boundary and (lsn < self._lsn or (self._checkpoint and lsn == self._lsn)):
-                buffer.discard(count)
+            part, self._delayed_part = self._delayed_part or self._log.read_part(duration), None
+            if part is None or (
+                self._checkpoint and part.lsn == self._lsn and RELATION not in part.messages.kinds
+            ):
                 return LogBatch({}, self._checkpoint)
             with self._pool.acquire_reserved() as connection:
                 snapshot = self._monitor.check_catalog(connection)
             self._context.waits.set_wait("ddl", None if snapshot else _DDL_WAIT_SUBJECT)
             if snapshot is None:
-                time.sleep(duration if buffer.byte_count >= MAX_BATCH_BYTES else 0)
+                self._delayed_part = part
+                time.sleep(duration)
                 return LogBatch({}, self._checkpoint)
-            changes, logged = self._decode_changes(messages.get_prefix(count), snapshot)
-            buffer.discard(count)
-            self._is_in_transaction = boundary is None
-            self._lsn = max(self._lsn, lsn)
-            if self._is_in_transaction or self._lsn < max(
+            changes, logged = self._decode_changes(part.messages, snapshot)
+            self._lsn = part.lsn or self._lsn
+            if part.lsn is None or self._lsn < max(
                 self._first_checkpoint_lsn, self._monitor.min_checkpoint_lsn
             ):
                 self._checkpoint = None
@@ -134,7 +127,7 @@ class PostgresSession(SourceSession):
 
     def acknowledge(self, checkpoint: Checkpoint) -> None:
         with translate_errors(self._context):
-            self._stream.acknowledge(checkpoint.position.offset)
+            self._log.acknowledge(checkpoint.position.offset)
 
     def fetch_head(self) -> LogOffset:
         with self._pool.acquire_reserved() as connection:
@@ -206,9 +199,8 @@ class PostgresSession(SourceSession):
                 self._table_logs[name].decoder, state.inexact_keys.get(name, [])
             )
             self._resources.callback(self._moved_rows[name].close)
-        # Starting before the checkpoint reveals a log that has other transactions there.
-        self._stream = ReplicationStream(replication, self._pool, get_commit_lsn(self._last_begin) + 1)
-        self._resources.callback(self._stream.close)
+        self._log = LogReader(self._pool, tables, replication, self._lsn, self._last_begin)
+        self._resources.callback(self._log.close)
         # Only now can no other client advance the slot.
         slot.check_slot(connection, self._lsn)
 

@@ -46,6 +46,11 @@ def fetch_head_lsn(connection: Connection) -> int:
     return parse_lsn(connection.query(_HEAD_QUERY)[0][0])
 
 
+def fetch_flush_lsn(connection: Connection) -> int:
+    """Return the end of the log that can be read now."""
+    return parse_lsn(connection.query("SELECT pg_current_wal_flush_lsn()::text")[0][0])
+
+
 def emit_barrier(connection: Connection) -> int:
     """Like `fetch_head_lsn`, but the result is also past every LSN that the log has reached."""
     return parse_lsn(connection.query(f"SELECT {_BARRIER}::text")[0][0])

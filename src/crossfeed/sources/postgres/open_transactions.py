@@ -1,0 +1,109 @@
+"""Large transactions, which the server sends in blocks before they end.
+
+Their messages wait in a local temporary file. At the commit they are replayed as an ordinary transaction, so
+nothing later in the connector knows of them, and a crash loses nothing: the server sends them again.
+
+Changes of aborted subtransactions are removed by their status in the server's commit log. So the result does
+not depend on the server sending an abort message for each subtransaction that it has streamed.
+"""
+
+import struct
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.model.errors import LogGapError
+from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, ConnectionPool
+from crossfeed.sources.postgres.kernels import Integers
+from crossfeed.sources.postgres.pgoutput import CHANGE_KINDS, RELATION, LogPart, Messages
+from crossfeed.sources.postgres.transactions import fetch_snapshot
+from crossfeed.storage.temporary_files import open_temporary_file
+
+_PIECE_BYTES = 32 << 20
+_STATUS_QUERY = """
+SELECT xid, status FROM unnest(%s::int8[]) AS xid, pg_xact_status(xid::text::xid8) AS status
+WHERE status IS NULL OR status = 'aborted'
+"""
+
+
+class OpenTransaction:
+    """The messages so far of the transaction with the 32-bit `xid`."""
+
+    def __init__(self, xid: int) -> None:
+        self._xid = xid
+        self._file = open_temporary_file()
+        self._unwritten: list[Messages] = []
+        self._pieces: list[list[tuple[int, int, np.dtype]]] = []
+        self._changed_relations = [np.empty(0, np.int64)]  # See `_read_xids_and_oids`.
+
+    def add_messages(self, messages: Messages) -> None:
+        messages = messages[np.isin(messages.kinds, (*CHANGE_KINDS, RELATION))]
+        if not len(messages):
+            return
+        self._changed_relations.append(np.unique(_read_xids_and_oids(messages)[messages.kinds != RELATION]))
+        self._unwritten.append(Messages.concatenate([messages]))
+        if sum(len(part.data) for part in self._unwritten) >= _PIECE_BYTES:
+            self._write_piece()
+
+    def replay_messages(self, pool: ConnectionPool, stream_commit: bytes) -> Iterator[LogPart]:
+        """Yield the transaction that the message `stream_commit` ends."""
+        commit_lsn, end_lsn, commit_time = struct.unpack_from(">QQq", stream_commit, 6)
+        changed = np.concatenate(self._changed_relations)
+        xids = changed >> 32 & 0xFFFFFFFF
+        aborted_xids = _find_aborted_xids(pool, np.setdiff1d(xids, [self._xid]))
+        changed_oids = np.unique(changed[~np.isin(xids, aborted_xids)] & 0xFFFFFFFF)
+        if len(changed_oids):
+            yield LogPart(
+                Messages.from_bytes(struct.pack(">cQqI", b"B", commit_lsn, commit_time, self._xid)), None
+            )
+            for messages in self._read_pieces():
+                pairs = _read_xids_and_oids(messages)
+                is_kept = np.where(
+                    messages.kinds == RELATION,
+                    np.isin(pairs & 0xFFFFFFFF, changed_oids),
+                    ~np.isin(pairs >> 32 & 0xFFFFFFFF, aborted_xids),
+                )
+                # Unlike an ordinary message, each has an xid after its type.
+                yield LogPart(
+                    Messages(messages.data, messages.starts + 4, messages.ends, messages.kinds)[is_kept], None
+                )
+        yield LogPart(Messages.from_bytes(), end_lsn)
+
+    def close(self) -> None:
+        self._file.close()
+
+    def _write_piece(self) -> None:
+        piece, self._unwritten = Messages.concatenate(self._unwritten), []
+        arrays = (piece.data, piece.starts, piece.ends, piece.kinds)
+        self._pieces.append([(self._file.write(pa.compress(a, "lz4")), a.nbytes, a.dtype) for a in arrays])
+
+    def _read_pieces(self) -> Iterator[Messages]:
+        self._file.seek(0)
+        for piece in self._pieces:
+            yield Messages(
+                *(
+                    np.frombuffer(pa.decompress(self._file.read(stored_size), size, "lz4"), dtype)
+                    for stored_size, size, dtype in piece
+                )
+            )
+        if self._unwritten:
+            yield Messages.concatenate(self._unwritten)
+
+
+def _read_xids_and_oids(messages: Messages) -> Integers:
+    """Return the subtransaction of each message in the high 32 bits, and its relation in the low ones."""
+    return messages.read_uint32(slice(None), 0) << 32 | messages.read_uint32(slice(None), 4)
+
+
+def _find_aborted_xids(pool: ConnectionPool, xids: Integers) -> list[int]:
+    if not len(xids):
+        return []
+    with pool.acquire_reserved() as connection:
+        wide_xids = fetch_snapshot(connection).widen_xids(xids).tolist()
+        statuses = connection.query(_STATUS_QUERY, [wide_xids], LONG_TIMEOUT_SECONDS)
+    if not all(status for _, status in statuses):
+        raise LogGapError(
+            f"{pool.context.label}: the server no longer knows whether a subtransaction committed"
+        )
+    return [xid & 0xFFFFFFFF for xid, _ in statuses]

@@ -1,0 +1,141 @@
+"""Polling, catch-up and transactions that are decoded before their commit."""
+
+import random
+
+import pytest
+
+from crossfeed.model.errors import LogGapError
+from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
+
+BILLED = {"egress_cost_per_gb": 0.09}
+COPY_COUNT = "SELECT count(*) FROM pg_replication_slots WHERE temporary AND database = current_database()"
+# Above the default logical_decoding_work_mem of 64 MB.
+LARGE_INSERT = "INSERT INTO orders SELECT {0} + n, n, repeat('x', 7000) FROM generate_series(1, 11000) n"
+
+
+def start_polling(database, replica):
+    replica.read_until(lambda: database.fetch_value(COPY_COUNT))
+    database.execute("UPDATE orders SET amount = 0 WHERE id = 1")
+    database.assert_replicated(replica)
+
+
+def count_received_bytes(source):
+    return sum(total.source_byte_count for total in source.context.meter.get_totals())
+
+
+def test_polling_is_exact_under_random_writes_ddl_and_restarts(orders):
+    generator = random.Random(1)
+    orders.execute("ALTER TABLE orders ADD unused text, ADD last text")
+    statements = [
+        f"INSERT INTO orders (id, note, last) VALUES ({{key}}, {LARGE_TEXT}, {LARGE_TEXT}) "
+        "ON CONFLICT DO NOTHING",
+        "UPDATE orders SET amount = {key} WHERE id % 10 = {key} % 10",
+        "UPDATE orders SET id = (SELECT max(id) + 1000 FROM orders) WHERE id = {key}",
+        "DELETE FROM orders WHERE id = {key}",
+        "BEGIN; UPDATE orders SET last = NULL WHERE id = {key}; SAVEPOINT s; "
+        "DELETE FROM orders; ROLLBACK TO s; END",
+    ]
+    table = orders.describe("orders").select_columns(["amount", "last"])
+    with orders.replicate(table, source=create_postgres_source(orders.url, **BILLED)) as replica:
+        for ddl in ("ADD extra int", "DROP unused, ADD other text", "REPLICA IDENTITY FULL"):
+            start_polling(orders, replica)
+            for index in range(60):
+                orders.execute(generator.choice(statements).format(key=generator.randrange(2, 130)))
+                if index == 40:
+                    orders.assert_replicated(replica)
+                    orders.execute(f"ALTER TABLE orders {ddl}")
+            orders.assert_replicated(replica)
+            replica.reopen()
+
+
+def test_polling_omits_unused_columns_releases_the_log_and_notices_a_dropped_slot(orders):
+    source = create_postgres_source(orders.url, **BILLED)
+    with orders.replicate(orders.describe("orders").select_columns(["amount"]), source=source) as replica:
+        start_polling(orders, replica)
+        byte_count = count_received_bytes(source)
+        orders.execute("INSERT INTO orders SELECT n, n, repeat('x', 500) FROM generate_series(101, 20100) n")
+        orders.assert_replicated(replica)
+        assert count_received_bytes(source) - byte_count < 20_000 * 60
+        is_released = (
+            "SELECT confirmed_flush_lsn >= %s AND NOT active FROM pg_replication_slots WHERE slot_name = %s"
+        )
+        parameters = [replica.checkpoint.position.text, orders.object_name]
+        replica.read_until(lambda: orders.fetch_value(is_released, parameters))
+        orders.execute("SELECT pg_drop_replication_slot(%s)", [orders.object_name])
+        with pytest.raises(LogGapError, match="does not exist"):
+            replica.read_until(lambda: False)
+
+
+def test_polling_falls_back_to_the_stream_at_the_limit_on_temporary_files(orders):
+    orders.execute(f"ALTER DATABASE {orders.connection.info.dbname} SET temp_file_limit = '1MB'")
+    with orders.replicate("orders", source=create_postgres_source(orders.url, **BILLED)) as replica:
+        start_polling(orders, replica)
+        orders.execute("INSERT INTO orders SELECT n, n, repeat('x', 500) FROM generate_series(101, 20100) n")
+        orders.assert_replicated(replica)
+        replica.read_until(lambda: not orders.fetch_value(COPY_COUNT))
+
+
+def test_polling_waits_for_synchronized_standbys(orders):
+    orders.require_version(17)
+    with orders.replicate("orders", source=create_postgres_source(orders.url, **BILLED)) as replica:
+        start_polling(orders, replica)
+        orders.execute("SELECT pg_create_physical_replication_slot('late', true)")
+        try:
+            orders.execute("ALTER SYSTEM SET synchronized_standby_slots = 'late'")
+            orders.execute("SELECT pg_reload_conf()")
+            replica.read_until(lambda: orders.fetch_value("SHOW synchronized_standby_slots"))
+            orders.execute("DELETE FROM orders")
+            replica.read_until(lambda: "standbys" in (replica.source.context.waits.describe_overdue() or ""))
+            assert len(replica.rows["orders"]) == 100
+        finally:
+            orders.execute("ALTER SYSTEM RESET synchronized_standby_slots")
+            orders.execute("SELECT pg_reload_conf(), pg_drop_replication_slot('late')")
+        orders.assert_replicated(replica)
+
+
+def test_backlog_is_decoded_by_several_copies_and_then_streamed_again(orders):
+    with orders.replicate("orders") as replica, orders.connect() as long_transaction:
+        replica.session.close()
+        long_transaction.execute("BEGIN; INSERT INTO orders VALUES (0, 0)")
+        for key in range(101, 451):
+            orders.execute(f"INSERT INTO orders VALUES ({key}, 0); UPDATE orders SET amount = amount + 1")
+            orders.execute("SELECT pg_logical_emit_message(false, 'padding', repeat('x', 1 << 20))")
+        long_transaction.execute("COMMIT")
+        replica.reopen()
+        replica.read_until(lambda: orders.fetch_value(COPY_COUNT) > 1)
+        orders.assert_replicated(replica)
+        replica.read_until(lambda: not orders.fetch_value(COPY_COUNT))
+        orders.execute("DELETE FROM orders WHERE id < 50")
+        orders.assert_replicated(replica)
+
+
+@pytest.mark.parametrize(("settings", "restarts"), [({}, False), ({}, True), (BILLED, False)])
+def test_large_transaction_arrives_before_its_commit_without_its_aborted_parts(orders, settings, restarts):
+    def wait_for_block():
+        byte_count = count_received_bytes(source)
+        replica.read_until(lambda: count_received_bytes(source) > byte_count + (50 << 20))
+        orders.execute("UPDATE orders SET amount = amount + 1 WHERE id = 1")
+        orders.assert_replicated(replica)
+
+    orders.execute("ALTER TABLE orders ALTER note SET STORAGE PLAIN")
+    source, table = (
+        create_postgres_source(orders.url, **settings),
+        orders.describe("orders").select_columns(["amount"]),
+    )
+    with orders.replicate(table, source=source) as replica, orders.connect() as writer:
+        writer.execute(f"BEGIN; DELETE FROM orders WHERE id = 2; SAVEPOINT s; {LARGE_INSERT.format(1000)}")
+        wait_for_block()
+        if restarts:
+            replica.reopen()
+        writer.execute(
+            "DELETE FROM orders WHERE id = 3; SAVEPOINT t; DELETE FROM orders WHERE id = 4; RELEASE t"
+        )
+        orders.assert_replicated(replica)
+        writer.execute(f"ROLLBACK TO s; SAVEPOINT u; {LARGE_INSERT.format(50_000)}; COMMIT")
+        orders.assert_replicated(replica)
+        assert len(replica.rows["orders"]) == 11_099
+        replica.reopen()
+        writer.execute(f"BEGIN; {LARGE_INSERT.format(90_000)}")
+        wait_for_block()
+        writer.execute("ROLLBACK")
+        orders.assert_replicated(replica)
