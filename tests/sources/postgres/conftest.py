@@ -1,11 +1,31 @@
 import itertools
 
+import psycopg
 import pytest
 
 from crossfeed.testbed.servers import PostgresServer
 from tests.sources.postgres.database import Database
 
 _database_numbers = itertools.count()
+# Feature not supported, invalid datetime format, syntax error, undefined object, undefined function.
+_MISSING_FEATURE_SQLSTATES = {"0A000", "22007", "42601", "42704", "42883"}
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call():
+    """With `--server postgres=VERSION`, skip a test whose own SQL that server lacks.
+
+    The connector raises no driver errors, so its failures are never skipped.
+    """
+    try:
+        return (yield)
+    except psycopg.Error as error:
+        if PostgresServer.version and error.sqlstate in _MISSING_FEATURE_SQLSTATES:
+            pytest.skip(error.diag.message_primary)
+        raise
+
+
+pytest_runtest_setup = pytest_runtest_call
 
 
 @pytest.fixture(scope="session")

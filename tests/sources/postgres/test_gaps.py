@@ -96,6 +96,7 @@ def test_other_cluster_with_the_same_slot_name_is_a_gap(orders, primary):
 
 
 def test_failover_to_a_synchronized_standby_has_no_gap(primary, standby):
+    primary.require_version(17)
     with primary.replicate("orders") as replica:
         synchronize_slot(primary, standby, replica)
         primary.execute("UPDATE orders SET amount = amount + 1")
@@ -114,6 +115,7 @@ def test_failover_to_a_synchronized_standby_has_no_gap(primary, standby):
 
 
 def test_failover_that_loses_captured_commits_is_a_gap(primary, standby):
+    primary.require_version(17)
     with primary.replicate("orders") as replica:
         synchronize_slot(primary, standby, replica)
         standby.execute("SELECT pg_promote()")

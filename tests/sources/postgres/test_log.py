@@ -241,5 +241,8 @@ def test_tables_and_columns_change_between_sessions(orders):
 def test_drop_removes_the_slot_and_the_publication(orders):
     with orders.replicate("orders"):
         orders.source.drop()
-    assert orders.fetch_value("SELECT count(*) FROM pg_replication_slots") == 0
+    assert (
+        orders.fetch_value("SELECT count(*) FROM pg_replication_slots WHERE database = current_database()")
+        == 0
+    )
     assert orders.fetch_value("SELECT count(*) FROM pg_publication") == 0

@@ -15,6 +15,11 @@ IS_EVEN = Comparison("id", "IN", ("0",), modulus=2)
 HAS_LOW_OWNER = Comparison("owner", "<", ("5",))
 
 
+@pytest.fixture(autouse=True)
+def require_filters(database):
+    database.require_version(15)
+
+
 def fetch_filter(database):
     return database.execute("SELECT attnames, rowfilter FROM pg_publication_tables").fetchone()
 

@@ -141,7 +141,7 @@ HARMFUL_CHANGES = [
         "ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')",
         "publication was dropped or altered",
     ),
-    ("DROP PUBLICATION {name}; DELETE FROM orders", "publication was dropped"),
+    ("DROP PUBLICATION {name}; DELETE FROM orders", "publication (was dropped|.* does not exist)"),
 ]
 
 

@@ -34,8 +34,8 @@ WHERE slot_name = %(name)s AND confirmed_flush_lsn < %(lsn)s::pg_lsn
 """
 # The next Begin message ends a transaction, so Commit, Origin and Type messages are not needed.
 _COPY_STATEMENT = """
-COPY (SELECT {message} FROM pg_logical_slot_get_binary_changes('{name}', '{end}', {count}, 'proto_version', '2',
-    'publication_names', '{publication}', 'binary', 'true', 'streaming', 'true')
+COPY (SELECT {message} FROM pg_logical_slot_get_binary_changes('{name}', '{end}', {count},
+    'proto_version', '2', 'publication_names', '{publication}', 'binary', 'true', 'streaming', 'true')
 WHERE get_byte(data, 0) NOT IN (67, 79, 89)) TO STDOUT (FORMAT binary)
 """
 _POSITION_QUERY = "SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE slot_name = %s"

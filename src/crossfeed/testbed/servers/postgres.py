@@ -3,7 +3,9 @@
 import os
 import pwd
 import signal
+import weakref
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -35,22 +37,34 @@ class PostgresServer(Server):
         self.stop_signal = signal.SIGQUIT  # Unlike SIGKILL, an immediate shutdown frees shared memory.
         self.stop()
 
+    @cached_property
+    def _directory_descriptor(self) -> int:
+        descriptor = os.open(self.directory, os.O_PATH)
+        weakref.finalize(self, os.close, descriptor)
+        return descriptor
+
     def _get_data_path(self) -> str:
-        # The working directory is entered before privileges are dropped, and this link reaches it
-        # without search permission on its ancestors.
-        return "/proc/self/cwd" if os.geteuid() == 0 else str(self.data_directory)
+        # This link reaches the directory without search permission on its ancestors.
+        return (
+            f"/proc/self/fd/{self._directory_descriptor}/data"
+            if os.geteuid() == 0
+            else str(self.data_directory)
+        )
 
     def _get_process_options(self) -> dict[str, Any]:
         options = super()._get_process_options()
         if os.geteuid() == 0:
             user = pwd.getpwnam(_UNPRIVILEGED_USER)
-            options.update(user=user.pw_uid, group=user.pw_gid, extra_groups=[])
+            options.update(
+                user=user.pw_uid, group=user.pw_gid, extra_groups=[], pass_fds=[self._directory_descriptor]
+            )
         return options
 
     def _prepare_data_directory(self) -> None:
         self.data_directory.chmod(0o700)
         if os.geteuid() == 0:
             user = pwd.getpwnam(_UNPRIVILEGED_USER)
+            self.directory.chmod(self.directory.stat().st_mode | 0o011)
             for path in [self.data_directory, *self.data_directory.rglob("*")]:
                 os.lchown(path, user.pw_uid, user.pw_gid)
         if not (self.data_directory / "PG_VERSION").exists():
