@@ -16,7 +16,8 @@ from crossfeed.cluster.coordinator.access import AccessController, StepAccess
 from crossfeed.cluster.coordinator.attempts import VersionAttempt
 from crossfeed.cluster.coordinator.gaps import Gap
 from crossfeed.cluster.coordinator.membership import Membership
-from crossfeed.cluster.coordinator.pacing import VersionPacer
+from crossfeed.cluster.coordinator.pacing import VersionPacer, VersionQueue
+from crossfeed.cluster.coordinator.placement import get_single_range_limit
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.scheduling import (
     STEP_SIZE_PER_RANGE,
@@ -52,6 +53,7 @@ class Builds:
     """What the maintainers of one coordinator share.
 
     Attributes:
+        single_range_limit: The rows up to which a build runs on one worker.
         maintainers: By build.
         catalog_lock: Held while the catalog is reconciled, and while a build commits its first version.
     """
@@ -61,6 +63,8 @@ class Builds:
     get_config: Callable[[], Config]
     pipeline_id: str
     stragglers: StragglerDetector
+    queue: VersionQueue
+    single_range_limit: float = -1
     maintainers: dict[int, "ViewMaintainer"] = field(default_factory=dict)
     catalog_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     pacer: VersionPacer = field(default_factory=VersionPacer)
@@ -74,6 +78,11 @@ class Builds:
         self.maintainers, self._maintainers_by_name = maintainers, {}
         for _, maintainer in sorted(maintainers.items()):
             self._maintainers_by_name.setdefault(maintainer.definition.name, []).append(maintainer)
+        self.update_single_range_limit()
+
+    def update_single_range_limit(self) -> None:
+        row_counts = [maintainer.count_mirrored_rows() for maintainer in self.maintainers.values()]
+        self.single_range_limit = get_single_range_limit(row_counts, self.membership.range_count)
 
 
 class ViewMaintainer:
@@ -107,6 +116,11 @@ class ViewMaintainer:
         finally:
             self._replicas.close()
 
+    def count_mirrored_rows(self) -> int:
+        if self._latest.version is None:
+            return sum(estimate.row_count for estimate in self.definition.estimates.values())
+        return sum(size.row_count for size in self._latest.mirror_sizes.values())
+
     def publish_report(self) -> None:
         error = self._state.error or transitions.describe_repair(self._latest)
         is_backfilling = self._latest.version is None
@@ -136,7 +150,8 @@ class ViewMaintainer:
             started_at, next_change = time.monotonic(), self._membership.next_change
             first_row_id = self._latest.next_row_id  # Only steps raise it.
             try:
-                async with self._commit_lock:
+                async with self._builds.queue.admit_version(), self._commit_lock:
+                    started_at = time.monotonic()
                     has_committed = not self._is_paused() and await self._commit_next_version(started_at)
             except DataError as error:
                 state, delay = self._state.record_data_error(str(error), time.monotonic() - started_at)
@@ -167,7 +182,9 @@ class ViewMaintainer:
         interval = self._builds.get_config().cluster.version_interval_seconds
         await asyncio.sleep(started_at + interval - time.monotonic())
         if has_run_steps:
-            await asyncio.sleep(self._builds.pacer.reserve_version(interval, time.monotonic()))
+            await asyncio.sleep(
+                self._builds.pacer.reserve_version(interval, time.monotonic(), len(self._builds.maintainers))
+            )
 
     def _list_capture_errors(self) -> Iterator[str | None]:
         yield from map(self._membership.get_capture_error, self._shard_ids)
@@ -178,6 +195,9 @@ class ViewMaintainer:
         """Commit what is available. Return false if that is nothing."""
         await self.store.commit_finished_merge()
         self._latest = replace(self._latest, manifest=self.store.record.manifest)
+        # The limit doubles for a build that is within it, so that one near the limit does not alternate.
+        row_limit = self._builds.single_range_limit * (1 + self._replicas.needs_one_range)
+        self._replicas.needs_one_range = self.count_mirrored_rows() <= row_limit
         if self.definition.is_frozen:
             self._replicas.close()
         runners = None if self.definition.is_frozen else self._replicas.find_runners(self._latest.manifest)

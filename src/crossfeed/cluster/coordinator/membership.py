@@ -29,6 +29,8 @@ from crossfeed.storage.records import ShardId
 
 _WORKER_ARRIVAL_TIMEOUT = 3.0
 _GROW_DELAY = 5.0
+_SINGLE_RANGES = 0
+"""Stands for the builds with one range, among the range counts whose placement is balanced."""
 _SIGNAL_INTERVAL_PER_RANGE = 0.0005
 _CAPTURE_ABSENCE_TIMEOUT = 10.0
 _QUARANTINE_DURATION = 20.0
@@ -90,6 +92,7 @@ class Membership:
         self._shrink_delay = shrink_delay
         self._usable_workers: list[Worker] | None = None
         self._placements: dict[int, list[list[Worker]]] = {}
+        self._single_range_placements: dict[int, list[Worker]] = {}
         self._balanced_counts: set[int] = set()
         self.capture_connections: dict[ShardId, Connection] = {}
         self._capture_seen_at: dict[ShardId, float] = {}
@@ -112,14 +115,32 @@ class Membership:
         placement = self._placements.get(range_count) or [[] for _ in range(range_count)]
         if self._usable_workers is not None and range_count not in self._balanced_counts:
             _logger.info("placing %d partition ranges on %d workers", range_count, len(self._usable_workers))
-            placement = place_ranges(
-                placement, self._usable_workers, self._standby_count, lambda worker: worker.address.host
-            )
+            placement = self._place_ranges(placement)
             self._balanced_counts.add(range_count)
         self._placements[range_count] = placement
         if demoted := self._demoted_until:
             return [sorted(holders, key=lambda worker: worker.address in demoted) for holders in placement]
         return placement
+
+    def get_build_placement(self, build: int, range_count: int) -> list[list[Worker]]:
+        """Like `get_placement`, but all builds with one range are placed like the ranges of one view."""
+        if range_count > 1:
+            return self.get_placement(range_count)
+        placements = self._single_range_placements
+        if build not in placements:
+            placements[build] = []
+            self._balanced_counts.discard(_SINGLE_RANGES)
+        if self._usable_workers is not None and _SINGLE_RANGES not in self._balanced_counts:
+            placements.update(zip(placements, self._place_ranges([*placements.values()]), strict=True))
+            self._balanced_counts.add(_SINGLE_RANGES)
+        return [sorted(placements[build], key=self.is_demoted)]
+
+    def forget_single_range(self, build: int) -> None:
+        self._single_range_placements.pop(build, None)
+
+    def _place_ranges(self, previous: list[list[Worker]]) -> list[list[Worker]]:
+        workers = self._usable_workers or []
+        return place_ranges(previous, workers, self._standby_count, lambda worker: worker.address.host)
 
     def signal_change(self) -> None:
         """Set `next_change`. A waiter's work grows with the ranges, so more ranges combine more signals."""
@@ -257,11 +278,14 @@ class Membership:
         for replica_id, has_run in hello.replicas:
             count = replica_id.range_count
             holders = self._placements.setdefault(count, [[] for _ in range(count)])[replica_id.range_index]
+            if count == 1:
+                holders = self._single_range_placements.setdefault(replica_id.build, [])
             if worker not in holders:
                 holders.insert(0 if has_run else len(holders), worker)
             if has_run:
                 worker.last_run_ids.add(replica_id)
-                self.range_count = count if self._usable_workers is None else self.range_count
+                if count > 1 and self._usable_workers is None:
+                    self.range_count = count
 
     def _add_capture_report(self, connection: Connection, report: CaptureReport) -> None:
         known = self.captures.get(report.shard_id)

@@ -1,4 +1,7 @@
-"""Assignment of partition ranges to workers. All views with the same number of ranges use the same one."""
+"""Assignment of partition ranges to workers.
+
+Views with the same number of ranges use the same one. Those with a single range are spread over the workers.
+"""
 
 import math
 from collections import defaultdict
@@ -10,6 +13,9 @@ WorkerT = TypeVar("WorkerT", bound=Hashable)
 
 _MIN_RESIZE_GAIN = 1.2
 _CANDIDATE_COUNT = 64
+_MAX_PARTITIONED_VIEW_COUNT = 8
+_SMALL_VIEW_ROW_COUNT = 1_000_000
+_VIEWS_PER_WORKER = 4
 
 
 class _Loads(Generic[WorkerT]):
@@ -37,6 +43,16 @@ def is_resize_useful(range_count: int, worker_count: int) -> bool:
     """Return whether one range per worker relieves the busiest worker enough to reload all ranges."""
     busiest_share = math.ceil(range_count / max(worker_count, 1)) / range_count
     return busiest_share * worker_count >= _MIN_RESIZE_GAIN
+
+
+def get_single_range_limit(row_counts: Collection[int], range_count: int) -> float:
+    """Return the rows up to which a view runs on one worker, among views with `row_counts`.
+
+    Each range adds a fixed cost to every version, and many views occupy all workers without being split.
+    """
+    if len(row_counts) <= _MAX_PARTITIONED_VIEW_COUNT:
+        return -1
+    return max(_SMALL_VIEW_ROW_COUNT, sum(row_counts) / (_VIEWS_PER_WORKER * range_count))
 
 
 def place_ranges(

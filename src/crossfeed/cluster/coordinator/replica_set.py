@@ -91,7 +91,12 @@ def _list_states(ranges: _Ranges) -> list[ReplicaState]:
 
 
 class ReplicaSet:
-    """`error` is the reason why the last synchronization failed, if it did."""
+    """The replicas of one build.
+
+    Attributes:
+        error: Why the last synchronization failed, if it did.
+        needs_one_range: The build should run on one worker, whatever their number.
+    """
 
     def __init__(self, definition: ViewDefinition, membership: Membership) -> None:
         self._definition = definition
@@ -103,6 +108,7 @@ class ReplicaSet:
         self._head = ManifestRef()
         self._committed_at = 0.0
         self.error: str | None = None
+        self.needs_one_range = False
 
     def find_runners(self, head: ManifestRef) -> list[ReplicaState] | None:
         """Move all replicas toward `head`. Return a ready one for each range, or None if that takes time.
@@ -118,7 +124,7 @@ class ReplicaSet:
             self._set_range_count(self._ranges, range_count)
         self._adopt_announced_replicas(head)
         is_switching = self._update_next_ranges(head)
-        placement = self._membership.get_placement(len(self._ranges))
+        placement = self._membership.get_build_placement(self._definition.build, len(self._ranges))
         runners = [self._update_range(self._ranges, *item, head) for item in enumerate(placement)]
         self._start_waiting_loads()
         ready = [runner for runner in runners if runner]
@@ -135,8 +141,12 @@ class ReplicaSet:
         return (state.pinned_sequence for state in _list_states(self._ranges + self._next_ranges))
 
     def close(self) -> None:
+        self._membership.forget_single_range(self._definition.build)
         for state in _list_states(self._ranges + self._next_ranges):
             self._release_replica(state)
+
+    def _get_target_range_count(self) -> int:
+        return 1 if self.needs_one_range else self._membership.range_count
 
     def _choose_first_range_count(self) -> int:
         """Go on with the ranges that an earlier coordinator used, if the workers still hold them."""
@@ -146,11 +156,13 @@ class ReplicaSet:
             for replica_id in worker.last_run_ids
             if replica_id.build == self._definition.build
         )
-        return max(counts, key=counts.__getitem__, default=self._membership.range_count)
+        return max(counts, key=counts.__getitem__, default=self._get_target_range_count())
 
     def _set_range_count(self, ranges: _Ranges, range_count: int) -> None:
         """Replace `ranges` by empty ones if their number differs, and release their replicas."""
         if len(ranges) != range_count:
+            if len(ranges) == 1:
+                self._membership.forget_single_range(self._definition.build)
             for state in _list_states(ranges):
                 self._release_replica(state)
             ranges[:] = [{} for _ in range(range_count)]
@@ -172,13 +184,15 @@ class ReplicaSet:
 
     def _update_next_ranges(self, head: ManifestRef) -> bool:
         """Advance a change of the number of ranges. Return whether versions must wait for its last step."""
-        range_count = min(self._membership.range_count, _MAX_GROWTH_FACTOR * len(self._ranges))
+        range_count = min(self._get_target_range_count(), _MAX_GROWTH_FACTOR * len(self._ranges))
         self._set_range_count(self._next_ranges, 0 if range_count == len(self._ranges) else range_count)
         if not self._next_ranges:
             return False
         runners = [
             self._update_range(self._next_ranges, index, placed[:1], head)
-            for index, placed in enumerate(self._membership.get_placement(range_count))
+            for index, placed in enumerate(
+                self._membership.get_build_placement(self._definition.build, range_count)
+            )
         ]
         if all(runners):
             _logger.info("view %r now has %d partition ranges", self._definition.name, range_count)
@@ -204,9 +218,9 @@ class ReplicaSet:
         is_primary_ready = primary is not None and primary.is_ready(head)
         for state in list(states.values()):
             is_cold = state.is_cold()
-            is_useless = state.worker not in placed and (is_primary_ready or (is_cold and bool(placed)))
+            is_redundant = state.worker not in placed and (is_primary_ready or (is_cold and bool(placed)))
             is_due = not is_primary_ready or time.monotonic() - state.current_at >= _STANDBY_SYNC_INTERVAL
-            if is_useless or not state.worker.is_connected:
+            if is_redundant or not state.worker.is_connected:
                 self._release_replica(state)
             elif (
                 is_cold and head.sequence and not (state is primary and self._is_range_lost(state.replica_id))

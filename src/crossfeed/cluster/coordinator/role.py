@@ -10,6 +10,7 @@ from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
 from crossfeed.cluster.coordinator.maintainer import Builds, ViewMaintainer
 from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.pacing import VersionQueue
 from crossfeed.cluster.coordinator.query_nodes import QueryNodeCoordinator
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.cluster.coordinator.stragglers import StragglerDetector
@@ -63,6 +64,7 @@ class _ActiveCoordinator:
             lambda: watcher.config,
             node.storage.pipeline_id,
             StragglerDetector(membership),
+            VersionQueue(membership.range_count),
         )
         self._running: dict[int, asyncio.Task[None]] = {}
 
@@ -94,6 +96,7 @@ class _ActiveCoordinator:
     async def _repeat_reports(self) -> None:
         """Keep the gateways' `complete_at` times current, also for views that have no new version."""
         while True:
+            self._builds.update_single_range_limit()
             builds = list(self._builds.maintainers)
             for start in range(0, len(builds) or 1, _REPORTS_PER_INTERVAL):
                 for build in self._builds.maintainers.keys() & builds[start : start + _REPORTS_PER_INTERVAL]:

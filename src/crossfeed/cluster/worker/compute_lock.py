@@ -21,7 +21,7 @@ class ComputeLock:
         self._lock = asyncio.Lock()
 
     @asynccontextmanager
-    async def hold_briefly(self) -> AsyncIterator[None]:
+    async def acquire_time_slice(self) -> AsyncIterator[None]:
         await self._lock.acquire()
         loop, deadline = asyncio.get_running_loop(), time.monotonic() + _MAX_HOLD_SECONDS
         timer: asyncio.TimerHandle | None

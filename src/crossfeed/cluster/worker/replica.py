@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.messages import MAX_REVERSIBLE_STEP_COUNT, MirrorActivity, ReplicaId, RunStep, StepDone
 from crossfeed.cluster.worker.lookups import Request, StepLookups
+from crossfeed.cluster.worker.segment_reader import SegmentReader
 from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.routing import Channel
 from crossfeed.model.changes import Changes, concatenate_changes
-from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, TransientError
 from crossfeed.model.partitions import split_partitions
@@ -21,7 +21,6 @@ from crossfeed.model.plan import Plan
 from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
-from crossfeed.storage.segments import read_changes
 
 
 class Replica:
@@ -32,7 +31,10 @@ class Replica:
     start from.
     """
 
-    def __init__(self, replica_id: ReplicaId, plan: Plan, store: ObjectStore) -> None:
+    def __init__(
+        self, replica_id: ReplicaId, plan: Plan, store: ObjectStore, segments: SegmentReader | None = None
+    ) -> None:
+        self._segments = segments or SegmentReader(store)
         self._id = replica_id
         self._plan = plan
         self._store = store
@@ -155,7 +157,7 @@ class Replica:
     def _read_inputs(self, request: RunStep) -> dict[Channel, Changes]:
         parts = defaultdict(list)
         extents = [extent for _, extent in request.reads]
-        all_changes = map_concurrently(lambda extent: read_changes(self._store, extent), extents)
+        all_changes = self._segments.read_parts(extents)
         for (channel, _), changes in zip(request.reads, all_changes, strict=True):
             parts[channel].append(changes.conform_to(self._tables[channel[0]]))
         return {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}

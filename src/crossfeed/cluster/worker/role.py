@@ -29,6 +29,7 @@ from crossfeed.cluster.worker.compute_lock import ComputeLock
 from crossfeed.cluster.worker.exchange import Exchange
 from crossfeed.cluster.worker.lookups import LookupBatch, Request
 from crossfeed.cluster.worker.replica import Replica
+from crossfeed.cluster.worker.segment_reader import SegmentReader
 from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.errors import LocalDiskError, TransientError
@@ -61,7 +62,7 @@ class _HostedReplica:
         self._busy_seconds, self._call_started_at = 0.0, None
 
     async def call(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
-        async with self._compute_lock.hold_briefly():
+        async with self._compute_lock.acquire_time_slice():
             self._call_started_at = time.monotonic()
             result = await asyncio.wrap_future(self._executor.submit(function, *arguments))
         self._busy_seconds, self._call_started_at = self.get_busy_seconds(), None
@@ -79,6 +80,7 @@ class _Worker:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._compute_lock = ComputeLock()
+        self._segments = SegmentReader(node.storage.objects)
         self._exchange = Exchange(node.network)
         self._replicas: dict[ReplicaId, _HostedReplica] = {}
 
@@ -131,7 +133,7 @@ class _Worker:
 
     async def _synchronize_replica(self, request: SynchronizeReplica) -> None:
         if request.replica_id not in self._replicas:
-            replica = Replica(request.replica_id, request.plan, self._node.storage.objects)
+            replica = Replica(request.replica_id, request.plan, self._node.storage.objects, self._segments)
             self._replicas[request.replica_id] = _HostedReplica(replica, self._compute_lock)
         hosted = self._replicas[request.replica_id]
         hosted.supersede_request()
