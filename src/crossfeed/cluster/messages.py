@@ -287,6 +287,7 @@ class RunStep(_Message, frozen=True):
         reads: The segment parts that this range reads and distributes, in log order.
         lookup_targets: By mirror name, for the range that makes its lookups.
         committed_sequence: That of the newest committed manifest, if `base` is not committed yet.
+        max_deferred_size: The largest share of a layer that the range may leave to the coordinator to write.
     """
 
     replica_id: ReplicaId
@@ -299,6 +300,7 @@ class RunStep(_Message, frozen=True):
     reads: list[tuple[Channel, Extent]]
     lookup_targets: dict[str, LookupTarget] = {}
     committed_sequence: int | None = None
+    max_deferred_size: int = 0
 
 
 class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):
@@ -312,13 +314,17 @@ class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):
 
 
 class StepDone(_Message, frozen=True):
-    """The range's durable share of the step's layer. See `StepResult` for the other fields."""
+    """The range's share of the step's layer, which is durable unless it is in `deferred_data`.
+
+    See `StepResult` for the other fields.
+    """
 
     pieces: Layer
     next_row_id: int
     mirrors: dict[str, MirrorActivity] = {}
     hot_key_reports: dict[str, HotKeyReport] = {}
     errors: ViewErrors = NO_ERRORS
+    deferred_data: bytes = b""
 
 
 class QueryReplica(_Message, frozen=True):

@@ -15,6 +15,7 @@ from crossfeed.config.sources import SourceConfig
 from crossfeed.model.errors import ConfigError
 
 SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
+_DEFAULT_VERSION_INTERVAL = 0.2
 _MIN_SECRET_LENGTH, _MIN_DISTINCT_CHARACTER_COUNT = 16, 5
 
 SourceName = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][A-Za-z0-9_-]{0,62}$")]
@@ -105,7 +106,7 @@ class ClusterConfig(Section):
     standby_count: int | None = Field(default=None, ge=0, le=3)
     silence_timeout_seconds: float = Field(default=3.0, ge=1, le=20)
     shrink_delay_seconds: float = Field(default=300.0, ge=0)
-    version_interval_seconds: float = Field(default=0.2, ge=0.01, le=30)
+    version_interval_seconds: float = Field(default=_DEFAULT_VERSION_INTERVAL, ge=0.01, le=30)
     hot_key_rows: int = Field(default=100_000, ge=1, le=10**12)
 
     @model_validator(mode="after")
@@ -180,6 +181,12 @@ class Config(Section):
     def polling_scale(self) -> float:
         """Lengthens the intervals of captures' polls and leases, which bounds their total request rate."""
         return max(1.0, sum(len(source.urls) for source in self.sources.values()) / 40)
+
+    @property
+    def segment_interval_seconds(self) -> float:
+        """The duration of a capture's batch. Many shards lengthen it, which bounds their total write rate."""
+        interval = self.cluster.version_interval_seconds
+        return max(interval, min(interval, _DEFAULT_VERSION_INTERVAL) * self.polling_scale)
 
     @property
     def standby_count(self) -> int:

@@ -79,6 +79,9 @@ class ObjectBuilder:
         self.size += len(data)
         return extent
 
+    def get_data(self) -> bytes:
+        return b"".join(self._parts)
+
     def write(self, store: ObjectStore, header: bytes = b"") -> None:
         store.put(self.name, b"".join([header, *self._parts]))
 

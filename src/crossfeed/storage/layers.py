@@ -9,6 +9,7 @@ from enum import IntEnum
 
 import msgspec
 import pyarrow as pa
+from msgspec.structs import replace
 
 from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.model.concurrency import map_in_threads
@@ -19,6 +20,7 @@ from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.prefetch import prefetch_extents
 
+RANGES_PER_OBJECT = 16
 _MAX_PIECE_ROW_COUNT = 500_000
 _TARGET_PIECE_SIZE = 16 << 20
 _TARGET_OBJECT_SIZE = 32 << 20
@@ -79,6 +81,14 @@ class LayerWriter:
         self._flush_object()
         return tuple(self._pieces)
 
+    def finish_or_defer(self, max_size: int) -> tuple[Layer, bytes]:
+        """Like `finish`. But return the bytes of a layer of up to `max_size` unwritten, for `bundle_layers`."""
+        if self._builder.size <= max_size and all(
+            p.extent.object_name == self._builder.name for p in self._pieces
+        ):
+            return tuple(self._pieces), self._builder.get_data()
+        return self.finish(), b""
+
     def _add_pieces(self, relation: str, kind: PieceKind, tables: Sequence[pa.Table]) -> None:
         table = pa.concat_tables(tables)
         piece_count = max(1, table.get_total_buffer_size() // _TARGET_PIECE_SIZE)
@@ -94,6 +104,28 @@ class LayerWriter:
         if self._builder.size:
             self._builder.write(self._store)
             self._builder = ObjectBuilder(f"{self._name_prefix}-{len(self._pieces)}")
+
+
+def bundle_layers(name_prefix: str, shares: Sequence[tuple[Layer, bytes]]) -> tuple[Layer, dict[str, bytes]]:
+    """Join the ranges' results of `finish_or_defer`. Return the layer, and the objects that it still needs.
+
+    Neighboring ranges share an object, so its readers do not grow with the cluster.
+    """
+    pieces: list[Piece] = []
+    objects: dict[str, bytes] = {}
+    for range_index, (share, data) in enumerate(shares):
+        if data:
+            name = f"{name_prefix}-{range_index // RANGES_PER_OBJECT}"
+            offset = len(objects.get(name, b""))
+            objects[name] = objects.get(name, b"") + data
+            share = tuple(
+                replace(
+                    piece, extent=replace(piece.extent, object_name=name, offset=offset + piece.extent.offset)
+                )
+                for piece in share
+            )
+        pieces += share
+    return tuple(pieces), objects
 
 
 def prefetch_layers(

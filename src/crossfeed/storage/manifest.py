@@ -8,7 +8,7 @@ A node or snapshot is split by partition into *parts*, one object each. So the b
 partitions fetches, and the readers of one object, do not grow with the cluster.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from typing import TypeVar
@@ -19,13 +19,12 @@ from msgspec.structs import replace
 from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange, find_overlapping_ranges
 from crossfeed.storage.encoding import encode_header, read_header
-from crossfeed.storage.layers import Layer, Piece
+from crossfeed.storage.layers import RANGES_PER_OBJECT, Layer, Piece
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 
 ValueT = TypeVar("ValueT")
 
 _MAX_CHAIN_LENGTH = 128
-_RANGES_PER_PART = 16
 
 
 class ManifestRef(msgspec.Struct, frozen=True):
@@ -54,34 +53,46 @@ class Manifest:
         return {piece.extent.object_name for layer in self.layers for piece in layer} | set(self.chain_names)
 
     def append_layers(
-        self, store: ObjectStore, name: str, added: Sequence[Layer], part_count: int = 1
+        self,
+        store: ObjectStore,
+        name: str,
+        added: Sequence[Layer],
+        part_count: int = 1,
+        objects: Mapping[str, bytes] | None = None,
     ) -> "Manifest":
-        """Write the node `name`, which adds layers, and return the manifest at it."""
+        """Write the node `name`, which adds layers, along with `objects`, and return the manifest at it."""
         node = _Node(self.head, tuple(added), len(self.chain_names) >= _MAX_CHAIN_LENGTH * part_count)
-        return self._write_node(store, name, part_count, node, (*self.layers, *added))
+        return self._write_node(store, name, part_count, node, (*self.layers, *added), objects or {})
 
     def replace_layers(
         self, store: ObjectStore, name: str, start: int, end: int, merged: Layer, part_count: int = 1
     ) -> "Manifest":
         """Write the node `name`, in which the equivalent `merged` replaces `layers[start:end]`."""
         layers = (*self.layers[:start], merged, *self.layers[end:])
-        return self._write_node(store, name, part_count, _Node(self.head, (), True), layers)
+        return self._write_node(store, name, part_count, _Node(self.head, (), True), layers, {})
 
     def _write_node(
-        self, store: ObjectStore, name: str, part_count: int, node: _Node, layers: tuple[Layer, ...]
+        self,
+        store: ObjectStore,
+        name: str,
+        part_count: int,
+        node: _Node,
+        layers: tuple[Layer, ...],
+        objects: Mapping[str, bytes],
     ) -> "Manifest":
         values: dict[str, object] = {}
         for index, part in enumerate(split_layers(layers, part_count) if node.has_snapshot else ()):
             values[f"{name}-snapshot-{index}"] = part
         for index, part in enumerate(split_layers(node.added_layers, part_count)):
             values[f"{name}-{index}"] = replace(node, added_layers=part)
-        map_concurrently(lambda item: store.put(item, encode_header(values[item])), values)
+        objects = {**objects, **{item: encode_header(value) for item, value in values.items()}}
+        map_concurrently(lambda item: store.put(*item), objects.items())
         chain_names = tuple(values) if node.has_snapshot else (*self.chain_names, *values)
         return Manifest(ManifestRef(self.head.sequence + 1, name, part_count), layers, chain_names)
 
 
 def choose_part_count(range_count: int) -> int:
-    return -(-range_count // _RANGES_PER_PART)
+    return -(-range_count // RANGES_PER_OBJECT)
 
 
 def split_layers(layers: Sequence[Layer], range_count: int) -> list[tuple[Layer, ...]]:

@@ -180,7 +180,7 @@ class _ActiveCapture:
             time.sleep(_TRANSIENT_RETRY_DELAY * self._config.polling_scale)
             return
         requests = self._list_runnable_requests(views)
-        interval = self._config.cluster.version_interval_seconds
+        interval = self._config.segment_interval_seconds
         with self._open_session(tables, requests, views) as session:
             while True:
                 self._lease.check()
@@ -266,9 +266,7 @@ class _ActiveCapture:
 
     def _report_progress(self, complete_at: float) -> None:
         self._complete_at, self._last_success_at = complete_at, time.monotonic()
-        max_lag = (
-            _MAX_HEALTHY_LAG + self._config.cluster.version_interval_seconds * self._config.polling_scale
-        )
+        max_lag = _MAX_HEALTHY_LAG + self._config.segment_interval_seconds
         self._lease.report_progress(is_behind=time.time() - complete_at > max_lag)
         self._send_report(None)
 

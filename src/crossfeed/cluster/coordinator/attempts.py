@@ -13,6 +13,9 @@ from crossfeed.engine.step import Step
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import ViewRecord
 
+_DEFERRED_SIZE, _MIN_DEFERRED_SIZE_PER_RANGE = 512 << 10, 24 << 10
+"""The bytes of a layer that may pass through the coordinator, which writes them with fewer requests."""
+
 
 @dataclass(frozen=True)
 class VersionAttempt:
@@ -37,6 +40,7 @@ class VersionAttempt:
             self.hot_key_row_count,
         )
         range_count, requests = len(self.runners), []
+        max_deferred_size = max(_DEFERRED_SIZE // range_count, _MIN_DEFERRED_SIZE_PER_RANGE)
         for range_index, parts in enumerate(step_input.distribute(range_count, self.attempt.number)):
             receivers = (index for hop in list_hops(range_count, range_index) for index in hop.receivers)
             lookup_targets = {
@@ -55,6 +59,7 @@ class VersionAttempt:
                     step,
                     [(channel, part.extent) for channel, part in parts],
                     lookup_targets,
+                    max_deferred_size=max_deferred_size if step_index == 0 else 0,
                 )
             )
         return requests

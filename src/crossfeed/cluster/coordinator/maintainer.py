@@ -39,6 +39,7 @@ from crossfeed.cluster.messages import RunStep, StepDone, ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import DataError, TransientError
+from crossfeed.storage.layers import bundle_layers
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _IDLE_CHECK_INTERVAL = 0.25
@@ -327,7 +328,7 @@ class ViewMaintainer:
             attempt = VersionAttempt(attempt_id, self._latest, target, runners, hot_key_row_count)
             for runner in runners:
                 runner.has_failed_step = True
-            layers, record = [], schedule.record
+            layers, objects, record = [], dict[str, bytes](), schedule.record
             for index, access in enumerate(accesses):
                 step_input = schedule.steps[index] if index < len(schedule.steps) else StepInput()
                 requests = attempt.create_requests(index, step_input, access, record)
@@ -335,9 +336,12 @@ class ViewMaintainer:
                 record = self._access.add_results(
                     transitions.add_step_results(record, results), access, results
                 )
-                layers.append(tuple(piece for result in results for piece in result.pieces))
+                name_prefix = attempt_id.get_object_name(record.build, f"{index}-bundle")
+                layer, bundles = bundle_layers(name_prefix, [(r.pieces, r.deferred_data) for r in results])
+                layers.append(layer)
+                objects |= bundles
             record = transitions.withhold_blocked_publication(record, attempt.base)
-            await self.store.commit_layers(record, target, list(filter(None, layers)))
+            await self.store.commit_layers(record, target, list(filter(None, layers)), objects)
         for runner in runners:
             runner.set_head(target)
         _logger.debug(

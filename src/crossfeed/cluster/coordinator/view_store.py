@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
@@ -142,8 +142,15 @@ class ViewStore:
         """Commit a version whose rows have not changed."""
         await asyncio.to_thread(self._record.write, self.get_published_record(record))
 
-    async def commit_layers(self, record: ViewRecord, target: ManifestRef, layers: Sequence[Layer]) -> None:
-        arguments = (self._objects, target.name, layers, target.part_count)
+    async def commit_layers(
+        self,
+        record: ViewRecord,
+        target: ManifestRef,
+        layers: Sequence[Layer],
+        objects: Mapping[str, bytes] | None = None,
+    ) -> None:
+        """`objects` are those of `layers` that have yet to be written."""
+        arguments = (self._objects, target.name, layers, target.part_count, objects)
         await self._commit_manifest(record, lambda: self._manifest.append_layers(*arguments))
 
     async def commit_finished_merge(self) -> None:

@@ -146,8 +146,11 @@ class Replica:
             for name in self._tables.keys() & {*result.deltas, *result.lookups}
             for delta in [result.deltas.get(name) or Delta.from_tables([], [])]
         }
-        pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in writer.finish()]
-        done = StepDone(tuple(pieces), result.next_row_id, mirrors, result.hot_key_reports, result.errors)
+        share, data = writer.finish_or_defer(request.max_deferred_size)
+        pieces = [replace(p, partitions=self._dataflow.get_held_range(p.relation)) for p in share]
+        done = StepDone(
+            tuple(pieces), result.next_row_id, mirrors, result.hot_key_reports, result.errors, data
+        )
         self._open_version, self.has_run_last_version = request.target, True
         return done
 
