@@ -72,9 +72,9 @@ class Connection:
         self._start_task(self._read_frames())
         self._start_task(self._exchange_heartbeats(get_silence_timeout))
 
-    def notify(self, message: Message) -> None:
+    def notify(self, message: Message, payload: Sequence[pa.Buffer] = ()) -> None:
         """Send `message` without waiting. It is lost if the connection closes."""
-        self._send(_Envelope(0, message))
+        self._send(_Envelope(0, message), payload)
 
     async def request(
         self, message: Message, reply_type: type[ReplyT], payload: Sequence[pa.Buffer] = ()

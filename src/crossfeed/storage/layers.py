@@ -82,7 +82,7 @@ class LayerWriter:
         return tuple(self._pieces)
 
     def finish_or_defer(self, max_size: int) -> tuple[Layer, bytes]:
-        """Like `finish`. But return the bytes of a layer of up to `max_size` unwritten, for `bundle_layers`."""
+        """Like `finish`, but return up to `max_size` bytes unwritten, for `bundle_layers`."""
         if self._builder.size <= max_size and all(
             p.extent.object_name == self._builder.name for p in self._pieces
         ):

@@ -2,19 +2,25 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import pyarrow as pa
 
 from crossfeed.cluster.connection import Connection, PeerUnreachableError
 from crossfeed.cluster.messages import Attempt, Done, ExchangeData, ReplicaId, RunStep
 from crossfeed.cluster.network import Network
-from crossfeed.cluster.node import ignore_message
+from crossfeed.cluster.node import ignore_message, wait_for_event
 from crossfeed.engine.routing import Message, Round
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.encoding import deserialize_table, serialize_table
 
 _RoundId = tuple[Attempt, int, int]
+StepPeers = dict[Address, Connection]
+"""The connections over which one range has sent the messages of one step."""
+
+_CONNECTION_CHECK_INTERVAL = 0.25
 
 
 class _Inbox:
@@ -27,7 +33,11 @@ class _Inbox:
 
 
 class Exchange:
-    """Every message is acknowledged. So if one is lost, its sender fails and the coordinator retries."""
+    """A peer acknowledges the messages of a step once, in `confirm_delivery`.
+
+    A connection delivers in order, so that covers all rounds. If a connection closes before then, its sender
+    fails, and the coordinator retries. So no range waits for ever for a message that was lost.
+    """
 
     def __init__(self, network: Network) -> None:
         self.own_address: Address | None = None
@@ -36,19 +46,32 @@ class Exchange:
         self._connect_locks: dict[Address, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._inboxes: dict[ReplicaId, dict[_RoundId, _Inbox]] = defaultdict(lambda: defaultdict(_Inbox))
 
-    async def run_round(self, request: RunStep, round_index: int, outgoing: Round) -> list[Message]:
+    async def run_round(
+        self, request: RunStep, round_index: int, outgoing: Round, peers: StepPeers
+    ) -> list[Message]:
+        """`peers` is empty at the step's first round."""
         round_id = (request.attempt, request.step_index, round_index)
         inboxes = self._inboxes[request.replica_id]
         for abandoned_id in [item for item in inboxes if item < round_id]:
             del inboxes[abandoned_id]
         inbox = inboxes[round_id]
         inbox.sender_count = outgoing.sender_count  # The range itself is a sender, so one is still missing.
-        await asyncio.gather(
-            *(self._send_message(request, round_id, *item) for item in outgoing.messages.items())
-        )
-        await inbox.is_complete.wait()
+        await self._add_peers(peers, {request.peers[index] for index in outgoing.messages})
+        for range_index, message in outgoing.messages.items():
+            self._send_message(request, round_id, range_index, message, peers)
+        while not await wait_for_event(inbox.is_complete, _CONNECTION_CHECK_INTERVAL):
+            for address, connection in peers.items():
+                if connection.closed.is_set():
+                    raise PeerUnreachableError(f"the connection to {address} was lost", address)
         inboxes.pop(round_id, None)
         return [inbox.messages[index] for index in sorted(inbox.messages)]
+
+    async def confirm_delivery(self, peers: StepPeers) -> None:
+        async def confirm_peer(address: Address) -> None:
+            with _attribute_errors(address):
+                await peers[address].request(Done(), Done)
+
+        await asyncio.gather(*map(confirm_peer, peers))
 
     def receive_data(self, data: ExchangeData, payload: bytes) -> None:
         buffer, offset, message = pa.py_buffer(payload), 0, []
@@ -70,8 +93,8 @@ class Exchange:
         if len(inbox.messages) == inbox.sender_count:
             inbox.is_complete.set()
 
-    async def _send_message(
-        self, request: RunStep, round_id: _RoundId, range_index: int, message: Message
+    def _send_message(
+        self, request: RunStep, round_id: _RoundId, range_index: int, message: Message, peers: StepPeers
     ) -> None:
         receiver_id = request.replica_id._replace(range_index=range_index)
         sender_index, address = request.replica_id.range_index, request.peers[range_index]
@@ -80,16 +103,28 @@ class Exchange:
             return
         payload = [serialize_table(table) for _, table in message]
         tables = [(channel, buffer.size) for (channel, _), buffer in zip(message, payload, strict=True)]
-        try:
-            connection = await self._get_connection(address)
-            await connection.request(
-                ExchangeData(receiver_id, *round_id, sender_index, tables), Done, payload
-            )
-        except TransientError as error:
-            raise PeerUnreachableError(str(error), address) from error
+        peers[address].notify(ExchangeData(receiver_id, *round_id, sender_index, tables), payload)
 
-    async def _get_connection(self, address: Address) -> Connection:
+    async def _add_peers(self, peers: StepPeers, addresses: set[Address]) -> None:
+        added = [address for address in addresses - peers.keys() if address != self.own_address]
+        await asyncio.gather(
+            *(self._connect(address) for address in added if not self._is_connected(address))
+        )
+        peers |= {address: self._connections[address] for address in added}
+
+    def _is_connected(self, address: Address) -> bool:
+        return address in self._connections and not self._connections[address].closed.is_set()
+
+    async def _connect(self, address: Address) -> None:
         async with self._connect_locks[address]:
-            if address not in self._connections or self._connections[address].closed.is_set():
-                self._connections[address] = await self._network.connect(address, ignore_message)
-            return self._connections[address]
+            if not self._is_connected(address):
+                with _attribute_errors(address):
+                    self._connections[address] = await self._network.connect(address, ignore_message)
+
+
+@contextmanager
+def _attribute_errors(address: Address) -> Iterator[None]:
+    try:
+        yield
+    except TransientError as error:
+        raise PeerUnreachableError(str(error), address) from error

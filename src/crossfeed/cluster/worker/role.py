@@ -26,7 +26,7 @@ from crossfeed.cluster.messages import (
 )
 from crossfeed.cluster.node import CoordinatorLink, Node
 from crossfeed.cluster.worker.compute_lock import ComputeLock
-from crossfeed.cluster.worker.exchange import Exchange
+from crossfeed.cluster.worker.exchange import Exchange, StepPeers
 from crossfeed.cluster.worker.lookups import LookupBatch, Request
 from crossfeed.cluster.worker.replica import Replica
 from crossfeed.cluster.worker.segment_reader import SegmentReader
@@ -144,15 +144,16 @@ class _Worker:
             raise TransientError("the worker does not hold the replica")
         hosted.supersede_request()
         rounds = hosted.replica.run_step(request)
-        round_indexes = itertools.count()
+        round_indexes, peers = itertools.count(), StepPeers()
         output = await hosted.call(_advance_step, rounds, None)
         while not isinstance(output, StepDone):
             received: object
             if isinstance(output, LookupBatch):
                 received = await output.send_requests(coordinator)
             else:
-                received = await self._exchange.run_round(request, next(round_indexes), output)
+                received = await self._exchange.run_round(request, next(round_indexes), output, peers)
             output = await hosted.call(_advance_step, rounds, received)
+        await self._exchange.confirm_delivery(peers)
         return output
 
 
