@@ -106,9 +106,17 @@ def split_layers(layers: Sequence[Layer], range_count: int) -> list[tuple[Layer,
 
 
 def read_manifest(
-    store: ObjectStore, head: ManifestRef, partitions: PartitionRange = ALL_PARTITIONS
+    store: ObjectStore,
+    head: ManifestRef,
+    partitions: PartitionRange = ALL_PARTITIONS,
+    known: Manifest | None = None,
 ) -> Manifest:
-    """Return the manifest at `head`, with only the pieces that overlap `partitions`."""
+    """Return the manifest at `head`, with only the pieces that overlap `partitions`.
+
+    `known` is an earlier result for the same partitions, whose nodes need not be read again.
+    """
+    if known and known.head == head:
+        return known
     layers: tuple[Layer, ...] = ()
     chain_names: tuple[str, ...] = ()
     for reference, node in _walk_nodes(store, head, 0, partitions):
@@ -120,6 +128,8 @@ def read_manifest(
             layers = _join_parts(parts, reference.part_count, partitions) + layers
             return Manifest(head, layers, (*(f"{name}-{index}" for index in part_indexes), *chain_names))
         layers = node.added_layers + layers
+        if known and node.parent == known.head:
+            return Manifest(head, known.layers + layers, known.chain_names + chain_names)
     return Manifest(head, layers, chain_names)
 
 

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
@@ -46,11 +47,12 @@ from crossfeed.sources.registry import create_source
 from crossfeed.storage.object_store import ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
-from crossfeed.storage.segments import Stream
+from crossfeed.storage.segments import Segment, Stream
 
 _TRANSIENT_RETRY_DELAY = 0.5
 _PERMANENT_RETRY_DELAY = 10.0
 _HANDOVER_TIMEOUT = 10.0
+_RESENT_HEADER_COUNT = 32
 _MAX_HEALTHY_LAG = 1.5
 _STORE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
 _CATALOG_POLL_INTERVAL = 1.0
@@ -353,11 +355,19 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
     last_report: CaptureReport | None = None
     totals = CaptureTotals()
     lookups = LookupService(totals.meter)
-    link = CoordinatorLink(node, lookups.handle_message, lambda: last_report)
+    recent_segments: deque[tuple[str, Segment]] = deque(maxlen=_RESENT_HEADER_COUNT)
+
+    def create_hello() -> CaptureReport | None:
+        """A new coordinator would otherwise read the header of every segment since the last version."""
+        report = last_report
+        return report and replace(report, segments=dict(recent_segments))
+
+    link = CoordinatorLink(node, lookups.handle_message, create_hello)
 
     def send_report(report: CaptureReport) -> None:
         nonlocal last_report
         last_report = report
+        loop.call_soon_threadsafe(recent_segments.extend, report.segments.items())
         loop.call_soon_threadsafe(link.notify, report)
 
     def request_views(request: ReadViews) -> ViewsRead:

@@ -13,6 +13,7 @@ from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.pacing import VersionQueue
 from crossfeed.cluster.coordinator.query_nodes import QueryNodeCoordinator
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
+from crossfeed.cluster.coordinator.standby import Standby
 from crossfeed.cluster.coordinator.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
 from crossfeed.cluster.lease import (
@@ -30,6 +31,7 @@ from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import ConfigError, FencedError, TransientError
 from crossfeed.storage.fencing import FencedMetadataStore
+from crossfeed.storage.manifest import Manifest
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.records import (
     VIEW_RECORD_PREFIX,
@@ -51,8 +53,15 @@ class _ActiveCoordinator:
     """Maintains all views until it is fenced. `node` has the fenced metadata store. Construction blocks."""
 
     def __init__(
-        self, node: Node, watcher: ConfigWatcher, lease: Lease, membership: Membership, segments: SegmentCache
+        self,
+        node: Node,
+        watcher: ConfigWatcher,
+        lease: Lease,
+        membership: Membership,
+        segments: SegmentCache,
+        known_manifests: dict[int, Manifest],
     ) -> None:
+        self._known_manifests = known_manifests
         self._storage = node.storage
         self._lease = lease
         self._membership = membership
@@ -123,7 +132,8 @@ class _ActiveCoordinator:
 
             def open_store(definition: ViewDefinition) -> ViewStore:
                 record = open_view_record(self._storage, views, definition, self._lease.epoch)
-                return ViewStore(self._storage, record, definition.plan, self._membership)
+                manifest = self._known_manifests.pop(definition.build, None)
+                return ViewStore(self._storage, record, definition.plan, self._membership, manifest)
 
             return list(map_in_threads(open_store, added, _OPEN_THREAD_COUNT))
 
@@ -211,6 +221,8 @@ async def run_coordinator(
     origin = f"the reload of the coordinator at {address}"
     watcher.follow_signals(lambda: apply_coordinator_file(watcher, node.storage, origin))
     while True:
+        standby = Standby(node)
+        standby_task = asyncio.create_task(standby.run())
         lease = await asyncio.to_thread(
             Lease,
             node.storage.metadata,
@@ -218,7 +230,9 @@ async def run_coordinator(
             address,
             store=node.storage.objects,
             measure_delay=node.measure_delay,
+            has_exited=standby.has_exited,
         )
+        standby_task.cancel()
         membership = Membership(
             range_count, node.config.standby_count, node.config.cluster.shrink_delay_seconds
         )
@@ -228,7 +242,7 @@ async def run_coordinator(
             metadata = await asyncio.to_thread(FencedMetadataStore.acquire, *arguments)
             fenced_node = replace(node, storage=replace(node.storage, metadata=metadata))
             coordinator = await asyncio.to_thread(
-                _ActiveCoordinator, fenced_node, watcher, lease, membership, segments
+                _ActiveCoordinator, fenced_node, watcher, lease, membership, segments, standby.manifests
             )
             await coordinator.run()
         except* (FencedError, TransientError) as errors:

@@ -79,7 +79,12 @@ class ViewStore:
     """Construction reads the manifest, and blocks. One task calls the `commit_*` methods."""
 
     def __init__(
-        self, storage: PipelineStorage, record: OwnedRecord[ViewRecord], plan: Plan, membership: Membership
+        self,
+        storage: PipelineStorage,
+        record: OwnedRecord[ViewRecord],
+        plan: Plan,
+        membership: Membership,
+        known_manifest: Manifest | None = None,
     ) -> None:
         self._objects = storage.objects
         self._metadata = storage.metadata
@@ -87,7 +92,7 @@ class ViewStore:
         self.update_plan(plan)
         self._membership = membership
         self._build = record.value.build
-        self._manifest: Manifest = read_manifest(storage.objects, record.value.manifest)
+        self._manifest: Manifest = read_manifest(storage.objects, record.value.manifest, known=known_manifest)
         self._published_manifest = self._manifest
         if unpublished := record.value.unpublished:
             self._manifest = read_manifest(storage.objects, unpublished.manifest)

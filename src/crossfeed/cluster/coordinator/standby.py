@@ -1,0 +1,69 @@
+"""What a standby coordinator does to shorten its takeover. Nothing here is needed for correctness."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from crossfeed.cluster.node import Node, ignore_message
+from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.storage.manifest import Manifest, read_manifest
+from crossfeed.storage.records import LeaseRecord, read_view_snapshot
+
+_POLL_INTERVAL = 0.2
+_MIN_FOLLOW_INTERVAL = 1.0
+_MAX_FOLLOW_SHARE = 0.2
+
+
+class Standby:
+    """Notices when the active coordinator exits, and keeps recent `manifests`, by build."""
+
+    def __init__(self, node: Node) -> None:
+        self.manifests: dict[int, Manifest] = {}
+        self._node = node
+        self._holder: LeaseRecord | None = None
+        self._exited_epoch = 0
+
+    def has_exited(self, holder: LeaseRecord) -> bool:
+        """Also make `holder` the one that is watched. Any thread may call this."""
+        self._holder = holder
+        return holder.epoch == self._exited_epoch
+
+    async def run(self) -> None:
+        await asyncio.gather(self._watch_holder(), self._follow_manifests())
+
+    async def _watch_holder(self) -> None:
+        """A refused connection counts only after an accepted one, since a firewall may refuse all."""
+        connected_epoch = 0
+        while True:
+            if (holder := self._holder) and holder.address:
+                try:
+                    connection = await self._node.network.connect(holder.address, ignore_message)
+                except CrossfeedError as error:
+                    if (
+                        isinstance(error.__cause__, ConnectionRefusedError)
+                        and holder.epoch == connected_epoch
+                    ):
+                        self._exited_epoch = holder.epoch
+                else:
+                    connected_epoch = holder.epoch
+                    try:
+                        await connection.closed.wait()
+                    finally:
+                        connection.close()
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    async def _follow_manifests(self) -> None:
+        def read_manifests() -> dict[int, Manifest]:
+            storage = self._node.storage
+            return {
+                build: read_manifest(storage.objects, record.manifest, known=self.manifests.get(build))
+                for build, record in read_view_snapshot(storage.metadata).records.items()
+            }
+
+        while True:
+            started_at = time.monotonic()
+            with suppress(TransientError):
+                self.manifests = await asyncio.to_thread(read_manifests)
+            await asyncio.sleep(
+                max(_MIN_FOLLOW_INTERVAL, (time.monotonic() - started_at) / _MAX_FOLLOW_SHARE)
+            )
