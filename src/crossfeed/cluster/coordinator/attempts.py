@@ -1,18 +1,40 @@
-"""The steps of one attempt at a version: the requests to each range, and their effect on the record."""
+"""The steps of attempts at versions, and their commits.
 
-from collections.abc import Sequence
+Versions are *pipelined*: while one becomes durable, the same replicas may compute its successor from its
+uncommitted state. This is safe because commits stay in order, a successor is committed only after its parent,
+and it is dropped if that fails. A manifest's name has its attempt, so a replica never confuses the state of a
+failed attempt with a committed one. Its next request has an older base, to which it rolls back.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
 
-from crossfeed.cluster.coordinator.access import StepAccess
-from crossfeed.cluster.coordinator.replica_set import ReplicaState
-from crossfeed.cluster.coordinator.scheduling import StepInput
+from msgspec.structs import replace
+
+from crossfeed.cluster.coordinator import transitions
+from crossfeed.cluster.coordinator.access import AccessController, StepAccess
+from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
+from crossfeed.cluster.coordinator.scheduling import Schedule, StepInput
+from crossfeed.cluster.coordinator.step_runner import get_straggler_timeout, run_step
+from crossfeed.cluster.coordinator.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.messages import Attempt, RunStep
+from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.engine.partial_mirror import get_lookup_range
 from crossfeed.engine.routing import list_hops
 from crossfeed.engine.step import Step
+from crossfeed.storage.layers import Layer, bundle_layers
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.records import ViewRecord
 
+_MAX_CHAIN_LENGTH = 4
+"""Pipelined versions in a row. Merges are committed and standbys follow only between two chains."""
+_TIMEOUT_FACTOR_PER_MOVE = 6
+_logger = logging.getLogger(__name__)
 _DEFERRED_SIZE, _MIN_DEFERRED_SIZE_PER_RANGE = 512 << 10, 24 << 10
 """The bytes of a layer that may pass through the coordinator, which writes them with fewer requests."""
 
@@ -26,6 +48,7 @@ class VersionAttempt:
     target: ManifestRef
     runners: Sequence[ReplicaState]
     hot_key_row_count: int
+    committed_sequence: int
 
     def create_requests(
         self, step_index: int, step_input: StepInput, access: StepAccess, record: ViewRecord
@@ -59,7 +82,112 @@ class VersionAttempt:
                     step,
                     [(channel, part.extent) for channel, part in parts],
                     lookup_targets,
+                    self.committed_sequence,
                     max_deferred_size=max_deferred_size if step_index == 0 else 0,
                 )
             )
         return requests
+
+
+@dataclass(frozen=True)
+class PlannedVersion:
+    """`accesses` has an item for each step, and may add steps without input to those of `schedule`."""
+
+    schedule: Schedule
+    accesses: Sequence[StepAccess]
+
+
+@dataclass(frozen=True)
+class _ComputedVersion:
+    """`objects` are those of `layers` that the workers have not written."""
+
+    record: ViewRecord
+    layers: Sequence[Layer]
+    objects: dict[str, bytes]
+    change_count: int
+    started_at: float
+    computed_at: float
+
+
+@dataclass(frozen=True)
+class VersionChain:
+    """Runs consecutive versions on `runners`. `move_count` is that of `BuildState`."""
+
+    store: ViewStore
+    replicas: ReplicaSet
+    runners: Sequence[ReplicaState]
+    access: AccessController
+    stragglers: StragglerDetector
+    config: ClusterConfig
+    move_count: int
+
+    async def commit_versions(
+        self,
+        base: ViewRecord,
+        first: PlannedVersion,
+        plan_successor: Callable[[ViewRecord], Awaitable[PlannedVersion | None]],
+        handle_commit: Callable[[], None],
+    ) -> None:
+        """Commit `first`, and the successors that become due while their parents are being committed."""
+        with ExitStack() as attempts:
+            version: _ComputedVersion | None = await self._compute_version(attempts, base, first)
+            for remaining_count in reversed(range(_MAX_CHAIN_LENGTH if len(first.accesses) == 1 else 1)):
+                if version is None:
+                    break
+                parent, version = version, None
+                commit = asyncio.create_task(self._commit_version(parent, handle_commit))
+                try:
+                    delay = parent.started_at + self.config.version_interval_seconds - time.monotonic()
+                    await asyncio.wait([commit], timeout=delay if remaining_count else None)
+                    if not commit.done() and (planned := await plan_successor(parent.record)):
+                        version = await self._compute_version(attempts, parent.record, planned)
+                finally:
+                    await commit
+        for runner in self.runners:
+            runner.set_head(self.store.record.manifest)
+
+    async def _compute_version(
+        self, attempts: ExitStack, base: ViewRecord, planned: PlannedVersion
+    ) -> _ComputedVersion:
+        started_at, attempt_id = time.monotonic(), attempts.enter_context(self.store.start_attempt())
+        target = self.store.get_target(attempt_id, len(self.runners), base.manifest)
+        committed_sequence = self.store.record.manifest.sequence
+        attempt = VersionAttempt(
+            attempt_id, base, target, self.runners, self.config.hot_key_rows, committed_sequence
+        )
+        for runner in self.runners:
+            runner.has_failed_step = True
+        workers, steps = [runner.worker for runner in self.runners], planned.schedule.steps
+        layers, objects, record, change_count = [], dict[str, bytes](), planned.schedule.record, 0
+        for index, access in enumerate(planned.accesses):
+            step_input = steps[index] if index < len(steps) else StepInput()
+            parts = [part for group in step_input.groups for _, part in group]
+            # A step that is slow on the standby too is probably large. So each move waits longer.
+            timeout = get_straggler_timeout(sum(part.decoded_size for part in parts))
+            timeout *= _TIMEOUT_FACTOR_PER_MOVE**self.move_count
+            requests = attempt.create_requests(index, step_input, access, record)
+            results = await run_step(workers, requests, timeout, self.replicas.has_standby, self.stragglers)
+            record = self.access.add_results(transitions.add_step_results(record, results), access, results)
+            name_prefix = attempt_id.get_object_name(record.build, f"{index}-bundle")
+            layer, bundles = bundle_layers(name_prefix, [(r.pieces, r.deferred_data) for r in results])
+            layers += [layer] if layer else []
+            objects |= bundles
+            change_count += sum(part.row_count for part in parts)
+        record = replace(transitions.withhold_blocked_publication(record, base), manifest=target)
+        return _ComputedVersion(record, layers, objects, change_count, started_at, time.monotonic())
+
+    async def _commit_version(self, version: _ComputedVersion, handle_commit: Callable[[], None]) -> None:
+        record = version.record
+        await self.store.commit_layers(record, record.manifest, version.layers, version.objects)
+        for runner in self.runners:
+            runner.set_head(record.manifest)
+            runner.has_failed_step = True  # It may be computing the successor.
+        handle_commit()
+        _logger.debug(
+            "view %r applied %d changes on %d ranges in %.3f s, of which %.3f s in steps",
+            record.name,
+            version.change_count,
+            len(self.runners),
+            time.monotonic() - version.started_at,
+            version.computed_at - version.started_at,
+        )

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator import transitions
-from crossfeed.cluster.coordinator.access import AccessController, StepAccess
-from crossfeed.cluster.coordinator.attempts import VersionAttempt
+from crossfeed.cluster.coordinator.access import AccessController
+from crossfeed.cluster.coordinator.attempts import PlannedVersion, VersionChain
 from crossfeed.cluster.coordinator.gaps import Gap
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.pacing import VersionPacer, VersionQueue
@@ -23,29 +23,24 @@ from crossfeed.cluster.coordinator.scheduling import (
     STEP_SIZE_PER_RANGE,
     Schedule,
     Scheduler,
-    StepInput,
 )
 from crossfeed.cluster.coordinator.seeding import DonorState, copy_next_mirror
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.cluster.coordinator.step_runner import (
     SlowWorkerError,
     StoreWaitError,
-    get_straggler_timeout,
-    run_step,
 )
 from crossfeed.cluster.coordinator.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.view_store import ViewStore
-from crossfeed.cluster.messages import RunStep, StepDone, ViewReport
+from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import DataError, TransientError
-from crossfeed.storage.layers import bundle_layers
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _IDLE_CHECK_INTERVAL = 0.25
 _TRANSIENT_RETRY_DELAY = 0.1
 _MISSING_HISTORY_RETRY_DELAY = 0.5
-_TIMEOUT_FACTOR_PER_MOVE = 6
 _logger = logging.getLogger(__name__)
 
 
@@ -238,9 +233,7 @@ class ViewMaintainer:
             return None
         if not all(shard_id in self._membership.captures for shard_id in self._shard_ids):
             return None
-        captures = {key: self._membership.captures[key].record for key in self._shard_ids}
-        history_starts = {key: self._membership.captures[key].history_start for key in self._shard_ids}
-        scheduler = Scheduler(self.definition, captures, self._builds.segments, history_starts)
+        scheduler = self._create_scheduler()
         if cause := scheduler.find_table_error():
             self._set_state(self._state.record_stop(cause))
             return None
@@ -250,6 +243,11 @@ class ViewMaintainer:
             self._set_state(self._state.record_stop(transitions.describe_repair(self._latest)))
             return None
         return scheduler
+
+    def _create_scheduler(self) -> Scheduler:
+        captures = {key: self._membership.captures[key].record for key in self._shard_ids}
+        history_starts = {key: self._membership.captures[key].history_start for key in self._shard_ids}
+        return Scheduler(self.definition, captures, self._builds.segments, history_starts)
 
     async def _create_schedule(self, scheduler: Scheduler, range_count: int) -> Schedule:
         record = self._access.update_paths(self._latest, scheduler.captures)
@@ -290,15 +288,13 @@ class ViewMaintainer:
             )
             has_changed = bool(accesses) or transitions.has_changed(record, self._latest)
             if accesses:
-                await self._run_steps(Schedule(schedule.steps, record), accesses, runners)
+                await self._run_steps(PlannedVersion(Schedule(schedule.steps, record), accesses), runners)
             elif has_changed:
                 await self.store.commit_record(record)
         if is_first_version and self.store.record.version is not None:
             _logger.info("view %r is published", self.definition.name)
-        self._latest = self.store.record if has_changed else record
-        self._set_state(self._state.record_success(self._latest))
-        if has_changed:
-            self.publish_report()
+        if not accesses:
+            self._finish_version(self.store.record if has_changed else record, has_changed)
         return has_changed
 
     async def _assign_version(self, record: ViewRecord, scheduler: Scheduler) -> ViewRecord:
@@ -319,44 +315,40 @@ class ViewMaintainer:
         async with predecessors[-1]._commit_lock:
             return transitions.publish_build(record, predecessors[-1].store.record)
 
-    async def _run_steps(
-        self, schedule: Schedule, accesses: Sequence[StepAccess], runners: Sequence[ReplicaState]
-    ) -> None:
-        started_at, hot_key_row_count = time.monotonic(), self._builds.get_config().cluster.hot_key_rows
-        with self.store.start_attempt() as attempt_id:
-            target = self.store.get_target(attempt_id, len(runners))
-            attempt = VersionAttempt(attempt_id, self._latest, target, runners, hot_key_row_count)
-            for runner in runners:
-                runner.has_failed_step = True
-            layers, objects, record = [], dict[str, bytes](), schedule.record
-            for index, access in enumerate(accesses):
-                step_input = schedule.steps[index] if index < len(schedule.steps) else StepInput()
-                requests = attempt.create_requests(index, step_input, access, record)
-                results = await self._run_step(step_input, requests, runners)
-                record = self._access.add_results(
-                    transitions.add_step_results(record, results), access, results
-                )
-                name_prefix = attempt_id.get_object_name(record.build, f"{index}-bundle")
-                layer, bundles = bundle_layers(name_prefix, [(r.pieces, r.deferred_data) for r in results])
-                layers.append(layer)
-                objects |= bundles
-            record = transitions.withhold_blocked_publication(record, attempt.base)
-            await self.store.commit_layers(record, target, list(filter(None, layers)), objects)
-        for runner in runners:
-            runner.set_head(target)
-        _logger.debug(
-            "view %r applied %d changes on %d ranges in %.3f s",
-            record.name,
-            sum(part.row_count for step in schedule.steps for group in step.groups for _, part in group),
-            len(runners),
-            time.monotonic() - started_at,
+    async def _run_steps(self, planned: PlannedVersion, runners: Sequence[ReplicaState]) -> None:
+        config, stragglers = self._builds.get_config().cluster, self._builds.stragglers
+        chain = VersionChain(
+            self.store, self._replicas, runners, self._access, stragglers, config, self._state.move_count
+        )
+        await chain.commit_versions(
+            self._latest,
+            planned,
+            functools.partial(self._plan_successor, len(runners)),
+            lambda: self._finish_version(self.store.record, has_changed=True),
         )
 
-    async def _run_step(
-        self, step_input: StepInput, requests: Sequence[RunStep], runners: Sequence[ReplicaState]
-    ) -> list[StepDone]:
-        input_size = sum(part.decoded_size for group in step_input.groups for _, part in group)
-        # If the step is slow on the standby too, the cause is probably the work. So each move waits longer.
-        timeout = get_straggler_timeout(input_size) * _TIMEOUT_FACTOR_PER_MOVE**self._state.move_count
-        workers = [runner.worker for runner in runners]
-        return await run_step(workers, requests, timeout, self._replicas.has_standby, self._builds.stragglers)
+    async def _plan_successor(self, range_count: int, parent: ViewRecord) -> PlannedVersion | None:
+        """Plan the version after the uncommitted `parent`, if it only follows the logs."""
+        if (
+            not transitions.can_pipeline(self._latest, parent, self._state)
+            or self._builds.queue.is_full()
+            or self._list_successors()
+            or transitions.find_stop_cause(self.definition, self._list_capture_errors())
+        ):
+            return None
+        scheduler = self._create_scheduler()
+        if scheduler.find_table_error() or scheduler.find_gaps(parent):
+            return None
+        schedule = await asyncio.to_thread(
+            scheduler.create_schedule, parent, STEP_SIZE_PER_RANGE * range_count, False
+        )
+        if len(schedule.steps) != 1:
+            return None
+        record = replace(schedule.record, version=(parent.version or 0) + 1)
+        return PlannedVersion(Schedule(schedule.steps, record), self._access.plan_steps(parent, record, 1))
+
+    def _finish_version(self, record: ViewRecord, has_changed: bool) -> None:
+        self._latest = record
+        self._set_state(self._state.record_success(record))
+        if has_changed:
+            self.publish_report()

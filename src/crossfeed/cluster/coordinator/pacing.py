@@ -47,6 +47,9 @@ class VersionQueue:
     def __init__(self, range_count: int) -> None:
         self._semaphore = asyncio.Semaphore(max(_UNDELAYED_VIEW_COUNT, _TURNS_PER_RANGE * range_count))
 
+    def is_full(self) -> bool:
+        return self._semaphore.locked()
+
     @asynccontextmanager
     async def admit_version(self) -> AsyncIterator[None]:
         def release_turn() -> None:

@@ -133,6 +133,15 @@ def publish_build(record: ViewRecord, predecessor: ViewRecord | None) -> ViewRec
     return replace(record, version=last_version + 1, seeds={}, previewed_sequences={})
 
 
+def can_pipeline(committed: ViewRecord, parent: ViewRecord, state: BuildState) -> bool:
+    """Return whether a successor of the uncommitted `parent` needs nothing that its commit would cause.
+
+    Capture acts on committed records for backfills, repairs and lookups.
+    """
+    has_capture_requests = committed.version is None or committed.repair_causes or parent.partial_mirrors
+    return not (has_capture_requests or state.is_netting)
+
+
 def add_step_results(record: ViewRecord, results: Sequence[StepDone]) -> ViewRecord:
     return replace(
         record,

@@ -138,10 +138,12 @@ class ViewStore:
         finally:
             self._pins.remove(manifest.sequence)
 
-    def get_target(self, attempt: Attempt, range_count: int) -> ManifestRef:
-        """Return the manifest that `attempt` will commit if it succeeds."""
+    def get_target(
+        self, attempt: Attempt, range_count: int, parent: ManifestRef | None = None
+    ) -> ManifestRef:
+        """Return the manifest that `attempt` will commit after `parent`, by default the committed one."""
         name = attempt.get_object_name(self._build, "manifest")
-        return ManifestRef(self._manifest.head.sequence + 1, name, choose_part_count(range_count))
+        return ManifestRef((parent or self._manifest.head).sequence + 1, name, choose_part_count(range_count))
 
     async def commit_record(self, record: ViewRecord) -> None:
         """Commit a version whose rows have not changed."""
