@@ -33,6 +33,7 @@ from crossfeed.testbed.record import parse_position
 from crossfeed.testbed.scale.analysts import run_clients
 
 ANALYST_COUNT = 300
+BACKFILL_TIMEOUT_SECONDS = 3600
 HISTORY_DAYS = 2300
 CONCURRENCY = 4
 CHECKED_QUERIES_PER_FAMILY = 8
@@ -126,7 +127,7 @@ def open_static_copy(
 def measure_duckdb(database: duckdb.DuckDBPyConnection, queries: list[str]) -> float:
     start = time.process_time()
     for sql in queries:
-        database.execute(sql).to_arrow_table()
+        database.sql(sql).to_arrow_table()
     return time.process_time() - start
 
 
@@ -207,7 +208,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> bool:
         pipeline.python_path = arguments.python or pipeline.python_path
         run = ServingRun(pipeline, mix, arguments)
         with pipeline:
-            pipeline.wait_until_served(FREIGHT_VIEW_NAME, None, math.inf, report_progress)
+            pipeline.wait_until_served(FREIGHT_VIEW_NAME, None, BACKFILL_TIMEOUT_SECONDS, report_progress)
             with environment.create_load(rates) as load:
                 run.run_phases()
             change_rate = sum(table.achieved_changes_per_second for table in load.stop().values())

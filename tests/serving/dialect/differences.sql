@@ -9,6 +9,7 @@ SELECT id / 0 FROM typed
 SELECT n2 / 0 FROM typed
 SELECT f8 / 0 FROM typed
 SELECT f8 * 1e308 FROM typed
+SELECT max(f8 * 1e302 * id) FROM typed
 SELECT i2 * i2 * i2 FROM typed
 SELECT i1 * i1, i2 * 30000, u4 - 5, u8 - 8 FROM typed
 

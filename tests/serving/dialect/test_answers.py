@@ -82,3 +82,9 @@ def test_function_without_template_is_limited_by_its_distinct_arguments(unsharde
         ):
             connection.execute(sql.format("a.order_id * 1000 + b.order_id"))
         assert connection.execute(sql.format("a.order_id + b.order_id")).fetchall() == [(1_200_000,)]
+
+
+def test_overflow_check_does_not_keep_float_arithmetic_from_the_kernel(unsharded_gateway):
+    with unsharded_gateway.connect() as connection:
+        plan = connection.execute("EXPLAIN SELECT sum(weight * order_id - weight) FROM freight").fetchall()
+    assert "aggregated by the kernel" in str(plan)

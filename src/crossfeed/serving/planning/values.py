@@ -39,6 +39,11 @@ _OPERATORS_BY_TYPE: dict[str, Operator] = {
     "CONJUNCTION_OR": "OR",
 }
 _ARITHMETIC_OPERATORS: dict[str | None, Operator] = {"+": "+", "-": "-", "*": "*"}
+# Float arithmetic with a test for overflow. The kernel may omit it, as it accepts only bounded operands.
+_CHECKED_ARITHMETIC = re.compile(
+    r"\(lambda x, y: CASE +WHEN \(\(isinf\((\(x ([-+*]) y\))\) AND isfinite\(x\) AND isfinite\(y\)\)\) "
+    r"THEN \(CAST\(CAST\('[^']*' AS BOOLEAN\) AS NULL\)\) ELSE \1 END\)"
+)
 _OPERAND = re.compile(rf"{PLACEHOLDER_PREFIX}operand(\d+)")
 _FIELD = re.compile(r"\{\{|\}\}|\{(\d+)\}")
 
@@ -98,6 +103,8 @@ class ValueConverter:
         if not any(isinstance(item, _OpenCall) for item in operands) and (
             call := _lower_node(node, operands)
         ):
+            return call
+        if name == "invoke" and (call := _lower_checked_arithmetic(operands)):
             return call
         is_cast = node_class == "CAST" and not node["try_cast"]
         call = _build_call(_format_template(json.dumps(skeleton)), operands, "CAST" if is_cast else "")
@@ -162,6 +169,17 @@ def _build_infix(operator: Operator, operands: Sequence[Value]) -> Value:
     middle = len(operands) // 2
     halves = [_build_infix(operator, operands[:middle]), _build_infix(operator, operands[middle:])]
     return _build_call(f"({{0}} {operator} {{1}})", halves, operator)
+
+
+def _lower_checked_arithmetic(operands: list[Value]) -> Call | None:
+    """`operands` are those of `invoke`."""
+    match operands:
+        case [_OpenCall(template), left, right] if _OpenCall not in (type(left), type(right)):
+            if match := _CHECKED_ARITHMETIC.fullmatch(template.replace('"', "")):
+                return _build_call(
+                    f"invoke({template}, {{0}}, {{1}})", [left, right], _ARITHMETIC_OPERATORS[match[2]]
+                )
+    return None
 
 
 def _lower_node(node: Node, operands: list[Value]) -> Value | None:

@@ -3,8 +3,12 @@
 import itertools
 
 from crossfeed.serving.errors import SqlState
-from crossfeed.serving.sql.templates.table import TemplateTable, build_error
+from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql
+from crossfeed.serving.sql.values.calls import Call
+from crossfeed.serving.sql.values.expression import Expression
 
+_OPERATORS = {"pl": "+", "mi": "-", "mul": "*", "div": "/"}
+_INTEGER_ORIGIN = "integer"
 COMPARISONS = {"eq": "=", "ne": "<>", "lt": "<", "le": "<=", "gt": ">", "ge": ">="}
 DIVISION_BY_ZERO = build_error("division by zero", SqlState.DIVISION_BY_ZERO)
 OUT_OF_RANGE = build_error("value out of range: overflow or underflow", SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
@@ -29,7 +33,7 @@ def _build_operator_patterns() -> dict[str, str]:
         parameters = f"(float{left_size},float{right_size})"
         left = "CAST({0} AS DOUBLE)" if left_size < right_size else "{0}"
         right = "CAST({1} AS DOUBLE)" if right_size < left_size else "{1}"
-        for suffix, operator in {"pl": "+", "mi": "-", "mul": "*", "div": "/"}.items():
+        for suffix, operator in _OPERATORS.items():
             patterns[prefix + suffix + parameters] = _build_arithmetic(left, operator, right)
         for suffix, operator in COMPARISONS.items() if left_size != right_size else ():
             patterns[prefix + suffix + parameters] = f"({left} {operator} {right})"
@@ -40,7 +44,7 @@ TEMPLATES = TemplateTable()
 TEMPLATES.add_patterns(_build_operator_patterns())
 TEMPLATES.add_patterns(
     {
-        "float8(int2) float8(int4) float8(int8) float8(float4)": "CAST({0} AS DOUBLE)",
+        "float8(float4)": "CAST({0} AS DOUBLE)",
         "float4(int2) float4(int4) float4(int8)": "CAST({0} AS FLOAT)",
         "float4(float8)": (
             f"CASE WHEN CAST({{0}} AS FLOAT) = 0 AND {{0}} <> 0 THEN {OUT_OF_RANGE} "
@@ -89,3 +93,22 @@ TEMPLATES.add_patterns(
         "random()": "random()",
     }
 )
+
+
+@TEMPLATES.register("float8(int2)", "float8(int4)", "float8(int8)")
+def _translate_integer_cast(call: Call, value: Expression) -> Expression:
+    return Expression(f"CAST({value.sql} AS DOUBLE)", call.result_type, origin=_INTEGER_ORIGIN)
+
+
+@TEMPLATES.register(*(f"float8{suffix}(float8,float8)" for suffix in ("pl", "mi", "mul")))
+def _translate_double_arithmetic(call: Call, left: Expression, right: Expression) -> str:
+    """An operation that cannot underflow has the form that `planning.values` passes to the scan kernel."""
+    operator = _OPERATORS[call.function.name.removeprefix("float8")]
+    if operator == "*" and not any(
+        value.origin is _INTEGER_ORIGIN or abs(float(value.constant or 0)) > 0.5 for value in (left, right)
+    ):
+        return format_sql(_build_arithmetic("{0}", operator, "{1}"), left.sql, right.sql)
+    return (
+        f"invoke(lambda x, y: CASE WHEN isinf(x {operator} y) AND isfinite(x) AND isfinite(y) "
+        f"THEN {OUT_OF_RANGE} ELSE x {operator} y END, {left.sql}, {right.sql})"
+    )
