@@ -75,8 +75,8 @@ def test_new_enum_value_rebuilds_only_views_that_use_the_order(shop):
     rebuilt = [name for name in builds if shop.pipeline.list_builds(name) != builds[name]]
     assert rebuilt == ["open_orders", "by_code", "furthest"]
     assert shop.pipeline.read_generations("open_orders", "shop") == [1]
-    record = shop.pipeline.read_views().records[builds["stages"][0]]
-    assert record.columns[1].source_type.labels == ("new", "verified", "paid", "shipped", "delivered")
+    query = "SELECT stage::text, count(*) FROM {0} GROUP BY stage ORDER BY {0}.stage"
+    assert shop.pipeline.query(query.format("stages")) == shop.execute(query.format("orders"))
 
 
 def test_retyped_column_and_renamed_enum_value_change_the_comparisons(shop):

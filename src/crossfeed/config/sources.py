@@ -48,7 +48,7 @@ class TableConfig(Section):
 
 
 class PostgresTableConfig(TableConfig):
-    """`columns` has the DECIMAL type of each `numeric` column whose values do not fit the default one."""
+    """`columns` has a DECIMAL type for each `numeric` column that should have a fixed scale."""
 
     columns: dict[str, SqlType] = {}
 

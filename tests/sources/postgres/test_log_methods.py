@@ -1,6 +1,8 @@
 """Polling, catch-up and transactions that are decoded before their commit."""
 
 import random
+import subprocess
+import sys
 
 import pytest
 
@@ -21,6 +23,25 @@ def start_polling(database, replica):
 
 def count_received_bytes(source):
     return sum(total.source_byte_count for total in source.context.meter.get_totals())
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ("", "log: stream (egress is free)"),
+        ("egress_cost_per_gb = 0.09", "log: poll (per billion changes, polling saves $17.10"),
+        ("egress_cost_per_gb = 0.0001", "log: stream (per billion changes"),
+        ("egress_cost_per_gb = 0.09\ncapture_is_local = true", "log: stream (capture is in"),
+    ],
+)
+def test_explain_shows_the_cheaper_method(orders, tmp_path, settings, expected):
+    path = tmp_path / "crossfeed.toml"
+    path.write_text(
+        f'[storage]\nurl = "data"\n[sources.erp]\ntype = "postgres"\nurls = ["{orders.url}"]\n{settings}\n'
+        '[views.v]\nsql = "SELECT id FROM erp.orders"\n'
+    )
+    command = [sys.executable, "-m", "crossfeed", "explain", path]
+    assert expected in subprocess.check_output(command, text=True)
 
 
 def test_polling_is_exact_under_random_writes_ddl_and_restarts(orders):

@@ -36,7 +36,7 @@ _CHECK_INTERVAL = 1.0
 _RETRY_DELAY = 60.0
 _MAX_RANGE_SECONDS = 20.0
 _MAX_CURRENT_RANGE_SECONDS = 5.0
-# Walking a field costs the server about as much as sending three.
+# The server spends time on each field that a projection walks past.
 _CHEAP_FIELD_COUNT, _BILLED_FIELD_COUNT = 8, 128
 _logger = logging.getLogger(__name__)
 
