@@ -1,10 +1,15 @@
+import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from crossfeed.cluster.coordinator.placement import is_resize_useful, place_ranges
+from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.placement import get_single_range_limit, is_resize_useful, place_ranges
+from crossfeed.cluster.messages import ReplicaId, WorkerHello
+from crossfeed.model.addresses import Address
 
 worker_lists = st.lists(st.sampled_from("abcdefgh"), min_size=1, unique=True)
 
@@ -45,3 +50,23 @@ def test_standby_is_on_another_host_than_its_primary():
 )
 def test_ranges_are_split_again_only_if_the_busiest_worker_gains(range_count, worker_count, is_useful):
     assert is_resize_useful(range_count, worker_count) == is_useful
+
+
+def test_builds_with_one_range_are_balanced_and_stay_where_they_have_run():
+    async def place_builds():
+        membership = Membership(3, 1, 0.0)
+        for port in range(3):
+            hello = WorkerHello(Address("127.0.0.1", port), [(ReplicaId(port, 1, 0), True)])
+            membership.handle_message(SimpleNamespace(closed=asyncio.Event()), hello)
+        membership.refresh()
+        assert membership.range_count == 3
+        return [membership.get_build_placement(build, 1)[0][0].address.port for build in range(30)]
+
+    primaries = asyncio.run(place_builds())
+    assert primaries[:3] == [0, 1, 2]
+    assert [primaries.count(port) for port in range(3)] == [10, 10, 10]
+
+
+def test_only_small_views_among_many_get_one_range():
+    assert get_single_range_limit([10] * 8, 4) < 0
+    assert 10**6 <= get_single_range_limit([10**9, *[10**6] * 20], 4) < 10**9 / 8

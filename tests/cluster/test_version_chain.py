@@ -1,0 +1,112 @@
+"""Pipelined versions, with a real store and with workers that return small shares."""
+
+import asyncio
+import threading
+from types import SimpleNamespace
+
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from crossfeed.cluster.coordinator.access import AccessController, StepAccess
+from crossfeed.cluster.coordinator.attempts import PlannedVersion, VersionChain
+from crossfeed.cluster.coordinator.membership import Membership, Worker
+from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
+from crossfeed.cluster.coordinator.scheduling import Schedule
+from crossfeed.cluster.coordinator.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
+from crossfeed.cluster.messages import ReplicaId, StepDone
+from crossfeed.config.pipeline import ClusterConfig, Config
+from crossfeed.engine.warmup import compile_kernels
+from crossfeed.model.errors import TransientError
+from crossfeed.model.partitions import split_partitions
+from crossfeed.storage.encoding import read_table
+from crossfeed.storage.layers import LayerWriter, PieceKind
+from crossfeed.storage.manifest import read_manifest
+from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import ViewDefinition, read_view_snapshot
+from tests.planner.catalog import plan_sql
+
+DEFINITION = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
+RANGE_COUNT = 20
+
+
+class GatedStore(LocalObjectStore):
+    """Its writes wait until the second version's step has begun."""
+
+    def __init__(self, root, failing_part):
+        super().__init__(root)
+        self.failing_part, self.has_successor, self.requests = failing_part, threading.Event(), []
+
+    def put(self, name, data):
+        self.has_successor.wait()
+        if self.failing_part == "commit":
+            raise TransientError("the store is full")
+        super().put(name, data)
+
+    async def run_step(self, request, reply_type):
+        self.requests.append(request)
+        if request.target.sequence == 2:
+            self.has_successor.set()
+            if self.failing_part == "successor":
+                raise TransientError("the worker is lost")
+        index = request.replica_id.range_index
+        writer = LayerWriter(self, f"unwritten-{index}", split_partitions(RANGE_COUNT)[index])
+        writer.add_tables("view", PieceKind.INSERTED, [pa.table({"id": [request.target.sequence, index]})])
+        pieces, data = writer.finish_or_defer(request.max_deferred_size)
+        return StepDone(pieces, 1, deferred_data=data)
+
+
+def commit_two_versions(storage):
+    compile_kernels()
+    membership = Membership(RANGE_COUNT, 0, 0.0)
+    record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
+    store = ViewStore(storage, record, DEFINITION.plan, membership)
+    worker = Worker(SimpleNamespace(request=storage.objects.run_step), None)
+    chain = VersionChain(
+        store,
+        ReplicaSet(DEFINITION, membership),
+        [ReplicaState(worker, ReplicaId(1, RANGE_COUNT, index), 0, False) for index in range(RANGE_COUNT)],
+        AccessController(DEFINITION, membership, Config.model_construct(sources={})),
+        StragglerDetector(membership),
+        ClusterConfig(),
+        0,
+    )
+
+    def plan_version(parent):
+        schedule = Schedule([], replace(parent, version=(parent.version or 0) + 1))
+        return PlannedVersion(schedule, [StepAccess({}, {})])
+
+    async def plan_successor(parent):
+        return plan_version(parent) if parent.version == 1 else None
+
+    asyncio.run(chain.commit_versions(store.record, plan_version(store.record), plan_successor, lambda: None))
+
+
+def create_storage(directory, failing_part=None):
+    metadata = SqliteMetadataStore(directory / "metadata")
+    return PipelineStorage("pipeline", metadata, GatedStore(directory / "objects", failing_part))
+
+
+def test_successor_runs_during_the_commit_and_small_shares_are_bundled(tmp_path):
+    commit_two_versions(storage := create_storage(tmp_path))
+    objects, record = storage.objects, read_view_snapshot(storage.metadata).records[1]
+    first, second = objects.requests[0], objects.requests[-1]
+    assert (second.base, second.committed_sequence) == (first.target, 0)
+    assert (record.version, record.manifest) == (2, second.target)
+    manifest = read_manifest(objects, record.manifest)
+    rows = [read_table(objects, p.extent)["id"].to_pylist() for layer in manifest.layers for p in layer]
+    assert rows == [[sequence, index] for sequence in (1, 2) for index in range(RANGE_COUNT)]
+    assert set(objects.list_names("views")) == manifest.get_object_names()
+    assert len(manifest.get_object_names()) == 8
+    assert read_manifest(objects, record.manifest, known=read_manifest(objects, first.target)) == manifest
+
+
+@pytest.mark.parametrize(("failing_part", "expected_version"), [("commit", None), ("successor", 1)])
+def test_failure_discards_only_the_later_versions(tmp_path, failing_part, expected_version):
+    storage = create_storage(tmp_path, failing_part)
+    with pytest.raises(TransientError):
+        commit_two_versions(storage)
+    assert read_view_snapshot(storage.metadata).records[1].version == expected_version
