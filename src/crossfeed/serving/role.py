@@ -56,6 +56,10 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         )
         return
 
+    async def follow_views() -> None:
+        await asyncio.to_thread(compile_serving_kernels, database)
+        await follower.run()
+
     async def confirm_version() -> SnapshotConfirmation | None:
         await follower.wait_for_committed_versions(metadata)
         return ceilings.cover_snapshot
@@ -67,7 +71,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
     follower = Follower(database, node.storage.objects, is_exclusive)
     await retry_transient_errors(lambda: follower.read_committed_records(metadata))
     await asyncio.gather(
-        follower.run(),
+        follow_views(),
         follower.poll_committed_records(metadata),
         _serve_views(
             node,
@@ -75,7 +79,6 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
             follower.receive_report,
             build_report,
         ),
-        asyncio.to_thread(compile_serving_kernels, database),
     )
 
 

@@ -62,10 +62,10 @@ class QueryNode:
             self._server.run(),
             self._follow_shards(),
             self._run_periodic_tasks(),
-            asyncio.to_thread(compile_serving_kernels, self._database),
         )
 
     async def _follow_shards(self) -> None:
+        await asyncio.to_thread(compile_serving_kernels, self._database)
         while await self._is_assigned.wait():
             assert self._held is not None
             await self._held.follower.run()
