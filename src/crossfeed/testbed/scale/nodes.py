@@ -89,6 +89,7 @@ class NodeRunner:
 
     def _kill_process(self) -> None:
         if self._process:
+            del self._context.usage.process_ids[self._member.name]  # Another process may get the id.
             self._process.kill()
             self._process = None
 
