@@ -5,13 +5,18 @@ DEMO_STAMP := .venv/.demo-installed
 
 # A test starts several server and pipeline processes, so each pytest worker gets about 3 cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "print(max(2, $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) // 3))")
+UNIT_TESTS := tests/columnar tests/planner tests/engine tests/store/test_tables.py \
+	-k 'not random and not threads'
 
-.PHONY: install test demo lint
+.PHONY: install test test-unit demo lint
 
 install: $(INSTALL_STAMP)
 
 test: install
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder -ra --durations 15
+
+test-unit: install
+	$(BIN)/pytest --numprocesses auto --quiet $(UNIT_TESTS)
 
 demo: $(DEMO_STAMP)
 	$(BIN)/crossfeed demo

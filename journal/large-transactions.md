@@ -36,7 +36,7 @@ backfill had left allocated (reasoning).
 - The gateway held the whole delta. It now streams slices of 16 MB into one transaction.
 - That was not enough: DuckDB keeps each registered Arrow table until the commit. They are now released one by one.
 
-`python -m tests.rebuild.measure large-transaction 10000000` updates all orders of the freight view. Its figures leave
+`python -m benchmarks.rebuild large-transaction 10000000` updates all orders of the freight view. Its figures leave
 out mapped files, which now hold the workers' state. One run each on a busy machine, in MB before and at the peak:
 
 | | Capture | Workers | Gateway | Served after |

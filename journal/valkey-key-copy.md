@@ -61,7 +61,7 @@ restart would stop at a value that has been corrected since.
 
 ## CPU per key
 
-300,000 hashes with two fields, by `python -m tests.sources.measure valkey`. The four versions ran side by side
+300,000 hashes with two fields, by `python -m benchmarks.sources valkey`. The four versions ran side by side
 on busy cores, three times. Microseconds of CPU per key:
 
 | Version, each adding to the last | Scan and chunks | `HSET` |

@@ -3,10 +3,11 @@
 import os
 import subprocess
 import sys
-import time
 from contextlib import suppress
 
 import psycopg
+
+from tests.waiting import wait_until
 
 TIMEOUT_SECONDS = 180
 
@@ -57,15 +58,6 @@ def list_replication_objects(url):
         "UNION ALL SELECT pubname FROM pg_publication",
     )
     return sorted(name for (name,) in rows)
-
-
-def wait_until(get_value):
-    """Return the first true result of `get_value`."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (value := get_value()):
-        assert time.monotonic() < deadline, f"{get_value} is still {value!r}"
-        time.sleep(0.1)
-    return value
 
 
 def fetch_view_rows(pipeline, view_name):

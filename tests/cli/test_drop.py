@@ -15,9 +15,9 @@ from tests.cli.support import (
     format_cluster_settings,
     list_replication_objects,
     run_command,
-    wait_until,
     write_config,
 )
+from tests.waiting import wait_until
 
 VIEWS = {"east_orders": "SELECT * FROM east.orders", "west_orders": "SELECT * FROM west.orders"}
 

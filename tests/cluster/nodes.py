@@ -12,7 +12,8 @@ from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.records import read_catalog
 from crossfeed.testbed.faults.cluster import ENTRY_POINT
 from crossfeed.testbed.faults.hosts import CrossfeedNode
-from tests.cli.support import execute_sql, run_command, wait_until
+from tests.cli.support import execute_sql, run_command
+from tests.waiting import wait_until
 
 
 class NodeCluster(ExitStack):

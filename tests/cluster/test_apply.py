@@ -1,7 +1,8 @@
 """The definitions of a cluster's views change only by `crossfeed apply` or SIGHUP."""
 
 from crossfeed.testbed.pipeline import Pipeline
-from tests.cli.support import execute_sql, fetch_view_rows, run_command, wait_until, write_config
+from tests.cli.support import execute_sql, fetch_view_rows, run_command, write_config
+from tests.waiting import wait_until
 
 OLD_VIEWS = {"amounts": "SELECT id, amount FROM east.orders"}
 NEW_VIEWS = {

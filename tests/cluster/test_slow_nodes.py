@@ -24,7 +24,7 @@ from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import LeaseRecord
 from crossfeed.storage.s3 import S3ObjectStore
 from crossfeed.testbed.proxy import Proxy
-from tests.cli.support import wait_until
+from tests.waiting import wait_until
 
 
 class WaitingStore(LocalObjectStore):

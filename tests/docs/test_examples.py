@@ -13,7 +13,7 @@ from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.oracle import read_sample
 from crossfeed.testbed.pipeline import Pipeline
 from tests.docs.manual import PAGES, ROOT, list_blocks
-from tests.pipeline.checks import wait_until
+from tests.waiting import wait_until
 
 # The SQL on a source's page is that store's own.
 SQL_BLOCKS = list_blocks("sql", [page for page in PAGES if page.parent.name != "sources"])

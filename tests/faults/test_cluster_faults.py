@@ -15,7 +15,7 @@ from crossfeed.testbed.faults.runner import FaultTestSettings, run_fault_test
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.servers.process import GuardedProcess
-from tests.pipeline.checks import wait_until
+from tests.waiting import wait_until
 
 FAILOVER_SECONDS = 6  # Longer than both the lease and the silence after which a peer counts as lost.
 

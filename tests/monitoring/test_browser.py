@@ -13,7 +13,7 @@ from crossfeed.testbed.faults.hosts import CrossfeedNode
 from crossfeed.testbed.servers import EtcdCluster, PostgresServer
 from crossfeed.testbed.servers.process import GuardedProcess
 from tests.cli.support import execute_sql, write_config
-from tests.pipeline.checks import wait_until
+from tests.waiting import wait_until
 
 HEALTHY_SUMMARY = "All views are within 60 s"
 

@@ -11,8 +11,9 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import PostgresServer
-from tests.cli.support import execute_sql, fetch_view_rows, run_command, wait_until, write_config
+from tests.cli.support import execute_sql, fetch_view_rows, run_command, write_config
 from tests.rebuild.support import ObservedPipeline
+from tests.waiting import wait_until
 
 SETTINGS = '[storage]\nurl = "./data"\n[monitoring]\nlisten = "127.0.0.1:0"\nlog_format = "json"'
 

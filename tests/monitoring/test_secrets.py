@@ -13,8 +13,9 @@ from deltalake import write_deltalake
 from crossfeed.testbed.clickhouse import ClickHouseServer
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import MinioServer, MongoServer, PostgresServer, ValkeyServer
-from tests.cli.support import execute_sql, run_command, wait_until
+from tests.cli.support import execute_sql, run_command
 from tests.sources.clickhouse.database import Database
+from tests.waiting import wait_until
 
 PASSWORD = "hunter2@/x"
 RIGHT_PASSWORDS = {"PASSWORD": PASSWORD, "CLICKHOUSE_PASSWORD": "testbed/secret"}

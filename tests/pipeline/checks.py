@@ -1,17 +1,7 @@
 """Helpers for tests that run a whole pipeline on the freight stores."""
 
-import time
-
 from crossfeed.testbed.oracle import read_sample
-
-
-def wait_until(predicate, timeout=120):
-    """Return the first true result of `predicate`."""
-    deadline = time.monotonic() + timeout
-    while not (result := predicate()):
-        assert time.monotonic() < deadline, f"the condition did not hold within {timeout} s"
-        time.sleep(0.1)
-    return result
+from tests.waiting import wait_until
 
 
 class SampleLog:

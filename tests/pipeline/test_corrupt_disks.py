@@ -10,8 +10,8 @@ from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.oracle import read_sample
 from tests.columnar.cache_files import flip_bits, list_cache_files
-from tests.pipeline.checks import wait_until
 from tests.rebuild.support import ObservedPipeline
+from tests.waiting import wait_until
 
 
 def test_flipped_bits_in_mapped_files_never_reach_a_version():

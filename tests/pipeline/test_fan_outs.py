@@ -13,7 +13,8 @@ from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.pipeline import Pipeline
 from tests.export.readers import READERS, count_text_rows
 from tests.export.test_pipeline import read_sample as read_exported_sample
-from tests.pipeline.checks import SampleLog, wait_until
+from tests.pipeline.checks import SampleLog
+from tests.waiting import wait_until
 
 # The tier is in a filter, and the rate is combined with the amount.
 VIEW_SQL = """SELECT o.order_id, s.city, t.tier, t.credit_limit, o.amount * r.rate AS cost, r.contract

@@ -14,7 +14,8 @@ from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.pipeline import Pipeline
-from tests.pipeline.checks import SampleLog, wait_until
+from tests.pipeline.checks import SampleLog
+from tests.waiting import wait_until
 
 
 @pytest.fixture(scope="module")

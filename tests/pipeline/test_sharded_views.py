@@ -4,7 +4,8 @@ import pytest
 
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.pipeline import Pipeline
-from tests.pipeline.checks import SampleLog, wait_until
+from tests.pipeline.checks import SampleLog
+from tests.waiting import wait_until
 
 VIEWS = {
     "order_tiers": "SELECT o.status, t.tier FROM crm.tiers t JOIN erp.orders o USING (customer_id)",

@@ -22,8 +22,8 @@ from crossfeed.storage.segments import parse_stream_name
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.pipeline import Pipeline
 from tests.background import run_repeatedly
-from tests.pipeline.checks import wait_until
 from tests.pipeline.damage import StoredRows, run_verify
+from tests.waiting import wait_until
 
 VIEWS = {
     "all orders": "SELECT * FROM erp.orders",

@@ -12,7 +12,7 @@ from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CaptureRecord, ShardId, read_view_snapshot
 from crossfeed.testbed.pipeline import Pipeline
-from tests.pipeline.checks import wait_until
+from tests.waiting import wait_until
 
 
 class ObservedPipeline(Pipeline):

@@ -6,8 +6,8 @@ from crossfeed.cli.explain import format_view_plans
 from crossfeed.config.loader import load_config
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
-from tests.pipeline.checks import wait_until
 from tests.rebuild.support import Shop
+from tests.waiting import wait_until
 
 _CREATE_TABLES_SQL = """
 CREATE TABLE items (id int PRIMARY KEY, price int);

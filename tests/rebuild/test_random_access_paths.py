@@ -14,8 +14,8 @@ import pytest
 
 from crossfeed.testbed.servers import PostgresServer
 from tests.background import run_repeatedly
-from tests.pipeline.checks import wait_until
 from tests.rebuild.support import Shop, drop_slot
+from tests.waiting import wait_until
 
 _NOTE = "repeat(md5(random()::text), CASE WHEN random() < 0.3 THEN 100 ELSE 1 END)"  # Some are out of line.
 _DIGIT = "nullif(floor(random() * 10)::int, 9)"

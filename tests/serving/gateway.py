@@ -23,6 +23,7 @@ from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 from crossfeed.serving.wire.server import serve_clients
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.testbed.servers.ports import PortReservation
+from tests.waiting import wait_until
 
 FREIGHT_SQL = """
     SELECT i AS order_id, (i * 1.25)::DECIMAL(12,2) AS amount, ['gold', 'silver', NULL][i % 3 + 1] AS tier,
@@ -42,12 +43,6 @@ def build_status(name="freight", version=1, message="", shard_message="", **shar
     fields = {"position": f"0/{version or 0:X}", "complete_at": time.time(), "status": "fresh"} | shard_fields
     shards = (ShardStatus("erp", 0, 1, message=shard_message, **fields),)
     return ViewStatus(name, version, shards, message, SnapshotId(1, next(_SEQUENCES)))
-
-
-def wait_until(predicate):
-    """Poll `predicate`. The test's own timeout ends the wait."""
-    while not predicate():
-        time.sleep(0.01)
 
 
 def store_record(metadata, key, value):

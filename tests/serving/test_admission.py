@@ -10,8 +10,9 @@ import pytest
 
 from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError
-from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count, wait_until
+from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count
 from tests.serving.shards import ShardedGateway
+from tests.waiting import wait_until
 
 USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": []}}
 

@@ -11,15 +11,8 @@ import pytest
 
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.schema import Column
-from tests.serving.gateway import (
-    apply_delta,
-    build_keys,
-    build_status,
-    fetch_count,
-    load_view,
-    replace_view,
-    wait_until,
-)
+from tests.serving.gateway import apply_delta, build_keys, build_status, fetch_count, load_view, replace_view
+from tests.waiting import wait_until
 
 VALUE_COLUMNS = [Column("value", "BIGINT")]
 

@@ -26,7 +26,7 @@ from crossfeed.storage.records import (
     get_view_key,
     read_view_snapshot,
 )
-from tests.serving.gateway import wait_until
+from tests.waiting import wait_until
 
 
 class Writer:

@@ -21,7 +21,8 @@ from crossfeed.storage.records import (
     read_view_snapshot,
 )
 from crossfeed.storage.serving_records import DIRECTORY_KEY, ServingDirectory, get_served_key
-from tests.serving.gateway import Gateway, build_status, store_record, wait_until
+from tests.serving.gateway import Gateway, build_status, store_record
+from tests.waiting import wait_until
 
 VERSION_SQL = "SELECT version FROM crossfeed.views"
 

@@ -14,7 +14,8 @@ from psycopg import errors
 from crossfeed.installation import binaries
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.serving.sql.postgres import programs
-from tests.serving.gateway import fetch_count, wait_until
+from tests.serving.gateway import fetch_count
+from tests.waiting import wait_until
 
 
 def get_postmaster(directory):

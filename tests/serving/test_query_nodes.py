@@ -15,7 +15,8 @@ from crossfeed.testbed.oracle import read_sample
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers.ports import PortReservation
 from crossfeed.testbed.servers.process import GuardedProcess
-from tests.pipeline.checks import SampleLog, wait_until
+from tests.pipeline.checks import SampleLog
+from tests.waiting import wait_until
 
 TOTALS_SQL = "SELECT count(*), sum(hash(f)), (SELECT max(version) FROM crossfeed.positions) FROM freight f"
 SETTINGS = """

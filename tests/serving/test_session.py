@@ -21,8 +21,8 @@ from tests.serving.gateway import (
     build_status,
     fetch_count,
     load_view,
-    wait_until,
 )
+from tests.waiting import wait_until
 
 # Several chunks, so that the query is still running after its first rows.
 LARGE_SQL = (

@@ -13,8 +13,9 @@ from crossfeed.cluster.node import ignore_message
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.sharding import client
-from tests.serving.gateway import FREIGHT_SQL, apply_delta, build_keys, build_status, fetch_count, wait_until
+from tests.serving.gateway import FREIGHT_SQL, apply_delta, build_keys, build_status, fetch_count
 from tests.serving.shards import ShardedGateway
+from tests.waiting import wait_until
 
 USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": ["freight"]}}
 SLOW_FRAGMENT_SQL = "SELECT sum(levenshtein(repeat(i::VARCHAR, 30), repeat('x', 300))) FROM numbers"

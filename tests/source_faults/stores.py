@@ -15,9 +15,9 @@ from pymongo.errors import PyMongoError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer, ShardedMongoCluster, ValkeyServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
-from tests.pipeline.checks import wait_until
 from tests.sources.mongodb.helpers import start_replica_set
 from tests.sources.postgres.database import Database, create_standby
+from tests.waiting import wait_until
 
 _MONGO_TABLE = '[sources.{name}.tables.counters]\ncolumns = {{ id = "BIGINT", value = "BIGINT" }}'
 

@@ -8,10 +8,10 @@ import psycopg
 import pytest
 
 from crossfeed.testbed.pipeline import Pipeline
-from tests.pipeline.checks import wait_until
 from tests.source_faults.stores import MongoStore, PostgresStore, ShardedMongoStore, ValkeyStore, compute_rows
 from tests.sources.mongodb.helpers import try_migration
 from tests.sources.postgres.database import Database
+from tests.waiting import wait_until
 
 STORE_TYPES = {"erp": PostgresStore, "tms": MongoStore, "sharded": ShardedMongoStore, "crm": ValkeyStore}
 WRITE_INTERVAL_SECONDS = 0.01

@@ -10,7 +10,8 @@ from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.servers import EtcdCluster
 from crossfeed.testbed.servers.etcd import EtcdMember
-from tests.cli.support import wait_until, write_config
+from tests.cli.support import write_config
+from tests.waiting import wait_until
 
 
 class TlsEtcdMember(EtcdMember):

@@ -24,7 +24,7 @@ from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.s3 import S3ObjectStore
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import EtcdCluster, MinioServer
-from tests.pipeline.checks import wait_until
+from tests.waiting import wait_until
 
 
 @pytest.fixture(scope="module")

@@ -15,11 +15,11 @@ from crossfeed.model.positions import Position
 from crossfeed.model.predicates import Comparison
 from crossfeed.sources.base import SessionRequest
 from crossfeed.testbed.servers import MongoServer
-from tests.pipeline.checks import wait_until
 from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.mongodb.helpers import build_replica, build_source, get_url
 from tests.sources.predicates import assert_predicates_keep_passing_rows, with_predicate
 from tests.sources.replica import Replica
+from tests.waiting import wait_until
 
 OBJECT_ID = ObjectId("65a000000000000000000001")
 UUID = uuid.UUID("12345678-1234-5678-1234-567812345678")

@@ -19,7 +19,6 @@ from crossfeed.sources.mongodb.scalars import format_json
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
-from tests.pipeline.checks import wait_until
 from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.mongodb.helpers import (
     assert_backlog_is_replayed,
@@ -29,6 +28,7 @@ from tests.sources.mongodb.helpers import (
     read_snapshot,
     try_migration,
 )
+from tests.waiting import wait_until
 
 COLUMNS = {"balance": "BIGINT", "meta": "JSON"}
 _database_numbers = itertools.count()

@@ -3,7 +3,6 @@
 import contextlib
 import subprocess
 import threading
-import time
 
 import psycopg
 import pytest
@@ -14,6 +13,7 @@ from crossfeed.sources.postgres.names import get_object_name, quote_table_name
 from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import PostgresServer, get_executable
 from tests.sources.replica import Replica
+from tests.waiting import wait_until
 
 LARGE_TEXT = "(SELECT string_agg(md5(random()::text || n), '') FROM generate_series(1, 100) AS n)"
 """An expression whose value is too large to be stored inline."""
@@ -34,13 +34,6 @@ def create_standby(primary, directory):
     subprocess.run([get_executable("pg_basebackup", server.version), *options], check=True)
     (server.data_directory / "standby.signal").touch()
     return server
-
-
-def wait_until(predicate, timeout=60):
-    deadline = time.monotonic() + timeout
-    while not predicate():
-        assert time.monotonic() < deadline, "timeout"
-        time.sleep(0.01)
 
 
 class Database:

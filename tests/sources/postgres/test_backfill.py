@@ -4,8 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from crossfeed.testbed.proxy import Proxy
-from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source, wait_until
+from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.replica import Replica
+from tests.waiting import wait_until
 
 
 @pytest.fixture

@@ -18,7 +18,7 @@ from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CaptureRecord, Catalog, ShardId, ViewSnapshot
 from crossfeed.storage.segments import Stream, read_changes, read_segment
-from tests.sources.postgres.database import wait_until
+from tests.waiting import wait_until
 
 
 class ViewsWithLookups(ViewSnapshot):

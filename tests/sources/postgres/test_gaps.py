@@ -6,12 +6,8 @@ from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers import PostgresServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
-from tests.sources.postgres.database import (
-    Database,
-    create_postgres_source,
-    create_standby,
-    wait_until,
-)
+from tests.sources.postgres.database import Database, create_postgres_source, create_standby
+from tests.waiting import wait_until
 
 FILL_LOG = "CREATE TABLE other AS SELECT generate_series(1, 100000)"
 

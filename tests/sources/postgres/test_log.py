@@ -6,8 +6,9 @@ import pytest
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.postgres.transactions import parse_lsn
-from tests.sources.postgres.database import LARGE_TEXT, wait_until
+from tests.sources.postgres.database import LARGE_TEXT
 from tests.sources.replica import Replica
+from tests.waiting import wait_until
 
 REPLICA_IDENTITIES = ["DEFAULT", "FULL", "USING INDEX items_identity"]
 

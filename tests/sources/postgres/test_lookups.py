@@ -9,8 +9,9 @@ import pytest
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import TransientError
 from crossfeed.testbed.proxy import Proxy
-from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source, wait_until
+from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 from tests.sources.postgres.history import ONE_SNAPSHOT, index_rows, retain_history
+from tests.waiting import wait_until
 
 HOLDERS = (
     "FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction' "

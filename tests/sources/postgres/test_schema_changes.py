@@ -1,7 +1,7 @@
 import pytest
 
 from crossfeed.model.errors import ConfigError, DataError
-from tests.sources.postgres.database import wait_until
+from tests.waiting import wait_until
 
 INSERT_ROW = "INSERT INTO parts (id) VALUES (15)"
 CREATE_PARTITION = "CREATE TABLE parts_2 PARTITION OF parts FOR VALUES FROM (20) TO (30)"

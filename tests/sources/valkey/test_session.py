@@ -25,6 +25,7 @@ from tests.sources.valkey.support import (
     start_replica,
     uses_debug_command,
 )
+from tests.waiting import wait_until
 
 
 def insert_tiers(client, row_count):
@@ -57,13 +58,6 @@ def start_standby(directory, primary):
         run_commands(client, f"REPLICAOF 127.0.0.1 {primary.port}")
         wait_until(lambda: client.info("replication")["master_link_status"] == "up")
         yield standby, client
-
-
-def wait_until(predicate, timeout=60):
-    deadline = time.monotonic() + timeout
-    while not predicate():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
 
 
 def wait_until_replicated(client, standby_client):

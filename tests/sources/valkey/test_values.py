@@ -11,7 +11,6 @@ from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
 from crossfeed.model.types import get_arrow_type, normalize_type
 from crossfeed.sources.valkey.conversion import convert_values
-from tests.pipeline.checks import wait_until
 from tests.sources.replica import Replica, describe_with_errors
 from tests.sources.valkey.support import (
     assert_converges,
@@ -20,6 +19,7 @@ from tests.sources.valkey.support import (
     run_commands,
     start_replica,
 )
+from tests.waiting import wait_until
 
 UUID = "123e4567-e89b-12d3-a456-426614174000"
 

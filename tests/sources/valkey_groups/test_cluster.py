@@ -12,8 +12,8 @@ from valkey.crc import key_slot
 from crossfeed.model.errors import TransientError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.valkey_groups import ValkeyClusterNode
-from tests.pipeline.checks import wait_until
 from tests.sources.valkey.support import build_source, connect, count_calls, run_commands, start_replica
+from tests.waiting import wait_until
 
 PAIR_COUNT = 60
 TABLES = {

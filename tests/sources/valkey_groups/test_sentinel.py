@@ -5,7 +5,6 @@ import valkey
 
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.testbed.servers.valkey_groups import SentinelServer
-from tests.pipeline.checks import wait_until
 from tests.rebuild.support import ObservedPipeline
 from tests.sources.valkey.support import (
     assert_converges,
@@ -15,6 +14,7 @@ from tests.sources.valkey.support import (
     run_commands,
     start_replica,
 )
+from tests.waiting import wait_until
 
 CONFIG = """
 storage.url = "data"

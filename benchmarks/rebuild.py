@@ -1,6 +1,6 @@
 """Prints the figures in docs/repair.md and docs/changing-views.md, and those of a large transaction.
 
-python -m tests.rebuild.measure repair|delta-repair|new-view|large-transaction ROW_COUNT
+python -m benchmarks.rebuild repair|delta-repair|new-view|large-transaction ROW_COUNT
 """
 
 import sys
@@ -30,8 +30,8 @@ from crossfeed.testbed.record import METADATA_COLUMNS, annotate_rows
 from crossfeed.testbed.servers import MinioServer
 from crossfeed.testbed.stores import STORE_WRITERS
 from crossfeed.testbed.stores.base import Statement
-from tests.pipeline.checks import wait_until
 from tests.rebuild.support import ObservedPipeline, drop_slot
+from tests.waiting import wait_until
 
 CHANGED_SHARE = 0.001
 TIMEOUT_SECONDS = 900

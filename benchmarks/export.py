@@ -1,6 +1,6 @@
 """Prints the figures in docs/delta-export.md.
 
-python -m tests.export.measure cost|pipeline ROW_COUNT
+python -m benchmarks.export cost|pipeline ROW_COUNT
 """
 
 import sys

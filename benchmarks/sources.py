@@ -1,6 +1,6 @@
 """Prints the connectors' figures in docs/sources/.
 
-python -m tests.sources.measure mongodb|valkey|delta ROW_COUNT
+python -m benchmarks.sources mongodb|valkey|delta ROW_COUNT
 """
 
 import functools
