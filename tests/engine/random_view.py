@@ -29,10 +29,12 @@ class RandomHotKeyCluster(LocalCluster):
 
 
 class RandomView:
-    def __init__(self, random, condition_probability=0.2, sql=None, extra_value_count=0):
+    def __init__(
+        self, random, condition_probability=0.2, sql=None, extra_value_count=0, table_class=RandomTable
+    ):
         self._random = random
         self._change_counts = [0, 2, 15, 30, 40] if extra_value_count else [0, 1, 2, 6, 15]
-        self.tables = {name: RandomTable(name, random, extra_value_count) for name in ("t0", "t1", "t2")}
+        self.tables = {name: table_class(name, random, extra_value_count) for name in ("t0", "t1", "t2")}
         generator = ViewGenerator(list(self.tables), random, condition_probability)
         self._name, _ = generator.generate_view(random.choice([1, 2, 2, 3, 3, 3, 4, 4, 5]))
         generator.view_sql = {self._name: sql} if sql else generator.view_sql

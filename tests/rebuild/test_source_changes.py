@@ -57,8 +57,10 @@ def test_rewrite_by_ddl_is_repaired_in_place(shop, table):
     builds, [generation] = shop.pipeline.list_builds(table), shop.pipeline.read_generations(table, "shop")
     shop.execute(f"ALTER TABLE {table} ALTER amount TYPE numeric(10, 2) USING amount + (id % 100 = 0)::int")
     shop.wait_until_exact()
-    assert shop.pipeline.read_generations(table, "shop") == [generation + 1]
+    assert shop.pipeline.read_generations(table, "shop") == [generation]
     assert shop.pipeline.list_builds(table) == builds
+    records = {record.name: record for record in shop.pipeline.read_views().records.values()}
+    assert [set(names) for names in records[table].repair_tables.values()] == [{table}]
 
 
 def test_view_is_planned_again_when_a_column_gets_another_type(shop, table):

@@ -3,10 +3,12 @@
 import time
 from collections import defaultdict
 
+import duckdb
 import pyarrow as pa
 
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import DataError, LogGapError
+from crossfeed.model.predicates import format_predicate
 from crossfeed.sources.base import SessionRequest
 
 
@@ -14,6 +16,16 @@ def describe_with_errors(source, name):
     """Return the table's schema with its error columns."""
     description = source.describe_table([name])
     return description.schema.add_error_columns(description.fallible_columns)
+
+
+def _select_keys(table, rows, predicate):
+    types = {column.name: column.type for column in table.columns}
+    condition = format_predicate(predicate, lambda name: f'"{name}"::{types[name]}')
+    with duckdb.connect() as connection:
+        relation = connection.from_arrow(pa.Table.from_pylist(list(rows.values()), table.arrow_schema))
+        return [
+            key for key, (passes,) in zip(rows, relation.project(condition).fetchall(), strict=True) if passes
+        ]
 
 
 class Replica:
@@ -134,6 +146,10 @@ class Replica:
         rows = self.rows[table.name]
         if changes.truncate:
             rows.clear()
+        for item in changes.range_deletes:
+            assert item.change_index == 0
+            for key in _select_keys(table, rows, item.predicate):
+                del rows[key]
         old_keys = None if changes.old_keys is None else changes.old_keys.to_pylist()
         for index, row in enumerate(changes.rows.to_pylist()):
             operation = changes.operations[index]

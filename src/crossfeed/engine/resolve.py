@@ -63,7 +63,7 @@ class MirrorResolver:
         is_identical = self._find_identical_rows(rows, slots, is_upsert)
 
         if changes.truncate:
-            deleted = np.setdiff1d(self._find_shard_slots(shard), slots[is_identical], assume_unique=True)
+            deleted = np.setdiff1d(self.find_shard_slots(shard), slots[is_identical], assume_unique=True)
         else:
             deleted = slots[(slots >= 0) & ~is_identical]
         self._relation.delete_slots(deleted)
@@ -93,6 +93,13 @@ class MirrorResolver:
         found[rows] = slots
         return found
 
+    def find_shard_slots(self, shard: Shards) -> Indexes:
+        slots = np.flatnonzero(UNCHANGED[self._relation.states])
+        return slots[self._is_in_shard(shard, slots)]
+
+    def read_column(self, name: str, slots: Indexes) -> pa.Array:
+        return self._relation.read_column(self._stored_names[name], slots)
+
     def _assign_row_ids(self, old_slots: Indexes, allocate_row_ids: Callable[[int], Indexes]) -> pa.Array:
         """Return the id of the row in each of `old_slots`, or a new id for slot -1."""
         row_ids = get_values(self._relation.read_column(self._relation.key_names[0], old_slots)).astype(
@@ -101,10 +108,6 @@ class MirrorResolver:
         [new_rows] = (old_slots < 0).nonzero()
         row_ids[new_rows] = allocate_row_ids(len(new_rows))
         return pa.array(row_ids)
-
-    def _find_shard_slots(self, shard: Shards) -> Indexes:
-        slots = np.flatnonzero(UNCHANGED[self._relation.states])
-        return slots[self._is_in_shard(shard, slots)]
 
     def _is_in_shard(self, shard: Shards, slots: Indexes) -> Mask:
         if not self._has_shards:

@@ -3,13 +3,16 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
+from itertools import accumulate
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
 from crossfeed.model.cell_errors import get_value_column_name, is_error_column
 from crossfeed.model.errors import DataError
+from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import TableSchema
 
 
@@ -20,6 +23,13 @@ class Operation(IntEnum):
     """Remove the row that has this primary key, if there is one. Non-key values are ignored."""
     MOVE = 2
     """Remove the row that has the old key, then upsert. Unchanged columns come from the removed row."""
+
+
+class RangeDelete(msgspec.Struct, frozen=True):
+    """Removes the shard's rows whose primary key passes `predicate`, before the change at `change_index`."""
+
+    change_index: int
+    predicate: Predicate
 
 
 @dataclass(frozen=True)
@@ -37,6 +47,7 @@ class Changes:
         old_keys: The primary key's columns, as long as `rows`, read where the operation is `MOVE`.
             None if there is no such row.
         truncate: Whether all of the shard's rows are removed before the first change.
+        range_deletes: Further deletes, which follow the truncation.
     """
 
     rows: pa.Table
@@ -44,6 +55,7 @@ class Changes:
     unchanged: dict[str, NDArray[np.bool_]] = field(default_factory=dict)
     old_keys: pa.Table | None = None
     truncate: bool = False
+    range_deletes: tuple[RangeDelete, ...] = ()
 
     def __len__(self) -> int:
         return len(self.operations)
@@ -60,19 +72,23 @@ class Changes:
         return any((mask & is_move).any() for mask in self.unchanged.values())
 
     def take(self, indexes: NDArray[np.integer]) -> "Changes":
-        """Return the changes at `indexes`."""
+        """Return the changes at `indexes`, which must ascend if there are range deletes."""
         return Changes(
             self.rows.take(indexes),
             self.operations[indexes],
             {name: mask[indexes] for name, mask in self.unchanged.items()},
             None if self.old_keys is None else self.old_keys.take(indexes),
             self.truncate,
+            tuple(
+                RangeDelete(int(np.searchsorted(indexes, item.change_index)), item.predicate)
+                for item in self.range_deletes
+            ),
         )
 
     def select_columns(self, names: Sequence[str]) -> "Changes":
         """Return the same changes with only the columns in `names`, which include the primary key."""
         unchanged = {name: mask for name, mask in self.unchanged.items() if name in names}
-        return Changes(self.rows.select(names), self.operations, unchanged, self.old_keys, self.truncate)
+        return replace(self, rows=self.rows.select(names), unchanged=unchanged)
 
     def conform_to(self, table: TableSchema) -> "Changes":
         """Return the changes with the columns of `table`. The two may differ in their error columns."""
@@ -86,6 +102,15 @@ class Changes:
             elif value_name in names and rows[name].null_count < rows.num_rows:
                 raise DataError(f"a value of column {value_name!r} of {table.label} does not fit its type")
         return replace(self, rows=rows, unchanged=unchanged).select_columns(names)
+
+
+def build_deletes(keys: pa.Table, table: TableSchema) -> Changes:
+    """Return changes that delete `keys`, which has the primary key's columns."""
+    columns = [
+        keys[field.name] if field.name in table.primary_key else pa.nulls(keys.num_rows, field.type)
+        for field in table.arrow_schema
+    ]
+    return Changes.from_rows(pa.table(columns, schema=table.arrow_schema), Operation.DELETE)
 
 
 def concatenate_changes(parts: Sequence[Changes]) -> Changes:
@@ -109,6 +134,11 @@ def concatenate_changes(parts: Sequence[Changes]) -> Changes:
         unchanged,
         old_keys,
         parts[0].truncate,
+        tuple(
+            RangeDelete(start + item.change_index, item.predicate)
+            for part, start in zip(parts, accumulate(map(len, parts), initial=0), strict=False)
+            for item in part.range_deletes
+        ),
     )
 
 
@@ -119,7 +149,10 @@ def encode_changes(changes: Changes) -> pa.Table:
     columns |= {f"unchanged:{name}": pa.array(mask) for name, mask in changes.unchanged.items()}
     if changes.old_keys is not None:
         columns |= {f"old:{name}": changes.old_keys.column(name) for name in changes.old_keys.column_names}
-    return pa.table(columns, metadata={"truncate": "true"} if changes.truncate else None)
+    metadata = {"truncate": b"true"} if changes.truncate else {}
+    if changes.range_deletes:
+        metadata["range_deletes"] = msgspec.json.encode(changes.range_deletes)
+    return pa.table(columns, metadata=metadata or None)
 
 
 def decode_changes(table: pa.Table) -> Changes:
@@ -128,10 +161,13 @@ def decode_changes(table: pa.Table) -> Changes:
     for prefixed_name, column in zip(table.column_names, table.columns, strict=True):
         prefix, _, name = prefixed_name.partition(":")
         groups[prefix][name] = column
+    metadata = table.schema.metadata or {}
+    range_deletes = metadata.get(b"range_deletes")
     return Changes(
         pa.table(groups["value"]),
         groups["operation"][""].to_numpy(),
         {name: column.to_numpy() for name, column in groups["unchanged"].items()},
         pa.table(groups["old"]) if groups["old"] else None,
-        b"truncate" in (table.schema.metadata or {}),
+        b"truncate" in metadata,
+        msgspec.json.decode(range_deletes, type=tuple[RangeDelete, ...]) if range_deletes else (),
     )

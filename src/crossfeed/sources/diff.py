@@ -11,14 +11,13 @@ from contextlib import closing
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.model.changes import Changes, concatenate_changes
+from crossfeed.model.changes import Changes, build_deletes, concatenate_changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.positions import Checkpoint, LogOffset
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source, SourceSession, TableReader
 from crossfeed.sources.checksums import ReadRows, TableChecksums, select_differing_rows
 from crossfeed.sources.comparison import RowComparison
-from crossfeed.sources.warehouse import build_deletes
 
 
 def diff_table(

@@ -12,7 +12,7 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
-from crossfeed.model.changes import Changes, Operation, concatenate_changes
+from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.errors import ConfigError, CrossfeedError, InvalidKeyError
 from crossfeed.model.names import match_name
 from crossfeed.model.private_database import Optimizer, open_database
@@ -124,15 +124,6 @@ def coalesce_tables(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
             parts, byte_count = [], 0
     if parts:
         yield pa.concat_tables(parts)
-
-
-def build_deletes(keys: pa.Table, table: TableSchema) -> Changes:
-    """Return changes that delete `keys`, which has the primary key's columns."""
-    columns = [
-        keys[field.name] if field.name in table.primary_key else pa.nulls(keys.num_rows, field.type)
-        for field in table.arrow_schema
-    ]
-    return Changes.from_rows(pa.table(columns, schema=table.arrow_schema), Operation.DELETE)
 
 
 def group_changes(parts: Iterable[tuple[str, Changes]]) -> Generator[LogBatch, None, dict[str, Changes]]:

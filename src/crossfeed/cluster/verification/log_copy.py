@@ -79,7 +79,10 @@ class LogCopy:
             if sequence not in self._names:
                 raise IncompleteLogError(f"a segment of {self._label} was deleted before it could be read")
             if part := read_segment(self._objects, self._names[sequence]).parts.get(table_name):
-                yield read_changes(self._objects, part.extent)
+                changes = read_changes(self._objects, part.extent)
+                if changes.range_deletes:
+                    raise IncompleteLogError(f"a partition of table {table_name!r} was removed or truncated")
+                yield changes
 
     def close(self) -> None:
         self._is_closed.set()

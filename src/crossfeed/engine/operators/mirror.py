@@ -8,9 +8,10 @@ from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.engine.error_causes import sample_cell_errors
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
 from crossfeed.engine.partial_mirror import PartialResolver
+from crossfeed.engine.range_deletes import delete_changed_keys, delete_stored_keys
 from crossfeed.engine.resolve import MirrorResolver
 from crossfeed.engine.routing import Delivery, Received
-from crossfeed.engine.sharded_changes import ShardedChanges, list_deliveries
+from crossfeed.engine.sharded_changes import ShardedChanges, list_deliveries, list_range_deletes
 from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.deltas import Delta
@@ -25,6 +26,7 @@ class MirrorOperator(Operator):
     def __init__(self, mirror: Mirror, state: RangeState) -> None:
         self._mirror = mirror
         self._router = state.router
+        self._evaluator = state.evaluator
         self._relation, self._layout = state.relations[mirror.name], state.layouts[mirror.name]
         self._resolver = MirrorResolver(mirror, self._layout, self._relation)
         self.partial_resolver = PartialResolver(
@@ -38,14 +40,16 @@ class MirrorOperator(Operator):
     def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
         step, name = context.step, self._mirror.name
         access = step.partial_accesses.get(name)
+        channels = [channel for channel in context.inputs if channel[0] == name]
+        range_deletes = [item for key in channels for item in list_range_deletes(key, context.inputs[key])]
         changes = [
             (channel[1], self._collapse_changes(context.inputs.pop(channel), access is not None))
-            for channel in list(context.inputs)
-            if channel[0] == name
+            for channel in channels
         ]
         if step.has_partial_moves and not access:
             changes = yield from self._complete_moves(changes, step)
-        owned = yield from self._exchange_changes(changes, by_old_key=False)
+        owned = yield from self._exchange_changes(changes, range_deletes, by_old_key=False)
+        owned = owned and delete_stored_keys(owned, self._resolver, self._evaluator)
         if access:
             context.lookups[name] = yield from self.partial_resolver.resolve_changes(
                 access, owned.split_by_shard() if owned else {}, context.allocate_row_ids, step.hot_keys
@@ -65,6 +69,7 @@ class MirrorOperator(Operator):
         table = self._mirror.table
         if changes.rows.schema != table.arrow_schema:
             raise DataError(f"the columns of {table.label} have changed since the view was planned")
+        changes = delete_changed_keys(changes, table, self._evaluator)
         # Even if its log is not filtered, a repair deletes a partial mirror's rows that fail the predicate.
         return collapse_changes(changes, table.primary_key, is_filtered=is_partial)
 
@@ -85,11 +90,11 @@ class MirrorOperator(Operator):
         return others
 
     def _exchange_changes(
-        self, changes: _ShardChanges, *, by_old_key: bool
+        self, changes: _ShardChanges, range_deletes: Sequence[Delivery] = (), *, by_old_key: bool
     ) -> Generator[list[Delivery], Received, ShardedChanges | None]:
         """Return the changes of all ranges whose key this one owns."""
         name = self._mirror.name
-        deliveries: list[Delivery] = []
+        deliveries = list(range_deletes)
         for shard, part in changes:
             partitions = self._resolver.compute_partitions(part.old_keys if by_old_key else part.rows)
             deliveries += list_deliveries((name, shard), part, self._router.find_owners(partitions))

@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from crossfeed.model.changes import Changes
+from crossfeed.model.changes import Changes, build_deletes
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.clickhouse.catalog import fetch_catalog_table
@@ -32,7 +32,6 @@ from crossfeed.sources.clickhouse.queries import (
 )
 from crossfeed.sources.clickhouse.state import IndexUpdate, RowIndex
 from crossfeed.sources.warehouse import (
-    build_deletes,
     check_unique_keys,
     coalesce_tables,
     join_identifiers,

@@ -19,7 +19,7 @@ from itertools import chain
 import duckdb
 import pyarrow as pa
 
-from crossfeed.model.changes import Changes
+from crossfeed.model.changes import Changes, build_deletes
 from crossfeed.model.errors import DataError, report_corruption
 from crossfeed.model.private_database import is_corruption_error
 from crossfeed.model.schema import Column, TableSchema
@@ -29,7 +29,6 @@ from crossfeed.sources.delta.data_files import DataFileReader, read_ahead
 from crossfeed.sources.delta.pruning import Condition
 from crossfeed.sources.delta.snapshot import Snapshot, list_changed_files
 from crossfeed.sources.warehouse import (
-    build_deletes,
     check_unique_keys,
     coalesce_tables,
     connect_duckdb,

@@ -31,9 +31,10 @@ WITH RECURSIVE roots AS (
     JOIN pg_namespace n USING (nspname)
     JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = requested.relname
 ), tree AS (
-    SELECT oid AS root, oid, '0'::xid AS xmin, '0'::xid AS xmax FROM roots
+    SELECT oid AS root, oid, '0'::xid AS xmin, '0'::xid AS xmax, 0::oid AS parent FROM roots
     UNION ALL
-    SELECT root, inhrelid, i.xmin, i.xmax FROM tree JOIN pg_inherits i ON inhparent = tree.oid
+    SELECT root, inhrelid, i.xmin, i.xmax, inhparent
+    FROM tree JOIN pg_inherits i ON inhparent = tree.oid AND NOT inhdetachpending
 ), attributes AS (
     SELECT a.xmin, a.xmax, attrelid, attname, attnum, atttypid, atttypmod, attndims, attgenerated,
         attcollation
@@ -66,6 +67,14 @@ WITH RECURSIVE roots AS (
             'persistence', relpersistence, 'replica_identity', relreplident,
             'file_node', relfilenode::int8, 'toast_oid', reltoastrelid::int8,
             'link_xmin', tree.xmin::text::int8, 'link_xmax', tree.xmax::text::int8,
+            'parent_oid', tree.parent::int8, 'bound', coalesce(pg_get_expr(relpartbound, 0), ''),
+            'partition_key', ARRAY(
+                SELECT CASE WHEN opcdefault AND attcollation = partcollation[position]
+                    THEN attname ELSE '' END
+                FROM pg_partitioned_table CROSS JOIN generate_series(0, partnatts - 1) AS position
+                LEFT JOIN pg_attribute ON attrelid = partrelid AND attnum = partattrs[position]
+                JOIN pg_opclass o ON o.oid = partclass[position]
+                WHERE relkind = 'p' AND partrelid = c.oid ORDER BY position),
             'indexes', (SELECT coalesce(json_agg(json_build_object(
                 'is_primary', indisprimary, 'is_identity', indisreplident,
                 'oid', coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid
@@ -142,7 +151,11 @@ class CatalogIndex(msgspec.Struct, frozen=True):
 
 
 class CatalogRelation(msgspec.Struct, frozen=True):
-    """A row of `pg_class`, with the xids of the `pg_inherits` row that links it to its parent."""
+    """A row of `pg_class`, with the xids of the `pg_inherits` row that links it to its parent.
+
+    `bound` is a partition's `FOR VALUES` clause or `DEFAULT`. `partition_key` has a partitioned table's key
+    columns, with an empty name for an expression, or for a column with its own operator class or collation.
+    """
 
     oid: int
     name: str
@@ -154,6 +167,9 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     link_xmin: int
     link_xmax: int
     indexes: tuple[CatalogIndex, ...]
+    parent_oid: int = 0
+    bound: str = ""
+    partition_key: tuple[str, ...] = ()
 
     @property
     def primary_key(self) -> tuple[str, ...]:
@@ -219,6 +235,11 @@ class CatalogTable(msgspec.Struct, frozen=True):
     def key_index_oids(self) -> set[int]:
         """The indexes that keep `key` unique."""
         return {index.oid for index in self.root.indexes if set(index.columns) == set(self.key)}
+
+    def list_path_to_root(self, oid: int) -> list[CatalogRelation]:
+        """Return the relation `oid`, followed by its known ancestors."""
+        relation = next(item for item in self.relations if item.oid == oid)
+        return [relation, *(self.list_path_to_root(relation.parent_oid) if relation.parent_oid else ())]
 
 
 class Catalog(msgspec.Struct, frozen=True):

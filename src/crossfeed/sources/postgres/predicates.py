@@ -21,7 +21,7 @@ _DATE = r"\d{4}-\d\d-\d\d"
 _TIME = r"\d\d:\d\d:\d\d(\.\d{1,6})?"
 _FLOAT = r"-?\d+(\.\d+)?(e[-+]?\d+)?|-?inf|nan"
 # By wire format, the constants that both systems parse as the same value.
-_CONSTANT_PATTERNS = {
+CONSTANT_PATTERNS = {
     **dict.fromkeys(INTEGER_FORMATS, r"-?\d+"),
     "bool": "true|false",
     "numeric": r"-?\d*\.?\d+",
@@ -85,11 +85,11 @@ def _format_comparison(connection: Connection, comparison: Comparison, column_ty
         pattern = r"[^\0]*" if connection.stores_utf8 else r"[\x01-\x7f]*"
         operand, type_name = f'{operand}::text COLLATE "C"', "text"
     elif wire_format in INTEGER_FORMATS:
-        pattern, type_name = _CONSTANT_PATTERNS[wire_format], "int8"
+        pattern, type_name = CONSTANT_PATTERNS[wire_format], "int8"
         operand += "::int8" * (wire_format == "oid")
         operand = f"mod({operand}, {comparison.modulus}::int8)" if comparison.modulus else operand
-    elif wire_format in _CONSTANT_PATTERNS:
-        pattern = _CONSTANT_PATTERNS[wire_format]
+    elif wire_format in CONSTANT_PATTERNS:
+        pattern = CONSTANT_PATTERNS[wire_format]
         type_name = FIXED_WIDTH_TYPES.get(column_type.sql_type, (wire_format, 0))[0]
     else:
         return ""

@@ -10,6 +10,9 @@ That is sufficient for two reasons:
 
 A partition can be made unlogged, written and made logged again, which leaves only a new file. So a
 partition's new file counts as harmful unless it provably comes from VACUUM FULL, CLUSTER or TRUNCATE.
+
+A harmful change is a gap in its table alone if the log can still be decoded, and otherwise ends the log.
+Partitions that leave or join a table are left to `partition_log`.
 """
 
 from collections.abc import Collection, Iterator, Sequence
@@ -17,6 +20,7 @@ from collections.abc import Collection, Iterator, Sequence
 import msgspec
 
 from crossfeed.model.errors import LogGapError
+from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.postgres.catalog import (
     Catalog,
@@ -26,7 +30,9 @@ from crossfeed.sources.postgres.catalog import (
     fetch_catalog,
 )
 from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.partition_bounds import build_key_predicate
 from crossfeed.sources.postgres.pgoutput import Relation
+from crossfeed.sources.postgres.publication import is_published
 from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_source_types
 from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
 from crossfeed.sources.postgres.types import find_enum_type
@@ -71,12 +77,32 @@ class CapturedSchema(msgspec.Struct):
         columns: The captured columns, by table name.
         empty_partitions: OIDs of partitions that were added empty and have had no row in the log yet.
         altered_until: By table name, an LSN that follows the last change to a captured column's catalog row.
+        added_until: By OID, an LSN that follows the addition of a partition, until a checkpoint passes it.
     """
 
     catalog: Catalog = Catalog()
     columns: dict[str, list[str]] = {}
     empty_partitions: set[int] = set()
     altered_until: dict[str, int] = {}
+    added_until: dict[int, int] = {}
+
+
+class Removal(msgspec.Struct, frozen=True):
+    """The partition `name` has left its table. `predicate` selects its keys, if they are known."""
+
+    table_name: str
+    name: str
+    predicate: Predicate | None
+    is_empty: bool
+
+
+class Attachment(msgspec.Struct, frozen=True):
+    """The partition `name` joined its table before `lsn`, with rows that may not be in the log."""
+
+    table_name: str
+    name: str
+    oid: int
+    lsn: int
 
 
 class SchemaMonitor:
@@ -85,11 +111,20 @@ class SchemaMonitor:
     Attributes:
         min_checkpoint_lsn: Before this LSN, a table may have had rows that are in neither the log nor the
             table's present state.
+        removals, attachments: The events that have not been converted to changes yet.
+        gaps: The next checkpoint's `LogBatch.table_gaps`.
+        has_unlogged_changes: Whether rows may have changed without row events since the last checkpoint.
     """
 
     def __init__(self, connection: Connection, tables: Sequence[TableSchema], schema: CapturedSchema) -> None:
         self.schema = schema
         self.min_checkpoint_lsn = 0
+        self.removals: list[Removal] = []
+        self.attachments: list[Attachment] = []
+        self.gaps: dict[str, str] = {}
+        self.has_unlogged_changes = False
+        self._removed_oids: set[int] = set()
+        self._label = connection.context.label
         self._tables = tables
         self._reading = fetch_catalog(connection, [table.name for table in tables])
         self._accept_catalog(connection)
@@ -134,6 +169,41 @@ class SchemaMonitor:
                     f"may have had the name {column.name!r}"
                 )
 
+    def add_gap(self, table_name: str, cause: str) -> None:
+        """Report a gap in one table. `min_checkpoint_lsn` or the log must have passed its `cause`."""
+        self.gaps.setdefault(table_name, self._describe_gap(table_name, cause))
+        self.has_unlogged_changes = True
+
+    def build_truncation_predicate(self, table_name: str, oid: int) -> Predicate | None:
+        """Return the keys of the truncated partition `oid`. Report a gap if they are unknown."""
+        self.has_unlogged_changes = True
+        predicate = build_key_predicate(self.schema.catalog, table_name, oid, self.schema.added_until)
+        if predicate is None:
+            self.add_gap(table_name, "a partition was truncated")
+        return predicate
+
+    def check_unknown_relation(self, connection: Connection, relation: Relation) -> None:
+        """Detect a partition that was added and removed between two readings of the catalog."""
+        if relation.oid in self._removed_oids or is_published(connection, relation.oid):
+            return
+        self.min_checkpoint_lsn = fetch_head_lsn(connection)
+        for name, table in self.schema.catalog.tables.items():
+            if table.root.kind == "p":
+                self.add_gap(name, f"partition {relation.name} was detached or dropped")
+
+    def pass_checkpoint(self, lsn: int) -> dict[str, str]:
+        """Forget the events before the checkpoint `lsn`, and return their gaps."""
+        schema, gaps = self.schema, self.gaps
+        schema.altered_until = {name: end for name, end in schema.altered_until.items() if end > lsn}
+        schema.added_until = {oid: end for oid, end in schema.added_until.items() if end > lsn}
+        for name in gaps:
+            schema.empty_partitions -= {relation.oid for relation in schema.catalog.tables[name].relations}
+        self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
+        return gaps
+
+    def _describe_gap(self, table_name: str, cause: str) -> str:
+        return f"{self._label}: table {table_name!r} changed in a way that the log does not describe: {cause}"
+
     def _refresh_catalog(self, connection: Connection) -> None:
         self._reading = fetch_catalog(connection, [table.name for table in self._tables], self._reading)
         self._accept_catalog(connection)
@@ -158,54 +228,92 @@ class SchemaMonitor:
             if table.name not in self.schema.columns:
                 continue
             column_names = [c.name for c in table.value_columns if c.name in self.schema.columns[table.name]]
-            cause = next(_find_harmful_changes(old, new, table.name, column_names), None)
-            cause = cause or self._accept_partitions(
-                connection, old.tables[table.name], new.tables[table.name]
+            if cause := next(_find_log_breaks(old, new, table.name, column_names), None):
+                raise LogGapError(self._describe_gap(table.name, cause))
+            self._accept_partitions(connection, table.name, old, new)
+            for cause in _find_table_gaps(old.tables[table.name], new.tables[table.name], column_names):
+                self.min_checkpoint_lsn = fetch_head_lsn(connection)
+                self.add_gap(table.name, cause)
+            self._check_partition_files(
+                connection, table.name, old.tables[table.name], new.tables[table.name]
             )
-            if cause:
-                raise LogGapError(
-                    f"{connection.context.label}: table {table.name!r} changed in a way that the log "
-                    f"does not describe: {cause}"
-                )
             old_columns, new_columns = old.tables[table.name].columns, new.tables[table.name].columns
             if any(old_columns[name].xmin != new_columns[name].xmin for name in column_names):
                 self.schema.altered_until[table.name] = fetch_head_lsn(connection)
         self.schema.catalog = new
 
-    def _accept_partitions(self, connection: Connection, old: CatalogTable, new: CatalogTable) -> str | None:
-        """Accept the partitions whose rows are all in the log. Return the cause of an error for any other."""
-        old_relations = {relation.oid: relation for relation in old.relations}
-        for relation in new.relations[1:]:
-            if new.root.kind != "p":
-                return f"{relation.name} now inherits from it"
-            if relation.oid not in old_relations:
-                if cause := self._accept_new_partition(connection, relation):
-                    return cause
-            elif _may_be_rewritten(old_relations[relation.oid], relation):
+    def _accept_partitions(self, connection: Connection, name: str, old: Catalog, new: Catalog) -> None:
+        schema, kept_oids = self.schema, _find_kept_oids(old.tables[name], new.tables[name])
+        removed = [leaf for leaf in old.tables[name].leaves if leaf.oid not in kept_oids]
+        added = [relation for relation in new.tables[name].relations if relation.oid not in kept_oids]
+        if not removed and not added:
+            return
+        for leaf in removed:
+            predicate = build_key_predicate(old, name, leaf.oid, schema.added_until)
+            self.removals.append(Removal(name, leaf.name, predicate, leaf.oid in schema.empty_partitions))
+            schema.empty_partitions.discard(leaf.oid)
+            self._removed_oids.add(leaf.oid)
+        states = [connection.query(_NEW_PARTITION_QUERY, {"oid": relation.oid})[0] for relation in added]
+        lsn, is_logged = fetch_head_lsn(connection), not removed
+        # The log may have changes to these from before they were last added.
+        known_oids = self._removed_oids.union(item.oid for t in old.tables.values() for item in t.relations)
+        for relation, (is_created, is_empty, is_unvacuumed) in zip(added, states, strict=True):
+            schema.added_until[relation.oid] = lsn
+            if relation.kind == "p":
+                continue
+            has_first_file = relation.file_node == relation.oid
+            if relation.oid in known_oids or not (is_empty or (is_created and has_first_file)):
+                self.attachments.append(Attachment(name, relation.name, relation.oid, lsn))
+                is_logged = False
+            else:
+                schema.empty_partitions.add(relation.oid)
+                is_logged &= has_first_file and (is_created or is_unvacuumed)
+        if not is_logged:
+            self.min_checkpoint_lsn, self.has_unlogged_changes = lsn, True
+
+    def _check_partition_files(
+        self, connection: Connection, name: str, old: CatalogTable, new: CatalogTable
+    ) -> None:
+        for relation in _list_rewritten_relations(old, new):
+            if relation.oid != new.root.oid:
                 if not connection.query(_TRUNCATED_QUERY, [relation.oid, relation.file_node]):
-                    return f"partition {relation.name} was rewritten, and may have been unlogged meanwhile"
+                    self.add_gap(
+                        name, f"partition {relation.name} was rewritten, and may have been unlogged meanwhile"
+                    )
                 self.min_checkpoint_lsn = fetch_head_lsn(connection)
-        return None
-
-    def _accept_new_partition(self, connection: Connection, relation: CatalogRelation) -> str | None:
-        [(is_created, is_empty, is_unvacuumed)] = connection.query(
-            _NEW_PARTITION_QUERY, {"oid": relation.oid}
-        )
-        has_first_file = relation.file_node in (0, relation.oid)
-        if not is_empty and not is_created:
-            return f"partition {relation.name} was attached with rows"
-        if not is_empty and not has_first_file:
-            return f"partition {relation.name} was added and rewritten, and may have been unlogged meanwhile"
-        if not (has_first_file and (is_created or is_unvacuumed)):
-            self.min_checkpoint_lsn = fetch_head_lsn(connection)
-        self.schema.empty_partitions.add(relation.oid)
-        return None
 
 
-def _find_harmful_changes(
-    old: Catalog, new: Catalog, table_name: str, column_names: list[str]
-) -> Iterator[str]:
-    """Yield a description of each change that may have affected the columns. Only the first is meaningful."""
+def _find_kept_oids(old: CatalogTable, new: CatalogTable) -> set[int]:
+    """Return the relations that have been linked to the root without interruption."""
+    old_links = {relation.oid: relation.link_xmin for relation in old.relations}
+    linked = [relation for relation in new.relations if old_links.get(relation.oid) == relation.link_xmin]
+    kept_oids = {new.root.oid}
+    while children := {relation.oid for relation in linked if relation.parent_oid in kept_oids} - kept_oids:
+        kept_oids |= children
+    return kept_oids
+
+
+def _list_rewritten_relations(old: CatalogTable, new: CatalogTable) -> list[CatalogRelation]:
+    previous = {relation.oid: relation for relation in old.relations}
+    kept_oids = _find_kept_oids(old, new)
+    return [
+        item
+        for item in new.relations
+        if item.oid in kept_oids and _may_be_rewritten(previous[item.oid], item)
+    ]
+
+
+def _find_table_gaps(old: CatalogTable, new: CatalogTable, column_names: list[str]) -> Iterator[str]:
+    """Yield a description of each change that may have affected the columns, but not their decoding."""
+    for name in column_names if _list_rewritten_relations(old, new) else ():
+        if _may_be_retyped(old.columns[name], new.columns[name]):
+            yield f"column {name!r} was altered and the table rewritten, as by ALTER COLUMN TYPE ... USING"
+    if old.key_index_oids.isdisjoint(new.key_index_oids):
+        yield "its key was dropped and created again, so it may have had duplicates"
+
+
+def _find_log_breaks(old: Catalog, new: Catalog, table_name: str, column_names: list[str]) -> Iterator[str]:
+    """Yield a description of each change after which the log cannot go on. Only the first is meaningful."""
     old_table, new_table = old.tables[table_name], new.tables.get(table_name)
     if new_table is None or new_table.root.oid != old_table.root.oid:
         yield "it was dropped or renamed" + (", and another table has its name" if new_table else "")
@@ -217,14 +325,8 @@ def _find_harmful_changes(
         or old.get_filter(table_name).first_oid != new.get_filter(table_name).first_oid
     ):
         yield "it was removed from its publication"
-    new_relations = {relation.oid: relation for relation in new_table.relations}
-    is_rewritten = False
-    for old_relation in old_table.relations:
-        relation = new_relations.get(old_relation.oid)
-        if relation is None or relation.link_xmin != old_relation.link_xmin:
-            yield f"partition {old_relation.name} was detached or dropped"
-        else:
-            is_rewritten |= _may_be_rewritten(old_relation, relation)
+    if new_table.root.kind != "p" and len(new_table.relations) > 1:
+        yield f"{new_table.relations[1].name} now inherits from it"
     for relation in new_table.leaves:
         if relation.kind != "r" or relation.persistence != "p":
             yield f"{relation.name} is unlogged or foreign"
@@ -236,8 +338,6 @@ def _find_harmful_changes(
             )
         elif new.resolve_column_type(column) != old.resolve_column_type(old_column):
             yield f"column {name!r} changed from {old_column.type_name} to {column.type_name}"
-        elif is_rewritten and _may_be_retyped(old_column, column):
-            yield f"column {name!r} was altered and the table rewritten, as by ALTER COLUMN TYPE ... USING"
         elif old_enum := find_enum_type(old_column.type_oid, old.types):
             new_enum = find_enum_type(column.type_oid, new.types)
             for oid, xmin in old_enum.enum_xmins.items():
@@ -245,8 +345,6 @@ def _find_harmful_changes(
                     yield f"enum value {old_enum.enum_labels[oid]!r} of column {name!r} was renamed"
     if set(new_table.key) != set(old_table.key):
         yield f"its key changed from ({', '.join(old_table.key)}) to ({', '.join(new_table.key)})"
-    elif old_table.key_index_oids.isdisjoint(new_table.key_index_oids):
-        yield "its key was dropped and created again, so it may have had duplicates"
 
 
 def _may_be_rewritten(old: CatalogRelation, new: CatalogRelation) -> bool:

@@ -1,6 +1,7 @@
 """A session: the log of one slot, and the reads that are tied to its positions."""
 
 import time
+from collections.abc import Iterable
 from contextlib import ExitStack, closing
 
 import msgspec
@@ -30,9 +31,10 @@ from crossfeed.sources.postgres.log_reader import LogReader
 from crossfeed.sources.postgres.lookups import Lookups
 from crossfeed.sources.postgres.moved_rows import Key, MovedRows
 from crossfeed.sources.postgres.opaque_values import print_values
+from crossfeed.sources.postgres.partition_log import PartitionLog
 from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
-from crossfeed.sources.postgres.publication import is_published, update_publication
+from crossfeed.sources.postgres.publication import update_publication
 from crossfeed.sources.postgres.publication_filters import update_filters
 from crossfeed.sources.postgres.replication import connect_replication
 from crossfeed.sources.postgres.schema_changes import CapturedSchema, SchemaMonitor
@@ -102,6 +104,10 @@ class PostgresSession(SourceSession):
 
     def read_log(self, duration: float) -> LogBatch:
         with translate_errors(self._context):
+            self._check_moved_rows(removal.table_name for removal in self._monitor.removals)
+            if changes := self._partition_log.read_changes(self._lsn, self._invisible_xids):
+                self._checkpoint = None
+                return LogBatch(changes, None)
             part, self._delayed_part = self._delayed_part or self._log.read_part(duration), None
             if part is None or (
                 self._checkpoint and part.lsn == self._lsn and RELATION not in part.messages.kinds
@@ -110,15 +116,14 @@ class PostgresSession(SourceSession):
             with self._pool.acquire_reserved() as connection:
                 snapshot = self._monitor.check_catalog(connection)
             self._context.waits.set_wait("ddl", None if snapshot else _DDL_WAIT_SUBJECT)
-            if snapshot is None:
+            if snapshot is None or self._monitor.removals:
                 self._delayed_part = part
-                time.sleep(duration)
+                time.sleep(0 if snapshot else duration)
                 return LogBatch({}, self._checkpoint)
             changes, logged = self._decode_changes(part.messages, snapshot)
             self._lsn = part.lsn or self._lsn
-            if part.lsn is None or self._lsn < max(
-                self._first_checkpoint_lsn, self._monitor.min_checkpoint_lsn
-            ):
+            min_lsn = max(self._first_checkpoint_lsn, self._monitor.min_checkpoint_lsn)
+            if part.lsn is None or self._lsn < min_lsn or self._monitor.attachments:
                 self._checkpoint = None
                 self._keeper.add_changes(logged, None)
                 return LogBatch(changes, None)
@@ -167,7 +172,10 @@ class PostgresSession(SourceSession):
     def try_end_backfill(self, table: TableSchema) -> bool:
         moved_rows = self._moved_rows.get(table.name)
         with translate_errors(self._context):
-            return moved_rows is None or moved_rows.try_end_backfill(self._pool, self._invisible_xids)
+            if moved_rows and not moved_rows.try_end_backfill(self._pool, self._invisible_xids):
+                return False
+        self._partition_log.backfilling_tables.discard(table.name)
+        return True
 
     def close(self) -> None:
         self._pool.close()
@@ -194,6 +202,9 @@ class PostgresSession(SourceSession):
             self._first_checkpoint_lsn = fetch_head_lsn(connection)
         self._are_tables_changing = state.schema.columns.keys() != stored_columns.keys()
         self._table_logs = {table.name: self._create_table_log(table, stored_columns) for table in tables}
+        decoders = {name: table_log.decoder for name, table_log in self._table_logs.items()}
+        self._partition_log = PartitionLog(self._pool, self._monitor, decoders, request.backfilling_tables)
+        self._resources.callback(self._partition_log.close)
         for name in sorted(request.backfilling_tables & self._table_logs.keys()):
             self._moved_rows[name] = MovedRows(
                 self._table_logs[name].decoder, state.inexact_keys.get(name, [])
@@ -264,13 +275,20 @@ class PostgresSession(SourceSession):
         self._check_relations(indexed)
         self._check_altered_tables(indexed)
         changes, logged, transaction_indexes = {}, {}, np.cumsum(messages.kinds == BEGIN)
+        row_xids = xids[transaction_indexes[indexed.change_indexes]]
         for name, table_log in self._table_logs.items():
             leaf_oids = {leaf.oid for leaf in schema.catalog.tables[name].leaves}
             wire_changes = table_log.extract_changes(
-                indexed, leaf_oids, schema.empty_partitions, schema.catalog.types
+                self._partition_log.select_messages(name, indexed, row_xids),
+                leaf_oids,
+                schema.empty_partitions,
+                schema.catalog.types,
+                self._monitor.build_truncation_predicate,
             )
             if wire_changes is None:
                 continue
+            if wire_changes.range_deletes:
+                self._check_moved_rows([name])
             change_xids = xids[transaction_indexes[wire_changes.message_indexes]]
             if moved_rows := self._moved_rows.get(name):
                 moved_rows.track_changes(wire_changes, change_xids)
@@ -280,20 +298,29 @@ class PostgresSession(SourceSession):
             table_log.check_enum_labels(wire_changes, schema.catalog)
             is_insert = messages.kinds[wire_changes.message_indexes] == INSERT
             needed = filter_changes(table_log.decoder.table, logged[name].changes, is_insert)
-            if len(needed) or needed.truncate:
+            if len(needed) or needed.truncate or needed.range_deletes:
                 changes[name] = needed
         return changes, logged
 
     def _check_relations(self, indexed: IndexedMessages) -> None:
-        """Detect a partition that was added and removed between two readings of the catalog."""
         catalog = self._monitor.schema.catalog
         is_partitioned = any(table.root.kind == "p" for table in catalog.tables.values())
         if not indexed.relations or not is_partitioned or self._are_tables_changing:
             return
         known_oids = {relation.oid for table in catalog.tables.values() for relation in table.relations}
         for _, relation in indexed.relations:
-            if relation.oid not in known_oids and not self._is_published(relation.oid):
-                raise LogGapError(f"{self._context.label}: partition {relation.name} was detached or dropped")
+            if relation.oid not in known_oids:
+                with self._pool.acquire_reserved() as connection:
+                    self._monitor.check_unknown_relation(connection, relation)
+
+    def _check_moved_rows(self, table_names: Iterable[str]) -> None:
+        """End the log if `MovedRows` may follow a row that has changed without a row event."""
+        for name in table_names:
+            if name in self._moved_rows and self._moved_rows[name].list_keys():
+                raise LogGapError(
+                    f"{self._context.label}: DDL changed table {name!r} while its backfill was recovering "
+                    "rows whose key had changed"
+                )
 
     def _check_altered_tables(self, indexed: IndexedMessages) -> None:
         schema = self._monitor.schema
@@ -305,19 +332,18 @@ class PostgresSession(SourceSession):
                     with self._pool.acquire_reserved() as connection:
                         self._monitor.check_column_order(connection, name, relation, column_names)
 
-    def _is_published(self, oid: int) -> bool:
-        with self._pool.acquire_reserved() as connection:
-            return is_published(connection, oid)
-
     def _build_checkpoint_batch(self, changes: dict[str, Changes]) -> LogBatch:
         schema = self._monitor.schema
+        self._check_moved_rows(self._monitor.gaps)
         for name, moved_rows in self._moved_rows.items():
             if completions := moved_rows.complete_rows(self._lsn, schema.catalog.tables[name]):
                 changes[name] = (
                     concatenate_changes([changes[name], completions]) if name in changes else completions
                 )
         self._are_tables_changing = False
-        schema.altered_until = {name: lsn for name, lsn in schema.altered_until.items() if lsn > self._lsn}
+        if self._monitor.has_unlogged_changes:
+            self._keeper.history = None  # No earlier snapshot can be compensated from the log.
+        gaps = self._monitor.pass_checkpoint(self._lsn)
         for table_log in self._table_logs.values():
             table_log.new_columns = ()
         token = ResumeToken(_FORMAT_VERSION, self._log_identity, self._invisible_xids, self._last_begin)
@@ -327,7 +353,7 @@ class PostgresSession(SourceSession):
         state = msgspec.msgpack.encode(SessionState(_FORMAT_VERSION, schema, inexact_keys))
         state_update = None if state == self._stored_state else StateUpdate(state, is_snapshot=True)
         self._stored_state = state
-        return LogBatch(changes, self._checkpoint, state_update)
+        return LogBatch(changes, self._checkpoint, state_update, gaps)
 
 
 def _list_membership_oids(schema: CapturedSchema) -> set[tuple[str, int]]:

@@ -1,14 +1,15 @@
 """Extraction of one table's changes from the replication stream."""
 
-from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from crossfeed.model.cell_errors import get_value_column_name
-from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.changes import Changes, Operation, RangeDelete
 from crossfeed.model.errors import LogGapError
+from crossfeed.model.predicates import Predicate
 from crossfeed.sources.postgres import kernels
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, list_distinct_texts
@@ -25,6 +26,7 @@ class WireChanges:
         message_indexes: The index of each change's message.
         old_keys: Equal to the key in `columns`, except where the operation is `MOVE`.
         truncation_index: The index of the message that truncates the table before these changes.
+        range_deletes: The keys of the partitions that are truncated before these changes.
     """
 
     message_indexes: Integers
@@ -32,6 +34,7 @@ class WireChanges:
     columns: dict[str, Fields]
     old_keys: dict[str, Fields]
     truncation_index: int | None
+    range_deletes: tuple[RangeDelete, ...] = ()
 
     @property
     def truncate(self) -> bool:
@@ -48,6 +51,7 @@ class WireChanges:
             {name: mask for name, mask in masks.items() if mask.any()},
             decoder.decode_keys(self.old_keys) if (self.operations == Operation.MOVE).any() else None,
             self.truncate,
+            self.range_deletes,
         )
 
 
@@ -88,25 +92,37 @@ class TableLog:
         leaf_oids: set[int],
         empty_oids: set[int],
         types: Mapping[int, CatalogType],
+        build_predicate: Callable[[str, int], Predicate | None],
     ) -> WireChanges | None:
         """Return the changes to the relations `leaf_oids`, if any.
 
         `empty_oids` are partitions that have had no row in the log so far. This call updates it.
+        `build_predicate` is `SchemaMonitor.build_truncation_predicate`.
         """
         is_selected = np.isin(indexed.change_oids, list(leaf_oids))
         indexes, oids = indexed.change_indexes[is_selected], indexed.change_oids[is_selected]
         layouts, layout_indexes = self._assign_layouts(indexed, leaf_oids, indexes, oids, types)
-        first = truncation_index = None
+        truncation_index, cleared_oids, is_kept = None, set[int](), np.ones(len(indexes), np.bool_)
         for index, truncated_oids in indexed.truncations:
             if truncated_oids & leaf_oids:
-                first, truncation_index = int(np.searchsorted(indexes, index)), index
-                self._check_truncation(leaf_oids - truncated_oids - (empty_oids - set(oids[:first].tolist())))
+                end = int(np.searchsorted(indexes, index))
+                filled_oids = (leaf_oids - empty_oids).union(np.unique(oids[:end]).tolist())
+                is_kept[:end] &= ~np.isin(oids[:end], list(truncated_oids))
+                if filled_oids <= truncated_oids:
+                    truncation_index, cleared_oids = index, set()
+                else:
+                    cleared_oids |= filled_oids & truncated_oids
         if empty_oids:
             empty_oids -= set(np.unique(oids).tolist())
-        if first is None and not len(indexes):
+        if truncation_index is None and not cleared_oids and not len(indexes):
             return None
-        return self._split(
-            indexed.messages, indexes[first:], layouts, layout_indexes[first:], truncation_index
+        # No other partition has a truncated partition's keys, so their removal can precede all changes.
+        predicates = [build_predicate(self.decoder.table.name, oid) for oid in sorted(cleared_oids)]
+        return replace(
+            self._split(
+                indexed.messages, indexes[is_kept], layouts, layout_indexes[is_kept], truncation_index
+            ),
+            range_deletes=tuple(RangeDelete(0, item) for item in predicates if item is not None),
         )
 
     def check_enum_labels(self, changes: WireChanges, catalog: Catalog) -> None:
@@ -122,13 +138,6 @@ class TableLog:
                     f"{self.decoder.label}: enum value {min(renamed)!r} of column {name!r} of table "
                     f"{table_name!r} was renamed"
                 )
-
-    def _check_truncation(self, remaining_oids: set[int]) -> None:
-        if remaining_oids:
-            raise LogGapError(
-                f"{self.decoder.label}: a partition of table {self.decoder.table.name!r} was truncated, "
-                "and the log does not list the rows that it had"
-            )
 
     def _assign_layouts(
         self,

@@ -1,0 +1,35 @@
+# PostgreSQL: partitions that leave or join a table
+
+## Problem
+
+Dropping, detaching, truncating or attaching a partition ended the shard's log. Every table of every view was
+then compared with the source. Dropping an empty partition stopped a view for 5, 21 and 73 s at 1M, 10M and 30M rows.
+
+## Options (reasoning; the last was built, and the second as its fallback)
+
+| Option | Outcome |
+|---|---|
+| Store the partition's OID in each mirror row | Handles any partitioning. But stored mirrors cannot gain it without a reload, and every row pays for it. |
+| A gap in that table alone | The server still scans all partitions, once per view. |
+| A gap limited to the partition's key range | The server reads one partition. But capture restarts its session and reads each view's whole mirror from the object store, and the views are stale meanwhile. |
+| Describe the event in the log (chosen) | A removal is a delete by a predicate on the primary key, and reads nothing. An attachment is that partition's rows as upserts. All views share both. |
+
+The predicate exists because PostgreSQL requires the partition key in every unique index. It is a blind write by key,
+so backfill, repair and partial mirrors needed no change: workers convert it to ordinary deletes.
+
+## Wrong guesses
+
+- The first design read an attached partition as soon as the catalog showed it. But the usual way to split a default
+  partition deletes the same keys from it in the attaching transaction, and those deletes would have followed the rows.
+  The read now waits until the log has passed the attachment.
+- Replaying the log over the rows, as a backfill does, fails a published view at a partial update of a row that was
+  deleted later. Ignoring the transactions that the snapshot includes has no such state.
+- The catalog is ahead of the log, so today's bounds may not be those of a logged truncation: a default partition
+  shrinks when a sibling is created. Bounds count as unknown until a checkpoint has passed the sibling's creation.
+- A partition with no row in the log is not empty for a backfill, whose chunks are ahead of the log.
+
+## Not done
+
+- Workers scan the partition key in their mirror, since it has no ordered index. That part follows the table's size.
+  The figures are in [docs/sources/postgres.md](../docs/sources/postgres.md#partitions).
+- Hash bounds need PostgreSQL's hash functions, and text ranges its collations. Both fall back to a table's repair.

@@ -1,0 +1,127 @@
+"""The changes that the log omits when a partition leaves or joins its table.
+
+The log does not say where such DDL happened, only that it follows every change returned before the catalog
+showed it. No checkpoint is given until the log has passed the DDL, so only the net effect must be right.
+
+- A partition that has left becomes a range delete of its keys, at once, and its remaining changes are
+  ignored. Another partition can write those keys only after the DDL, hence after the range delete.
+- An attached partition's changes are ignored until the log has passed the DDL, since a default partition may
+  delete the same keys before that. Its rows are then read in a snapshot that includes every transaction
+  returned so far. The later changes that the snapshot includes are ignored too, and no checkpoint is given
+  until the log has passed them.
+
+A backfill's chunk can have a row whose delete is ignored in this way. So during a backfill, an attachment is
+a gap in its table, as is any event whose keys are unknown.
+"""
+
+import contextlib
+from collections.abc import Collection, Generator, Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from crossfeed.model.changes import Changes, RangeDelete
+from crossfeed.sources.postgres.backfill import copy_rows
+from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, ConnectionPool
+from crossfeed.sources.postgres.decoding import RowDecoder
+from crossfeed.sources.postgres.kernels import Integers
+from crossfeed.sources.postgres.predicates import format_predicate
+from crossfeed.sources.postgres.schema_changes import Attachment, SchemaMonitor
+from crossfeed.sources.postgres.table_log import IndexedMessages
+from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_snapshot, wait_until_visible
+
+
+class PartitionLog:
+    """Converts the removals and attachments that `monitor` finds to changes.
+
+    Attributes:
+        backfilling_tables: Names of the tables whose chunks the log may not have passed.
+    """
+
+    def __init__(
+        self,
+        pool: ConnectionPool,
+        monitor: SchemaMonitor,
+        decoders: Mapping[str, RowDecoder],
+        backfilling_tables: Collection[str],
+    ) -> None:
+        self.backfilling_tables = set(backfilling_tables)
+        self._pool = pool
+        self._monitor = monitor
+        self._decoders = decoders
+        self._reader: Generator[dict[str, Changes], None, None] | None = None
+        self._snapshots: list[tuple[Attachment, Snapshot, int]] = []
+
+    def read_changes(self, lsn: int, invisible_xids: list[int]) -> dict[str, Changes] | None:
+        """Return the next changes that must precede the rest of the log, which has reached `lsn`."""
+        self._snapshots = [item for item in self._snapshots if lsn < item[2]]
+        self._reader = self._reader or self._generate_changes(lsn, invisible_xids)
+        if (changes := next(self._reader, None)) is None:
+            self._reader = None
+        return changes
+
+    def select_messages(self, table_name: str, indexed: IndexedMessages, xids: Integers) -> IndexedMessages:
+        """Remove the ignored changes of the table's attached partitions. `xids` has each change's xid."""
+        pending_oids = [item.oid for item in self._monitor.attachments if item.table_name == table_name]
+        if not pending_oids and not self._snapshots:
+            return indexed
+        is_kept = ~np.isin(indexed.change_oids, pending_oids)
+        for attachment, snapshot, _ in self._snapshots:
+            if attachment.table_name == table_name:
+                is_kept &= (indexed.change_oids != attachment.oid) | ~snapshot.is_visible(xids)
+                if any(attachment.oid in oids for _, oids in indexed.truncations):
+                    self._monitor.add_gap(
+                        table_name, f"partition {attachment.name} was attached and truncated"
+                    )
+        return replace(
+            indexed, change_indexes=indexed.change_indexes[is_kept], change_oids=indexed.change_oids[is_kept]
+        )
+
+    def close(self) -> None:
+        # A generator that another thread is running ends by itself once the pool is closed.
+        with contextlib.suppress(ValueError):
+            if reader := self._reader:
+                reader.close()
+
+    def _generate_changes(
+        self, lsn: int, invisible_xids: list[int]
+    ) -> Generator[dict[str, Changes], None, None]:
+        monitor, range_deletes = self._monitor, dict[str, list[RangeDelete]]()
+        while monitor.removals:
+            removal = monitor.removals.pop()
+            if removal.is_empty and removal.table_name not in self.backfilling_tables:
+                continue
+            if removal.predicate is None:
+                monitor.add_gap(removal.table_name, f"partition {removal.name} was detached or dropped")
+            else:
+                range_deletes.setdefault(removal.table_name, []).append(RangeDelete(0, removal.predicate))
+        for name, items in range_deletes.items():
+            empty = Changes.from_rows(self._decoders[name].table.arrow_schema.empty_table())
+            yield {name: replace(empty, range_deletes=tuple(items))}
+        for attachment in list(monitor.attachments):
+            if attachment.table_name in self.backfilling_tables:
+                monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached with rows")
+            if attachment.table_name not in monitor.gaps:
+                if lsn < attachment.lsn:
+                    continue
+                yield from self._read_partition(attachment, invisible_xids)
+            monitor.attachments.remove(attachment)
+
+    def _read_partition(
+        self, attachment: Attachment, invisible_xids: list[int]
+    ) -> Generator[dict[str, Changes], None, None]:
+        decoder = self._decoders[attachment.table_name]
+        with self._pool.acquire() as connection:
+            wait_until_visible(connection, invisible_xids)
+            # The role may read only the root. The constraint lets the server prune the other partitions.
+            [(constraint,)] = connection.query(
+                "SELECT pg_get_partition_constraintdef(%s::oid)", [attachment.oid]
+            )
+            condition = f"tableoid = {attachment.oid}::oid AND ({constraint or 'true'}) AND "
+            condition += format_predicate(connection, decoder.table, decoder.column_types)
+            connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+            snapshot = fetch_snapshot(connection)
+            for rows in copy_rows(connection, decoder, condition, LONG_TIMEOUT_SECONDS):
+                yield {attachment.table_name: Changes.from_rows(rows)}
+            self._monitor.min_checkpoint_lsn = emit_barrier(connection)
+        self._snapshots.append((attachment, snapshot, self._monitor.min_checkpoint_lsn))

@@ -1,0 +1,184 @@
+"""Partitions that leave or join a table. `Replica` raises at a gap, so these tests also rule out a repair."""
+
+import itertools
+import random
+
+import msgspec
+import pytest
+
+from crossfeed.model.errors import LogGapError
+from tests.sources.postgres.database import LARGE_TEXT
+from tests.sources.replica import Replica
+
+ATTACH_SPARE = "ALTER TABLE parts ATTACH PARTITION spare FOR VALUES FROM (20) TO (30)"
+ATTACH_LOW = "ALTER TABLE parts ATTACH PARTITION low FOR VALUES FROM (0) TO (10)"
+
+
+@pytest.fixture
+def parts(database):
+    database.execute(f"""
+        CREATE TABLE parts (id int PRIMARY KEY, amount int, body text) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high PARTITION OF parts FOR VALUES FROM (10) TO (20) PARTITION BY LIST (id);
+        CREATE TABLE high_0 PARTITION OF high FOR VALUES IN (11, 13, NULL);
+        CREATE TABLE high_1 PARTITION OF high DEFAULT;
+        CREATE TABLE other PARTITION OF parts DEFAULT;
+        CREATE TABLE spare (body text, amount int, id int PRIMARY KEY);
+        INSERT INTO parts SELECT n, n, {LARGE_TEXT} FROM generate_series(-3, 19) AS n;
+        INSERT INTO spare SELECT {LARGE_TEXT}, 0, n FROM generate_series(20, 24) AS n""")
+    return database
+
+
+EVENTS = [
+    "TRUNCATE high_0; INSERT INTO parts VALUES (11)",
+    "TRUNCATE high_1; INSERT INTO parts VALUES (12); TRUNCATE high_1; INSERT INTO parts VALUES (14)",
+    f"ALTER TABLE parts DETACH PARTITION low; DELETE FROM low WHERE id < 5; {ATTACH_LOW}",
+    "ALTER TABLE parts DETACH PARTITION low; INSERT INTO parts VALUES (7)",
+    f"DELETE FROM other WHERE id = 7; {ATTACH_LOW}; UPDATE parts SET id = 1 WHERE id = 7",
+    f"ALTER TABLE parts DETACH PARTITION low; TRUNCATE low; {ATTACH_LOW}",
+    "INSERT INTO parts VALUES (1), (2)",
+    "DROP TABLE low; CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (5);"
+    "INSERT INTO low VALUES (2)",
+    "ALTER TABLE parts DETACH PARTITION high; UPDATE high SET amount = 0;"
+    "ALTER TABLE parts ATTACH PARTITION high FOR VALUES FROM (10) TO (20)",
+    ATTACH_SPARE,
+    "CREATE TABLE new (LIKE parts); INSERT INTO new VALUES (45);"
+    "ALTER TABLE parts ATTACH PARTITION new FOR VALUES FROM (40) TO (50)",
+    "CREATE UNLOGGED TABLE fast PARTITION OF parts FOR VALUES FROM (30) TO (40);"
+    "INSERT INTO parts VALUES (31); ALTER TABLE fast SET LOGGED",
+    "TRUNCATE other; INSERT INTO parts VALUES (7), (99)",
+    "DROP TABLE high, other",
+]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_partition_events_become_changes(parts, is_restarted):
+    with parts.replicate("parts") as replica:
+        for statement in EVENTS:
+            parts.execute("UPDATE parts SET amount = amount + 1")
+            parts.execute(statement)
+            parts.execute("UPDATE parts SET amount = amount + 1 WHERE id % 2 = 0")
+            if is_restarted:
+                replica.read_batch()
+                replica.read_batch()
+                replica.reopen()
+            parts.assert_replicated(replica)
+
+
+BOUNDS = [
+    ("bigint", "RANGE (a)", "FROM (-5) TO (5000000000)", "-6, -5, 4999999999, 5000000000"),
+    ("int", "RANGE (a)", "FROM (MINVALUE) TO (2)", "1, 2"),
+    ("date", "RANGE (a)", "FROM ('2025-01-01') TO (MAXVALUE)", "'2024-12-31', '2025-01-01'"),
+    (
+        "timestamptz",
+        "RANGE (a)",
+        "FROM ('-infinity') TO ('2025-01-01 00:00+02')",
+        "'2024-12-31 21:59:59.999999Z', '2024-12-31 22:00Z'",
+    ),
+    ("varchar(9)", "LIST (a)", "IN ('it''s, (é)', 'NULL', '')", "'it''s, (é)', 'NULL', '', 'it'"),
+    ("bool", "LIST (a)", "IN (true)", "true, false"),
+    ("int", "RANGE (a, b)", "FROM (1, 2) TO (3, 2)", "0, 1, 2, 3, 4"),
+    ("int", "RANGE (a, b)", "FROM (1, MAXVALUE) TO (3, MAXVALUE)", "1, 2, 3, 4"),
+    ("int", "RANGE (a, b)", "FROM (1, MINVALUE) TO (3, MINVALUE)", "0, 1, 2, 3"),
+]
+
+
+@pytest.mark.parametrize("suffix", ["bounded", "default"])
+def test_only_the_keys_within_the_bounds_are_deleted(database, suffix):
+    names = [f"parts_{index}" for index in range(len(BOUNDS))]
+    for name, (type_name, strategy, bound, values) in zip(names, BOUNDS, strict=True):
+        database.execute(f"""
+            CREATE TABLE {name} (a {type_name}, b int, PRIMARY KEY (b, a)) PARTITION BY {strategy};
+            CREATE TABLE {name}_bounded PARTITION OF {name} FOR VALUES {bound};
+            CREATE TABLE {name}_default PARTITION OF {name} DEFAULT;
+            INSERT INTO {name} SELECT * FROM unnest(ARRAY[{values}]::{type_name}[]), generate_series(1, 3)""")
+    with database.replicate(*names) as replica:
+        database.execute(f"DROP TABLE {', '.join(f'{name}_{suffix}' for name in names)}")
+        database.assert_replicated(replica)
+
+
+@pytest.mark.parametrize(
+    ("strategy", "bounds", "statement"),
+    [
+        ("HASH", ["WITH (MODULUS 2, REMAINDER 0)", "WITH (MODULUS 2, REMAINDER 1)"], "TRUNCATE words_0"),
+        ("RANGE", ["FROM ('a') TO ('m')", "FROM ('m') TO ('z')"], "DROP TABLE words_0"),
+    ],
+)
+def test_bound_that_only_the_server_can_evaluate_is_a_gap_in_one_table(orders, strategy, bounds, statement):
+    orders.execute(f"CREATE TABLE words (word text PRIMARY KEY) PARTITION BY {strategy} (word)")
+    for index, bound in enumerate(bounds):
+        orders.execute(f"CREATE TABLE words_{index} PARTITION OF words FOR VALUES {bound}")
+    with orders.replicate("words", "orders") as replica:
+        orders.execute(statement)
+        head = replica.session.fetch_head()
+        batches = (replica.session.read_log(0.05) for _ in range(1000))
+        batch = next(item for item in batches if item.table_gaps)
+        assert set(batch.table_gaps) == {"words"}
+        assert batch.checkpoint.position.log_offset >= head
+
+
+def test_partition_is_detached_concurrently(parts):
+    parts.execute("DROP TABLE other")
+    with parts.replicate("parts") as replica:
+        parts.execute("ALTER TABLE parts DETACH PARTITION low CONCURRENTLY")
+        parts.assert_replicated(replica)
+
+
+def test_attached_partition_is_exact_at_each_checkpoint_under_writes(parts):
+    def transfer_amount(connection):
+        first, second = random.sample(range(5), 2)
+        connection.execute(
+            f"UPDATE spare SET amount = amount + 1, id = 20 + (id + 5) % 10 WHERE id % 5 = {first};"
+            f"UPDATE spare SET amount = amount - 1 WHERE id % 5 = {second}"
+        )
+
+    with parts.replicate("parts") as replica:
+        with parts.run_writer(transfer_amount):
+            parts.execute(ATTACH_SPARE)
+            for _ in range(5):
+                replica.catch_up()
+                amounts = [row["amount"] for (key,), row in replica.rows["parts"].items() if key >= 20]
+                assert (len(amounts), sum(amounts)) == (5, 0)
+        parts.assert_replicated(replica)
+
+
+def test_default_partition_that_had_the_keys_of_a_new_one_is_a_gap(parts):
+    with parts.replicate("parts") as replica:
+        parts.execute("TRUNCATE other; CREATE TABLE negative PARTITION OF parts FOR VALUES FROM (-9) TO (0)")
+        with pytest.raises(LogGapError, match="a partition was truncated"):
+            replica.catch_up()
+
+
+def run_during_backfill(database, statement):
+    statements = itertools.chain(["SELECT", statement], itertools.repeat("SELECT"))
+    with Replica(database.source, [database.describe("parts")], chunk_row_count=4) as replica:
+        replica.backfill(lambda: database.execute(next(statements)))
+        database.assert_replicated(replica)
+
+
+def test_partition_is_dropped_during_a_backfill(parts):
+    run_during_backfill(parts, "DROP TABLE low")
+
+
+def test_attachment_during_a_backfill_is_a_gap(parts):
+    with pytest.raises(LogGapError, match="spare was attached with rows"):
+        run_during_backfill(parts, ATTACH_SPARE)
+
+
+@pytest.mark.parametrize("is_dropped_before_upgrade", [False, True])
+def test_state_that_was_stored_without_bounds_resumes(parts, is_dropped_before_upgrade):
+    with parts.replicate("parts") as replica:
+        state = msgspec.msgpack.decode(replica.state[-1])
+        del state["schema"]["added_until"]
+        for relation in state["schema"]["catalog"]["tables"]["parts"]["relations"]:
+            del relation["parent_oid"], relation["bound"], relation["partition_key"]
+        replica.state = [msgspec.msgpack.encode(state)]
+        if is_dropped_before_upgrade:
+            parts.execute("DROP TABLE low")
+            replica.reopen()
+            with pytest.raises(LogGapError, match="low was detached or dropped"):
+                replica.catch_up()
+        else:
+            replica.reopen()
+            parts.execute("DROP TABLE low")
+            parts.assert_replicated(replica)
