@@ -34,6 +34,7 @@ def project_rows(database, sql, row_count):
     [
         "SELECT r.i FROM temp.t r ORDER BY r.name DESC NULLS FIRST, r.amount, r.i DESC LIMIT 30 OFFSET 1",
         "SELECT r.i::HUGEINT::VARCHAR, r.amount::DECIMAL(38,4) FROM temp.t r WHERE i > 0",
+        "SELECT numeric_round(amount::VARCHAR, 1)::DECIMAL(38,1), 7 FROM temp.t r",
         "SELECT r.name, sum(amount), max(i) FROM temp.t r GROUP BY r.name ORDER BY r.name DESC",
         "SELECT coalesce(sum(i), 0)::BIGINT, sum(amount), min(name), max(name) FROM temp.t r",
         "SELECT numeric_add(a::VARCHAR, b::VARCHAR) FROM (SELECT i, amount FROM temp.t r LIMIT 9) s(a, b)",
@@ -50,6 +51,10 @@ def test_result_equals_duckdbs(database, sql, row_count):
         "SELECT sum(huge) FROM temp.t r",
         "SELECT amount::BIGINT FROM temp.t r",
         "SELECT amount::DECIMAL(9,1) FROM temp.t r",
+        "SELECT amount::VARCHAR::DECIMAL(9,1) FROM temp.t r",
+        "SELECT huge::VARCHAR::DECIMAL(38,2) FROM temp.t r",
+        "SELECT huge::DECIMAL(38,2) FROM temp.t r",
+        "SELECT i::VARCHAR::DECIMAL(2,1) FROM temp.t r",
         "SELECT huge::BIGINT FROM temp.t r",
         "SELECT max(ratio) FROM temp.t r",
         "SELECT i FROM temp.t r ORDER BY r.ratio",

@@ -205,6 +205,9 @@ def _match_operand(node: Node, table_alias: str) -> _Operand:
         function, types = load_function(name), list(map(get_arrow_type, EXACT_FUNCTIONS[name][2]))
         operands = [_match_operand(item["expression"], table_alias) for item in node["arguments"]]
         return lambda columns: function(*map(_cast_values, (operand(columns) for operand in operands), types))
+    if node["class"] == "CONSTANT":
+        constant = pa.scalar(_match_count(node), pa.int32())
+        return lambda columns: pa.repeat(constant, len(next(iter(columns.values()))))
     if node["type"] == "OPERATOR_COALESCE":
         _require(len(node["children"]) == 2 and _match_count(node["children"][1]) == 0)
         _require(syntax.get_function_name(node["children"][0]) == "sum")
@@ -217,6 +220,9 @@ def _match_operand(node: Node, table_alias: str) -> _Operand:
 def _cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:
     if values.type == arrow_type:
         return values
+    if pa.types.is_large_string(values.type) and pa.types.is_decimal(arrow_type):
+        _require((pc.max(pc.binary_length(values)).as_py() or 0) + arrow_type.scale <= 38)  # No overflow.
+        return values.cast(arrow_type)
     _require(_is_exact_number(values.type))
     if pa.types.is_integer(values.type):  # Arrow requires room for every value of the type.
         values = values.cast(pa.decimal128(20, 0))
@@ -247,6 +253,8 @@ def _sort_rows(columns: Mapping[str, pa.Array], order: Sequence[_SortKey]) -> pa
 
 
 def _normalize_type(values: pa.Array) -> pa.Array:
+    if pa.types.is_string(values.type):
+        return values.cast(pa.large_string())
     if pa.types.is_decimal64(values.type):
         return values.cast(pa.decimal128(values.type.precision, values.type.scale))
     return values.dictionary_decode() if pa.types.is_dictionary(values.type) else values

@@ -1,8 +1,9 @@
 """Comparisons with constants, as ranges of words. DuckDB converts each constant, and says how it rounded."""
 
+import re
 from contextlib import suppress
 from decimal import Context, Decimal
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import duckdb
 import numpy as np
@@ -21,6 +22,12 @@ _WORD_TEMPLATES = {
     "TIMESTAMP": "epoch_us({})",
     _TIMESTAMP_TZ: "epoch_us({})",
 }
+_TIME_UNITS: dict[str, Literal["D", "us"]] = {"DATE": "D", "TIMESTAMP": "us"}
+_LITERAL_PATTERN = re.compile(
+    r"(?P<integer>\d{1,18})|CAST\('(?:(?P<number>-?\d{1,38}(?:\.\d+)?)"
+    r"|(?P<time>\d{4}-\d\d-\d\d(?: \d\d:\d\d:\d\d(?:\.\d{1,6})?)?))' AS (?P<type>\w+(?:\(\d+, ?\d+\))?)\)",
+    re.ASCII,
+)
 
 
 class WordRange(NamedTuple):
@@ -97,6 +104,8 @@ def _find_equal_words(
     limits = get_exact_limits(sql_type)
     if not (limits or sql_type in _WORD_TEMPLATES or sql_type == "DOUBLE"):
         return None
+    if (word := _parse_literal(constant, sql_type, limits[0] if limits else None)) is not None:
+        return word, word
     converted = f"CAST({{0}} AS {sql_type})"
     word_sql = _WORD_TEMPLATES.get(sql_type, "{}").format(converted)
     select_list = f"typeof({{0}}), {word_sql}, {converted} < {{0}}, {converted} > {{0}}"
@@ -112,6 +121,20 @@ def _find_equal_words(
             return None
         return int(words[0]), int(words[-1])
     return word + is_below, word - is_above
+
+
+def _parse_literal(constant: Value, sql_type: str, scale: int | None) -> int | None:
+    """Return the word of a literal that needs no rounding. Asking DuckDB takes a millisecond."""
+    match = _LITERAL_PATTERN.fullmatch(constant.template) if isinstance(constant, Call) else None
+    if not match or (match["type"] and match["type"].replace(", ", ",") != sql_type):
+        return None
+    if scale is not None and (number := match["integer"] or match["number"]):
+        whole, _, fraction = number.partition(".")
+        return int(whole + fraction.ljust(scale, "0")) if len(fraction) <= scale else None
+    if match["time"] and sql_type in _TIME_UNITS:
+        with suppress(ValueError):
+            return int(np.datetime64(match["time"], _TIME_UNITS[sql_type]).astype(np.int64))
+    return None
 
 
 def _preserves_order(sql_type: str, constant_type: str, time_zone: str) -> bool:

@@ -21,7 +21,7 @@ class TranslationContext(NamedTuple):
         tables: By their OID in PostgreSQL.
         run_query: Runs as the session's user in `time_zone`, with the output settings of `text_format`.
         transaction_start: The text of a `timestamptz`.
-        parameters: In text format.
+        parameters: The text of each value's output function.
     """
 
     tables: Mapping[int, Table]

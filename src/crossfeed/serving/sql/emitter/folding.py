@@ -10,7 +10,7 @@ from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import Expression, get_cast_name
 from crossfeed.serving.sql.values.text_format import build_constant
-from crossfeed.serving.wire.pg_types import TEXT, VARCHAR, PgType
+from crossfeed.serving.wire.pg_types import PgType
 
 _MAX_CACHED_COUNT = 10_000
 _MAX_CACHED_LENGTH = 1_000
@@ -48,10 +48,7 @@ class ConstantFolder:
         return self.evaluate_sql(sql, pg_type, is_stable=True)
 
     def read_parameter(self, index: int, pg_type: PgType) -> Expression:
-        text = self._context.parameters[index]
-        if text is None or (pg_type in (TEXT, VARCHAR) and "\0" not in text):
-            return build_constant(text, pg_type)
-        return self.evaluate_sql(quote_literal(text), pg_type, _may_read_clock(text, pg_type))
+        return build_constant(self._context.parameters[index], pg_type)
 
     def evaluate_sql(self, sql: str, pg_type: PgType, is_stable: bool) -> Expression:
         self.has_stable_value |= is_stable

@@ -7,6 +7,7 @@ from crossfeed.serving.sql.templates.intervals import PART_PATTERNS, scale_inter
 from crossfeed.serving.sql.templates.numerics import (
     convert_to_numeric,
     divide_numerics,
+    mark_aggregated,
     scale_integer,
     translate_product,
 )
@@ -125,7 +126,7 @@ def _build_text_sum(clauses: AggregateClauses, text_sql: str) -> Expression:
 @TEMPLATES.register(*(f"avg({name})" for name in _EXACT_TYPES))
 def _translate_exact_average(call: Call, value: Expression) -> Expression | None:
     total = _translate_exact_sum(call, value)
-    return total and divide_numerics(total, scale_integer(_translate_count(call, value), 0))
+    return total and mark_aggregated(divide_numerics(total, scale_integer(_translate_count(call, value), 0)))
 
 
 @TEMPLATES.register(*(f"{name}({type_name})" for name in _VARIANCES for type_name in _EXACT_TYPES))

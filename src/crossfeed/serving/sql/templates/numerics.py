@@ -9,6 +9,7 @@ each of PostgreSQL's rounded quotients. So the two results differ by far less th
 value, and round alike unless the double is that near a boundary. Only those rows take the exact path.
 """
 
+from dataclasses import replace
 from typing import NamedTuple
 
 from crossfeed.serving.sql.templates.floats import OUT_OF_RANGE
@@ -40,6 +41,7 @@ class _Approximation(NamedTuple):
     sql: str
     integer_digit_count: int
     operation_count: int = 0
+    is_per_row: bool = True
 
 
 @TEMPLATES.register("numeric(int2)", "numeric(int4)", "numeric(int8)")
@@ -135,6 +137,13 @@ def _build_approximated_operation(name: str, left: Expression, right: Expression
     return Expression(result.sql, NUMERIC, origin=origin)
 
 
+def mark_aggregated(value: Expression) -> Expression:
+    """Make rounding use only the exact path. For few rows, binding the other costs more than it saves."""
+    if isinstance(value.origin, _Approximation):
+        return replace(value, origin=value.origin._replace(is_per_row=False))
+    return value
+
+
 def _get_approximation(value: Expression) -> _Approximation | None:
     if value.precision:
         return _Approximation(f"CAST({value.sql} AS DOUBLE)", value.precision - value.scale)
@@ -163,7 +172,7 @@ def _round_numeric(mode: str, value: Expression, scale: int) -> Expression:
     result_type = f"DECIMAL({precision},{scale})"
     if value.precision:
         sql = value.sql if scale >= value.scale else f"{mode}({value.sql}{scale_argument})"
-    elif scale <= _MAX_DOUBLE_PRECISION:
+    elif scale <= _MAX_DOUBLE_PRECISION and approximation.is_per_row:
         distance = "0.5 - abs({0} - round({0}))" if mode == "round" else "abs({0} - round({0}))"
         integer = format_sql(
             f"CASE WHEN {distance} > abs({{0}}) * {_TOLERANCE} OR {{0}} = 0 "
