@@ -56,7 +56,6 @@ It also asks PostgreSQL for parameter types, and reads casts where PostgreSQL ca
   queries. The repeated analysis now holds the lock.
 - **Parameters should be substituted as literals and analyzed again.** Passing them to the emitter analyzes a prepared
   statement once, and keeps their text out of SQL.
-- **`pg_typeof(x)` is a constant.** Dropping `x` also drops a set-returning call in it, and with it rows.
 
 ## Tools
 

@@ -39,14 +39,12 @@ class QueryReferences:
         column_names: PostgreSQL's name for each result column, or None where DuckDB's is kept. Empty if
             the select list has a star.
         is_deterministic: The result depends only on the views' rows and the time zone.
-        tree_text: The query's syntax tree, as JSON.
     """
 
     view_names: set[str] = field(default_factory=set)
     reads_status: bool = False
     reads_egress: bool = False
     is_deterministic: bool = True
-    tree_text: str = ""
     column_names: list[str | None] = field(default_factory=list)
 
     @property
@@ -78,7 +76,6 @@ def check_query(
         checker.visit(root, frozenset())
     except RecursionError:
         raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "the query is nested too deeply") from None
-    checker.references.tree_text = tree_text
     select_list = root.get("select_list", [])
     if all(expression["class"] != "STAR" for expression in select_list):
         checker.references.column_names = [_get_column_name(expression) for expression in select_list]
