@@ -169,3 +169,9 @@ def test_blocks_within_one_calendar_period_are_grouped_like_others(table, templa
     period = Call(template, (CREATED_AT,), "HOURLY")
     aggregates = [*TOTALS, Aggregate("min", period)]
     assert table.check_groups([build_binary(CREATED_AT, ">", "'2024-02-03 04:05'")], [period], aggregates)
+
+
+def test_quantiles_of_doubles_are_computed_by_the_kernel(table):
+    table.change_rows("orders", insert_query=select_orders(0, 5000, "nullif(i % 7, 3) * (i - 2000)"))
+    value = build_binary(CUSTOMER, "*", "0.37::DOUBLE")
+    assert table.check_groups([], [NOTE], [Aggregate("quantile", value, share) for share in (0, 0.5, 0.99)])

@@ -25,7 +25,7 @@ from crossfeed.serving.scan.operands import (
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Program, Task, Workspace
 from crossfeed.serving.scan.requests import Aggregate, Value
-from crossfeed.serving.scan.sorted_values import SortedValues
+from crossfeed.serving.scan.sorted_values import SortedValues, WideSortedValues
 from crossfeed.serving.store.words import NULL_WORD
 
 _MAX_INDEXED_STATE_BYTES = 128 << 20
@@ -65,7 +65,7 @@ class _Aggregation:
         self._group = group
         self._offsets = {(Opcode.COUNT, group, 1): _ROW_COUNT_OFFSET}
         self._width = _ROW_COUNT_OFFSET + 1
-        self._sorted_values: dict[tuple[Value, bool], SortedValues] = {}
+        self._sorted_values: dict[tuple[Value, bool], SortedValues | WideSortedValues] = {}
         self._decoded: dict[Operand, Operand] = {}
 
     def add_aggregate(self, aggregate: Aggregate) -> ResultReader:
@@ -77,13 +77,17 @@ class _Aggregation:
         assert argument is not None
         if function == "count_distinct":
             values = SortedValues(self._plan, self._group, _check_equality(coded), is_distinct=True)
-            values = self._sorted_values.setdefault((argument, True), values)
+            self._sorted_values[argument, True] = values
             return lambda numbers, _: values.count_values(numbers)
         operand = self._decoded.setdefault(coded, decode_operand(coded))
         if function == "quantile":
-            values = SortedValues(self._plan, self._group, operand, is_distinct=False)
-            values = self._sorted_values.setdefault((argument, False), values)
-            return lambda numbers, _: values.find_quantile(numbers, aggregate.fraction)
+            try:
+                self._sorted_values[argument, False] = SortedValues(self._plan, self._group, operand, False)
+            except UnsupportedError:
+                self._sorted_values[argument, False] = WideSortedValues(self._plan, self._group, operand)
+            return lambda numbers, _: self._sorted_values[argument, False].find_quantile(
+                numbers, aggregate.fraction
+            )
         if function == "sum":
             return self._add_sum(operand, self._add_count(coded))
         sign = 1 if function == "max" else -1

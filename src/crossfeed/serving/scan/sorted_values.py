@@ -11,7 +11,7 @@ from crossfeed.serving.scan.kernel import Opcode, find_runs, set_flags
 from crossfeed.serving.scan.operands import Operand, UnsupportedError
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter, Task
-from crossfeed.serving.store.words import MAX_WORD
+from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words
 
 _BATCH_ROW_COUNT = 2**15
 
@@ -41,15 +41,11 @@ class SortedValues:
         return pa.array(self._find_runs(groups)[1])
 
     def find_quantile(self, groups: Indexes, fraction: float) -> pa.Array:
-        starts, counts = self._find_runs(groups)
-        index = (counts - 1) * fraction
-        lower, upper = np.floor(index).astype(np.int64), np.ceil(index).astype(np.int64)
-        arrays, has_values = [pa.array(counts)], counts > 0
-        for indexes in (lower, upper, np.minimum(lower + 1, counts - 1)):
-            digits = np.zeros(len(groups), np.int64)
-            digits[has_values] = self._numbers[(starts + indexes)[has_values]] % self._operand.domain_size
-            arrays.append(self._operand.decode_digits(digits))
-        return pa.StructArray.from_arrays(arrays, ["count", "lower", "upper", "next"])
+        def read_words(indexes: Indexes) -> Words:
+            digits = self._numbers[indexes].astype(np.int64) % self._operand.domain_size
+            return digits + (self._operand.minimum - 1)
+
+        return _read_quantile(self._operand, *self._find_runs(groups), fraction, read_words)
 
     def _find_runs(self, groups: Indexes) -> tuple[Indexes, Indexes]:
         """Return the start and the length of the values of each of the ascending `groups`."""
@@ -87,3 +83,49 @@ class SortedValues:
         filters = [Filter(self._operand, -MAX_WORD, MAX_WORD)] if self._operand.is_nullable else []
         tasks = self._plan.list_emitting_tasks([self._combined], filters)
         self._plan.share_tasks(tasks, run_tasks, len(tasks) // 4)
+
+
+class WideSortedValues:
+    """Like `SortedValues`, for quantiles of words such as doubles', which leave no digit for the group."""
+
+    def __init__(self, plan: ScanPlan, group: Operand, operand: Operand) -> None:
+        if group.maximum >= 2**16 or 32 * plan.max_row_count > plan.context.max_state_bytes:
+            raise UnsupportedError
+        self._plan = plan
+        self._group = group
+        self._operand = operand
+        self._words = self._counts = np.empty(0, np.int64)
+
+    def find_quantile(self, groups: Indexes, fraction: float) -> pa.Array:
+        if not len(self._counts):
+            self._sort_words()
+        starts = np.cumsum(self._counts) - self._counts
+        return _read_quantile(self._operand, starts[groups], self._counts[groups], fraction, self._words.take)
+
+    def _sort_words(self) -> None:
+        filters = [Filter(self._operand, -MAX_WORD, MAX_WORD)]
+        tasks = self._plan.list_emitting_tasks([self._group, self._operand], filters)
+        batches = self._plan.emit_words(tasks, (2, _BATCH_ROW_COUNT))
+        groups, words = np.concatenate([np.empty((2, 0), np.int64), *batches], axis=1)
+        self._counts = np.bincount(groups, minlength=self._group.maximum + 1)
+        self._words = words[np.argsort(groups.astype(np.uint16), kind="stable")]  # A radix sort.
+        for run in np.split(self._words, np.cumsum(self._counts[self._counts > 0])):
+            run.sort()
+
+
+def _read_quantile(
+    operand: Operand,
+    starts: Indexes,
+    counts: Indexes,
+    fraction: float,
+    read_words: Callable[[Indexes], Words],
+) -> pa.Array:
+    """Return the result that `Aggregate` describes, for runs of sorted words."""
+    index = (counts - 1) * fraction
+    lower, upper = np.floor(index).astype(np.int64), np.ceil(index).astype(np.int64)
+    arrays, has_values = [pa.array(counts)], counts > 0
+    for indexes in (lower, upper, np.minimum(lower + 1, counts - 1)):
+        words = np.full(len(counts), NULL_WORD)
+        words[has_values] = read_words((starts + indexes)[has_values])
+        arrays.append(operand.decode_values(words))
+    return pa.StructArray.from_arrays(arrays, ["count", "lower", "upper", "next"])
