@@ -5,6 +5,7 @@ import pytest
 
 from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.predicates import Comparison
+from crossfeed.testbed.servers import PostgresServer
 from tests.rebuild.support import Shop
 from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.postgres.history import retain_history
@@ -47,8 +48,13 @@ def test_scans_the_log_lookups_and_checksums_return_the_error(
         assert count_selected_rows(checksums, rows) == (4, 4)
 
 
-def test_only_a_view_that_needs_the_cell_waits_and_no_repair_follows(database, tmp_path):
-    shop = Shop(database.url, tmp_path)
+@pytest.fixture
+def shop(tmp_path):
+    with PostgresServer(tmp_path / "postgres") as server:
+        yield Shop(server.url, tmp_path)
+
+
+def test_only_a_view_that_needs_the_cell_waits_and_no_repair_follows(shop):
     shop.execute(
         "CREATE TABLE orders (id int PRIMARY KEY, amount numeric(12,2)); INSERT INTO orders VALUES (1, 1)"
     )
