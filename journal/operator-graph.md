@@ -35,4 +35,12 @@ figures are thousands of changes per CPU-second. The new side also has [late-bou
 
 | Workload | Before | After |
 |---|---|---|
-| `freight` | 472, 451, 493 | 506, 508, 529 |
+| `freight`, before the [other operators](operators.md) | 472, 451, 493 | 506, 508, 529 |
+| `freight` | 583, 571, 494 | 568, 560, 625 |
+| `chain` | 449, 531, 409 | 450, 495, 522 |
+| `computed`, which has a lineage | 522, 560, 580 | 532, 567, 532 |
+| `freight-error-columns`, not alternating | | 477, 499, 567 |
+
+The differences between the two sides are within the noise. The lineage costs space: `computed` stores 109 MB instead
+of 98, and its workers' files have 247 to 310 MB instead of 158 to 191. With an [error column](error-cells.md) beside
+every column, `freight` is about 12% slower, and those files are 23% larger.
