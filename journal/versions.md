@@ -1,0 +1,76 @@
+# The fixed cost of a version
+
+## Problem
+
+On 216 machines and default intervals, 399,000 changes/s on 24 workers had a p99 lag of up to 3.6 s, and 18.8 s at the
+coordinator's loss. With 340 workers and 387 shards, 40,000 changes/s had a median lag of 10.2 s. A version took 3.4 s
+for 440 changes a worker, the run made 193,000 object writes and 108,000 etcd transactions, and an etcd host was 95% busy.
+A hundred views at 2,000 changes/s lagged by 10 s.
+
+## The path and its floor
+
+| Part | Serial waits before | Now |
+|---|---|---|
+| Capture | Half a batch, a write, a transaction, a message | The same |
+| Coordinator | Half a cycle, a message | The cycle excludes the commit |
+| Step | A read, the exchange rounds, a write, a message | No write if the share is small |
+| Commit | A write, a transaction, a message | The same, with the bundles beside the manifest |
+| Reader | Two reads, the apply | The same |
+
+Assume 2 ms for a round trip, 10 ms for a write and 5 ms for a read or a transaction. The requests then add up to
+about 70 ms, and 440 changes are 3 ms of work. With two half intervals the floor is near 0.3 s. So nearly all of the
+10.2 s was queueing. The counts show where: 387 shards offer 1,935 segments a second, and the workers wrote 100 objects a second.
+
+## Changes
+
+All runs shared a 32-core machine whose load average went from 5 to 170, so **times compare poorly, and only counts
+are precise**. Each is one run, and they did not alternate.
+
+`scenarios/many-processes.toml` has 16 workers, 11 shards and 2,230 changes/s for 50 s. It kills a worker and then the
+coordinator. Writes include MinIO's barriers. Every sample was exact.
+
+| Code | Host busy | Versions | Writes | Workers' CPU per version | A version | Lag p50 | At the coordinator's loss |
+|---|---|---|---|---|---|---|---|
+| Before | 64% | 210 | 10,762 | 0.71 s | 159 ms | 0.5 to 0.6 s | 4.5 s |
+| Before, with the segment store | 61% | 223 | 11,170 | 0.63 s | 118 ms | 0.48 s | 4.2 s |
+| Bundles | 84% | 113 | 3,778 | 0.73 s | 356 ms | 1.10 s | 8.5 s |
+| Also one acknowledgement, the standby, pipelining | 85% | 179 | 4,177 | 0.55 s | 283 ms | 0.81 s | 2.0 s |
+| The same | 60% | 244 | 4,568 | 0.52 s | 87 ms | 0.42 s | 1.6 s |
+
+- **Bundles.** A version of 16 small shares is 2 objects instead of 17. Most of the remaining writes are segments.
+- **One acknowledgement for each peer and step** probably explains the workers' CPU time. With none at all, a
+  message that is lost after its sender has finished would hang the step.
+- **The standby** saves the 3 s of the lease when the holder's port refuses it. A lost machine still costs those.
+  Its manifests, and the headers that captures resend, were not measured apart.
+- **Pipelining** acts only when a version outlasts the interval. In the two runs at 85%, versions began every 442 ms
+  without it and took 356 ms. With it they began every 279 ms and took 283 ms.
+- **Longer batches above 40 shards** hold all captures to about 200 segments a second. At 387 shards that adds
+  0.9 s of mean lag, and by arithmetic leaves about a quarter of the 193,000 writes. It was not measured.
+
+`benchmarks/pipeline.py shape 100-views --workers 2 --seconds 20`, where lag ends when the last view has a position:
+
+| Code | Load average | Lag p50, maximum (s) | CPU-seconds of workers, gateway, coordinator |
+|---|---|---|---|
+| Before | 5 | 10.2, 12.3 | 59, 48, 8 |
+| Before, with the segment store | 40 | 17.4, 20.4 | 56, 25, 7 |
+| Turns, single ranges and shared reads | 60 | 3.1, 6.1 | 23, 21, 9 |
+| Final | 150 | 5.2, 7.8 | 13, 11, 7 |
+| Final | 46 | 3.7, 13.8 | 29, 35, 22 |
+
+The three changes were not measured apart. Before them, segment reads were a quarter of a worker's samples, and grew with the
+lag that they caused. The goal of 1.5 s is missed. In the last run the gateway used a whole core and the workers had slack.
+
+With 1,000 views on etcd, the coordinator first stalled until nodes disconnected: half of its time went to each view's scan
+of all others. An index by name, and a limit of 500 passes a second, let it publish all of them in 154 s. Planning them took 212 s.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Segments bundled and registered by the coordinator | It would win back those 0.9 s. But capture's durability would depend on the coordinator, and segments would need shared garbage collection |
+| Segments pushed from capture | It doubles billed egress where capture runs beside its source |
+| Deltas pushed to standbys and query nodes | It saves two reads, but moves parallel work to the coordinator's one core |
+| Views that share mirrors, steps and commits | The real cure for many views, and a change to the engine and to the stored format |
+| Nodes connected to the standby in advance | It saves a handshake, and doubles the connections |
+
+A run on separate machines failed in its set-up, so none of this is confirmed at the sizes of the problem.
