@@ -10,7 +10,7 @@ import pytest
 
 from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError
-from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count
+from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count, load_view
 from tests.serving.shards import ShardedGateway
 from tests.waiting import wait_until
 
@@ -147,3 +147,14 @@ def test_cached_result_follows_the_parameters_and_their_types(connect):
     for value in (1, 2, 1.0, "1", True, None, "NULL", [1], b"1"):
         [actual] = connection.execute(sql, [value]).fetchone()
         assert (actual, type(actual)) == (value, type(value))
+
+
+def test_timeout_stops_the_evaluation_of_a_scan_expression(gateway):
+    load_view(gateway.database, "numbers", "FROM range(1500000) t(i)")
+    with gateway.connect() as connection:
+        connection.execute("SET statement_timeout = 300")
+        # Without an interrupt, this outlasts the test's timeout.
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute(
+                "SELECT count(*) FROM numbers WHERE levenshtein(repeat(i::TEXT, 150), repeat('ab', 500)) = 0"
+            )

@@ -13,6 +13,7 @@ from crossfeed.columnar.arrays import get_array, get_arrays
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.stored_view import StoredView
 from crossfeed.model.types import get_arrow_type, get_carried_type
+from crossfeed.serving.errors import SqlError
 from crossfeed.serving.scan.requests import Call, Value
 
 ResultT = TypeVar("ResultT")
@@ -48,6 +49,29 @@ class EvaluationContext(CursorPool):
         self._results: OrderedDict[Hashable, tuple[Any, int]] = OrderedDict()
         self._byte_count = 0
         self._lock = threading.Lock()
+        self._running: dict[duckdb.DuckDBPyConnection, Callable[[], None]] = {}
+
+    def interrupt_canceled(self) -> None:
+        """Interrupt each of the watched cursors whose check raises. Must be called periodically."""
+        with self._lock:
+            for cursor, check_canceled in self._running.copy().items():
+                try:
+                    check_canceled()
+                except SqlError:
+                    cursor.interrupt()
+
+    @contextmanager
+    def watch_cursor(
+        self, cursor: duckdb.DuckDBPyConnection, check_canceled: Callable[[], None]
+    ) -> Iterator[None]:
+        """Raise the cause of a cancellation, so that no caller takes it for a failure of the expression."""
+        self._running[cursor] = check_canceled
+        try:
+            yield
+        finally:
+            with self._lock:
+                del self._running[cursor]
+            check_canceled()
 
     def has_result(self, key: Hashable) -> bool:
         return key in self._results
@@ -76,8 +100,11 @@ def list_columns(values: Sequence[Value]) -> list[InputColumn]:
 class Evaluator:
     """Methods raise `duckdb.Error` if an expression fails."""
 
-    def __init__(self, context: EvaluationContext, view: StoredView) -> None:
+    def __init__(
+        self, context: EvaluationContext, view: StoredView, check_canceled: Callable[[], None]
+    ) -> None:
         self.context = context
+        self._check_canceled = check_canceled
         self._column_types = {
             (index, column.name): column.type
             for index, relation in enumerate(view.relations)
@@ -93,7 +120,7 @@ class Evaluator:
         sql = f"SELECT {sql} FROM (SELECT {', '.join(columns or '1')})"
 
         def bind_query() -> str:
-            with self.context.borrow_cursor("UTC") as cursor:
+            with self._borrow_cursor("UTC") as cursor:
                 return str(cursor.sql(sql).types[0])
 
         return self.context.get_or_compute(sql, bind_query, len(sql))
@@ -104,7 +131,7 @@ class Evaluator:
         def run_query() -> tuple[Any, ...]:
             names: dict[Value, str] = {}
             sql = self._format_call(call, (), names)
-            with self.context.borrow_cursor(call.time_zone) as cursor:
+            with self._borrow_cursor(call.time_zone) as cursor:
                 if names:
                     return cursor.from_arrow(self._build_input(names, {}, 1)).project(sql).fetchall()[0]
                 return cursor.execute(f"SELECT {sql}").fetchall()[0]
@@ -117,7 +144,7 @@ class Evaluator:
         def run_query() -> pa.Array:
             elements = f"SELECT unnest({self._format_call(constant, (), {})}) AS element"
             query = f"SELECT TRY_CAST(element AS {sql_type}) AS value FROM ({elements}) WHERE value = element"
-            with self.context.borrow_cursor(constant.time_zone) as cursor:
+            with self._borrow_cursor(constant.time_zone) as cursor:
                 return get_array(cursor.sql(query).to_arrow_table(), "value").cast(get_arrow_type(sql_type))
 
         return self.context.get_or_compute((constant, sql_type), run_query, 8 * len(constant.template))
@@ -138,13 +165,21 @@ class Evaluator:
                 for index, call in enumerate(calls)
             )
             rows = self._build_input(names, inputs, row_count)
-            with self.context.borrow_cursor(time_zone) as cursor:
+            with self._borrow_cursor(time_zone) as cursor:
                 table = cursor.from_arrow(rows).project(sql).to_arrow_table()
             for call, sql_type, array in zip(
                 calls, types, get_arrays(table, table.column_names), strict=True
             ):
                 results[call] = array.cast(get_arrow_type(sql_type))
         return [results[value] for value in values]
+
+    @contextmanager
+    def _borrow_cursor(self, time_zone: str) -> Iterator[duckdb.DuckDBPyConnection]:
+        with (
+            self.context.borrow_cursor(time_zone) as cursor,
+            self.context.watch_cursor(cursor, self._check_canceled),
+        ):
+            yield cursor
 
     def _build_input(
         self, names: Mapping[Value, str], inputs: Mapping[Value, pa.Array], row_count: int

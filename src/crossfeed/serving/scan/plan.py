@@ -72,7 +72,7 @@ class ScanPlan:
     ) -> None:
         self.context = context
         self.version = version
-        self.evaluator = Evaluator(context.evaluation, version.view)
+        self.evaluator = Evaluator(context.evaluation, version.view, check_canceled)
         self._check_canceled = check_canceled
         selection, ranges, range_conditions = self._select_blocks(conditions)
         word_ranges = {index: (low, high) for index, (_, low, high) in ranges.items()}
