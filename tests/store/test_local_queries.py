@@ -61,9 +61,10 @@ class ComparedViews:
 
 
 def fetch_result(database, sql):
+    """Floats are rounded. The factor moves those with few digits away from a tie."""
     types = list(map(str, database.sql(sql).types))
     outputs = [
-        f"replace(printf('%.9g', #{number} + 0), '-nan', 'nan')"
+        f"replace(printf('%.8g', #{number} * pi() + 0), '-nan', 'nan')"
         if name == "DOUBLE"
         else f"#{number}::VARCHAR"
         for number, name in enumerate(types, 1)

@@ -9,7 +9,7 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import SourceType
 from tests.serving.dialect.random_structures import StructureGenerator
 from tests.serving.dialect.reference import Verdict, compare_query
-from tests.serving.gateway import build_status, compute_view_rows, replace_view
+from tests.serving.gateway import build_status, compute_view_rows, load_view, replace_view
 
 
 def check_equal_answers(reference, gateway, queries):
@@ -39,6 +39,19 @@ def test_queries_of_one_shape_keep_their_own_literals(reference, any_gateway):
     texts = ["'a'", "'it''s'", "'{0}'", r"'\'", "''') OR (1 = 1'", "'-- $1 /*'", "'\" = 1)'"]
     queries = [shape.format(text, index, index % 3) for index, text in enumerate(texts)]
     check_equal_answers(reference, any_gateway, queries)
+
+
+@pytest.mark.parametrize(("factor", "is_error"), [("i", False), ("1e305", True)])
+def test_kernel_detects_the_overflow_of_a_float(unsharded_gateway, factor, is_error):
+    load_view(unsharded_gateway.database, "weights", "SELECT i, i / 2 AS weight FROM range(100000) t(i)")
+    sql = f"SELECT max(weight * {factor}) FROM weights"
+    with unsharded_gateway.connect() as connection:
+        assert ("by the kernel" in connection.execute(f"EXPLAIN {sql}").fetchone()[0]) != is_error
+        if is_error:
+            with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+                connection.execute(sql)
+        else:
+            assert connection.execute(sql).fetchall() == [(99999**2 / 2,)]
 
 
 def test_source_types_keep_their_equality_and_order(reference, unsharded_gateway):

@@ -180,9 +180,16 @@ class QueryPlanner:
         # A source with conditions is likely to be small, and its keys then reduce the others.
         sources.sort(key=lambda source: not source.conditions)
         large_tables = {id(source.table) for source in sources}
-        for source in sources:
-            if source.is_joined:
-                source.conditions += self._build_key_conditions(select, source, large_tables)
+        own_conditions = [(source.view_name, list(source.conditions)) for source in sources]
+        for index, source in enumerate(sources):
+            # In a self-join of the same rows, the keys would rarely exclude any.
+            if source.is_joined and not (
+                source.conditions and own_conditions[index] in own_conditions[:index]
+            ):
+                # Each set of keys costs a query, and most of the gain is in the first.
+                source.conditions += itertools.islice(
+                    self._build_key_conditions(select, source, large_tables), 1
+                )
             self._replace_source(select, source)
             if source.conditions:
                 large_tables.remove(id(source.table))

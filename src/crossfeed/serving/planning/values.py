@@ -44,6 +44,11 @@ _CHECKED_ARITHMETIC = re.compile(
     r"\(lambda x, y: CASE +WHEN \(\(isinf\((\(x ([-+*]) y\))\) AND isfinite\(x\) AND isfinite\(y\)\)\) "
     r"THEN \(CAST\(CAST\('[^']*' AS BOOLEAN\) AS NULL\)\) ELSE \1 END\)"
 )
+_UNARY_OPERATORS: dict[str | None, Operator] = {
+    "isinf": "isinf",
+    "isfinite": "isfinite",
+    "epoch_us": "epoch_us",
+}
 _OPERAND = re.compile(rf"{PLACEHOLDER_PREFIX}operand(\d+)")
 _FIELD = re.compile(r"\{\{|\}\}|\{(\d+)\}")
 
@@ -192,6 +197,8 @@ def _lower_node(node: Node, operands: list[Value]) -> Value | None:
     if node_type in ("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL"):
         is_null = _build_call("({0} IS NULL)", operands, "IS NULL")
         return is_null if node_type == "OPERATOR_IS_NULL" else _build_call("(NOT {0})", [is_null], "NOT")
+    if name in _UNARY_OPERATORS and len(operands) == 1:
+        return _build_call(f"{name}({{0}})", operands, _UNARY_OPERATORS[name])
     if node_type == "OPERATOR_NOT":
         return _build_call("(NOT {0})", operands, "NOT")
     if node_type == "COMPARE_BETWEEN" and len(format_value(operands[0])) <= MAX_REPEATED_LENGTH:

@@ -2,9 +2,14 @@
 
 import re
 
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.planning.plan import AggregateCall, format_value
 from crossfeed.serving.planning.values import build_choice
+from crossfeed.serving.scan.guards import split_guards
 from crossfeed.serving.scan.operands import UnsupportedError, get_exact_limits
 from crossfeed.serving.scan.requests import Aggregate, Call, Value
 from crossfeed.serving.scan.scan import Scan
@@ -18,6 +23,7 @@ class AggregateLowering:
 
     def __init__(self, scan: Scan, binder: ViewBinder, first_index: int) -> None:
         self.aggregates: dict[Aggregate, str] = {}
+        self._guards: list[Aggregate] = []
         self._scan = scan
         self._binder = binder
         self._first_index = first_index
@@ -29,6 +35,7 @@ class AggregateLowering:
         """Return SQL for the result of `call`, in its type. Raises UnsupportedError."""
         if call.order or call.exports_state or (call.is_distinct and call.name != "count"):
             raise UnsupportedError
+        call = replace(call, arguments=tuple(map(self._remove_guards, call.arguments)))
         if call.name in ("count", "count_star") and not call.is_distinct:
             return self._count_rows(call)
         match call.arguments:
@@ -62,6 +69,20 @@ class AggregateLowering:
                 result = self.add_aggregate(Aggregate("quantile", argument))
                 return f"list_aggregate([{result}.lower, {result}.upper], 'median')"
         raise UnsupportedError
+
+    def has_failed_guard(self, groups: pa.Table) -> bool:
+        """Return whether a row has an error, which makes the kernel's result `groups` invalid."""
+        indexes = (self._first_index + list(self.aggregates).index(guard) for guard in self._guards)
+        return any(pc.any(groups.column(index)).as_py() for index in indexes)
+
+    def _remove_guards(self, value: Value) -> Value:
+        unguarded, conditions = split_guards(value)
+        if not conditions or self._scan.has_flat_operand(self._binder.bind_value(value)):
+            return value
+        for condition in conditions:
+            self._guards.append(Aggregate("max", self._binder.bind_value(condition)))
+            self.add_aggregate(self._guards[-1])
+        return unguarded
 
     def _count_rows(self, call: AggregateCall) -> str:
         counted = call.arguments[0] if call.arguments else None

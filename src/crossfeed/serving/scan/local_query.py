@@ -84,7 +84,8 @@ class LocalQuery(PlanRunner):
         except UnsupportedError:
             return None
         row_count = lowering.add_aggregate(Aggregate("count")) if not keys else "1"
-        if (groups := scan.aggregate_rows(keys, list(lowering.aggregates))) is None:
+        groups = scan.aggregate_rows(keys, list(lowering.aggregates))
+        if groups is None or lowering.has_failed_guard(groups):
             return None
         condition = f" WHERE {row_count} > 0" if request.kind == "partial groups" and not keys else ""
         return f"SELECT {', '.join(outputs or [row_count])} FROM {self._register_table(groups)} r{condition}"

@@ -8,9 +8,15 @@ import numpy as np
 
 from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.operands import Operand, UnsupportedError, build_constant, get_exact_limits
-from crossfeed.serving.store.words import NULL_WORD
+from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 _MAX_EXACT_DOUBLE = 2**53 - 1
+_INFINITY_WORDS = {
+    "DOUBLE": int(np.float64("inf").view(np.int64)),
+    "DATE": 2**31 - 1,
+    "TIMESTAMP": MAX_WORD,
+    "TIMESTAMP WITH TIME ZONE": MAX_WORD,
+}
 
 
 def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Operand:
@@ -20,6 +26,12 @@ def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Ope
             return _convert_operand(value, sql_type)
         case "IS NULL", [value]:
             return Operand(Opcode.IS_NULL, (value,), is_nullable=False)
+        case "isinf" | "isfinite", [value] if _is_finite(value):
+            return Operand(
+                Opcode.IN_RANGE, (value,), (1, 0) if operator == "isinf" else (-MAX_WORD, MAX_WORD)
+            )
+        case "epoch_us", [value] if value.sql_type.startswith("TIMESTAMP") and _is_finite(value):
+            return replace(value, sql_type=sql_type)
         case "NOT", [value]:
             return Operand(Opcode.IN_RANGE, (_convert_operand(value, "BOOLEAN"),), (0, 0))
         case "AND" | "OR", _:
@@ -40,6 +52,10 @@ def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Ope
             negated = apply_operator({"<>": "=", "<=": ">", ">=": "<"}[operator], operands, sql_type)
             return apply_operator("NOT", [negated], sql_type)
     raise UnsupportedError
+
+
+def _is_finite(operand: Operand) -> bool:
+    return max(-operand.minimum, operand.maximum) < _INFINITY_WORDS.get(operand.sql_type, 0)
 
 
 def _get_scale(sql_type: str) -> int:

@@ -8,7 +8,7 @@ from crossfeed.model.plan import InputColumn
 
 Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
-    "CAST", "HOURLY", "IN",
+    "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us",
 ]  # fmt: skip
 
 Value = Union[InputColumn, "Call"]
@@ -20,7 +20,8 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
 
     Attributes:
         operator: What `template` computes, if the kernel may implement it. `IF` has three arguments, `NOT`,
-            `IS NULL`, `CAST` and `HOURLY` have one, and the others have two. `HOURLY` is any function that
+            `IS NULL`, `CAST`, `HOURLY` and the functions have one, and the others have two.
+            `HOURLY` is any function that
             depends only on the date and the hour of a timestamp, in some time zone. `IN` tests whether
             a value is in a constant list.
         time_zone: The setting under which `template` is evaluated.

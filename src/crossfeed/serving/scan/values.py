@@ -57,10 +57,10 @@ class ViewBinder:
         if isinstance(value, InputColumn):
             carried, sql_type = self.bind_carried_column(value), self.get_type(value)
             if isinstance(carried, Call):
-                carried = _find_hourly_call(carried) or carried
+                carried = find_hourly_call(carried) or carried
             is_flat = get_carried_type(sql_type) == sql_type
             return carried if is_flat else Call(f"CAST({{0}} AS {escape_braces(sql_type)})", (carried,))
-        call = _find_hourly_call(value) or value
+        call = find_hourly_call(value) or value
         return Call(
             call.template, tuple(map(self.bind_value, call.arguments)), call.operator, self._time_zone
         )
@@ -85,7 +85,7 @@ class ViewBinder:
 
 
 @functools.lru_cache(4096)
-def _find_hourly_call(call: Call) -> Call | None:
+def find_hourly_call(call: Call) -> Call | None:
     if len(list_columns([call])) != 1:
         return None
     flat_call = _flatten_call(call)

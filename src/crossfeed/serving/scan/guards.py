@@ -1,0 +1,62 @@
+"""Separates the checks for errors, such as a float's overflow, from the values that they guard.
+
+The kernel cannot fail. So it computes a value as if no check applied, and also aggregates the checks'
+conditions. The result counts only if none has been true, and DuckDB raises the error otherwise.
+"""
+
+import functools
+
+from crossfeed.model.plan import InputColumn
+from crossfeed.serving.planning import syntax
+from crossfeed.serving.planning.plan import format_value
+from crossfeed.serving.planning.values import MAX_REPEATED_LENGTH, ValueConverter, build_choice
+from crossfeed.serving.scan.operands import UnsupportedError
+from crossfeed.serving.scan.requests import Call, Value
+from crossfeed.serving.scan.values import find_hourly_call
+
+# Only a hint: taking any other constant for an error makes a scan slower, but never wrong.
+_ERROR_MARKER = "SQLSTATE "
+_FALSE = Call("false")
+
+
+@functools.lru_cache(1024)
+def split_guards(value: Value) -> tuple[Value, tuple[Value, ...]]:
+    """Return a value that equals `value` where none of the conditions is true, and those conditions."""
+    if isinstance(value, InputColumn) or _ERROR_MARKER not in format_value(value) or find_hourly_call(value):
+        return value, ()
+    parts = list(map(split_guards, value.arguments))
+    arguments = tuple(argument for argument, _ in parts)
+    guards = tuple(guard for _, argument_guards in parts for guard in argument_guards)
+    if body := _expand_binding(value.template, arguments):
+        result, body_guards = split_guards(body)
+        return result, guards + body_guards
+    if value.operator == "IF":
+        condition, first, second = arguments
+        guards = (
+            *parts[0][1],
+            *(build_choice(condition, guard, _FALSE) for guard in parts[1][1]),
+            *(build_choice(condition, _FALSE, guard) for guard in parts[2][1]),
+        )
+        if isinstance(first, Call) and not first.arguments and _ERROR_MARKER in first.template:
+            return second, (*guards, condition)
+    return Call(value.template, arguments, value.operator), guards
+
+
+def _expand_binding(template: str, arguments: tuple[Value, ...]) -> Value | None:
+    """Return the body of `invoke(lambda parameters: body, values)`, with the values in it."""
+    if not template.startswith("invoke((lambda "):
+        return None
+    names = [f"crossfeed_argument_{index}" for index in range(len(arguments))]
+    function, *operands = (
+        item["expression"] for item in syntax.parse_expression(template.format(*names))["arguments"]
+    )
+    values = {(name,): argument for name, argument in zip(names, arguments, strict=True)}
+    converter = ValueConverter(lambda node: values.get(tuple(node.get("column_names", ()))), ())
+    parameters = [
+        tuple(node["column_names"]) for node in syntax.walk_tree(function["lhs"]) if "column_names" in node
+    ]
+    values.update(zip(parameters, converter.find_values(operands) or (), strict=False))
+    body = converter.find_value(function["expr"])
+    if body and len(format_value(body)) > MAX_REPEATED_LENGTH:
+        raise UnsupportedError
+    return body
