@@ -126,6 +126,7 @@ SELECT tier, (SELECT count(*) FROM customers c WHERE c.tier = f.tier), count(*) 
 WITH freight AS (SELECT order_id + 1 AS order_id FROM freight) SELECT min(order_id) FROM freight
 WITH a AS (FROM freight) SELECT * FROM (WITH freight AS (SELECT 5 AS order_id) SELECT count(*) FROM a JOIN freight USING (order_id))
 WITH t AS MATERIALIZED (SELECT tier, sum(amount) AS s FROM freight GROUP BY 1) SELECT * FROM t WHERE s = (SELECT max(s) FROM t)
+62 SELECT order_id FROM freight a WHERE order_id = 5 AND EXISTS (FROM freight b WHERE b.customer_id = a.customer_id AND b.amount > a.amount)
 0 WITH unused AS (SELECT sum(city::INTEGER) FROM freight) SELECT 1
 WITH RECURSIVE chain(id) AS (SELECT 1::BIGINT UNION ALL SELECT order_id * 2 FROM chain JOIN freight ON order_id = id) FROM chain
 WITH RECURSIVE customers(id) AS (SELECT max(customer_id) FROM customers UNION SELECT customer_id - 1 FROM freight WHERE customer_id IN (FROM customers)) FROM customers

@@ -1,8 +1,8 @@
 """Replaces each view in a query by a scan that filters, groups or limits its rows as far as possible.
 
 Two kinds of small intermediate results are computed first, so that scans can use them as constants:
-uncorrelated subqueries in WHERE, and the join keys of a filtered or grouped table. Planning does not bind
-anything. What depends on types or on data is a decision that a step can decline when it runs.
+uncorrelated subqueries in WHERE, and the keys by which a small table is joined or correlated. Planning binds
+nothing. What depends on types or on data is a decision that a step can decline when it runs.
 """
 
 import itertools
@@ -25,13 +25,14 @@ from crossfeed.serving.planning.plan import (
 )
 from crossfeed.serving.planning.sources import Source, SourceFinder, is_view
 from crossfeed.serving.planning.syntax import Node
-from crossfeed.serving.planning.values import ValueConverter, build_key_test, is_constant
+from crossfeed.serving.planning.values import ValueConverter, build_key_test, find_constant_keys, is_constant
 from crossfeed.serving.scan.requests import Call, Value
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.sql.lexer import fold_case
 
 _MAX_EVALUATED_ROW_COUNT = 100_000
 _MAX_EVALUATED_GROUP_COUNT = 2_000_000
+_MAX_OUTER_ROW_COUNT = 5_000
 _MAX_PUSHED_LIMIT = 10**9
 
 
@@ -110,7 +111,8 @@ class QueryPlanner:
                 handled_tables.add(id(table))
             elif table["type"] == "SUBQUERY":
                 self._replace_sources(table["subquery"]["node"])
-        has_sources = bool(handled_tables)
+        if has_sources := bool(handled_tables):
+            self._reduce_correlated_subqueries(query)
         handled_tables |= {id(table) for table in tables if table["type"] == "SUBQUERY"}
 
         def is_boundary(node: Node) -> bool:
@@ -122,15 +124,47 @@ class QueryPlanner:
         for node in list(syntax.walk_tree(query.get("where_clause"), syntax.is_query)) if has_sources else ():
             self._inline_subquery(node)
 
+    def _reduce_correlated_subqueries(self, select: Node) -> None:
+        """Restrict each to the keys of the outer rows that pass their own conditions, if those are few."""
+        nodes = list(syntax.walk_tree([select["select_list"], select.get("where_clause")]))
+        inner_aliases = {
+            fold_case(node["alias"]) for node in nodes if "alias" in node and "class" not in node
+        }
+        subqueries = [node for node in nodes if syntax.is_query(node) and node.get("where_clause")]
+        # Equal subqueries in the select list and in GROUP BY must stay equal.
+        if not subqueries or any(map(syntax.is_query, syntax.walk_tree(select["group_expressions"]))):
+            return
+        for source in self._finder.list_sources(select["from_table"]):
+            own_conditions = map(
+                source.converter.find_value, syntax.split_conjunction(select.get("where_clause"))
+            )
+            conditions = (*source.conditions, *filter(None, own_conditions))
+            if not (conditions and source.is_preserved) or source.alias in inner_aliases:
+                continue
+            for subquery in subqueries:
+                decision, equality = self._decide("reduce", subquery), _find_correlation(subquery, source)
+                if not (decision and equality):
+                    continue
+                column, value = equality
+                request = ScanRequest(source.view_name, conditions, (value,), limit=_MAX_OUTER_ROW_COUNT + 1)
+                sql = f"FROM {self._add_step(request, decision)}"
+                keys = self._add_step(EvaluationRequest("keys", sql, _MAX_OUTER_ROW_COUNT), decision)
+                test = syntax.parse_expression(f"key IN (SELECT unnest({keys}))") | {"child": dict(column)}
+                subquery["where_clause"] = syntax.build_conjunction([subquery["where_clause"], test])
+
     def _inline_subquery(self, node: Node) -> None:
         if node.get("subquery_type") == "SCALAR":
             if placeholder := self._evaluate_query(
                 "constant", node["subquery"]["node"], self._decide("inline", node)
             ):
                 syntax.replace_expression(node, syntax.build_column(placeholder))
-        elif node.get("subquery_type") == "ANY" and (
-            placeholder := self._evaluate_query(
-                "keys", node["subquery"]["node"], self._decide("inline", node)
+        elif (
+            node.get("subquery_type") == "ANY"
+            and not find_constant_keys(node)
+            and (
+                placeholder := self._evaluate_query(
+                    "keys", node["subquery"]["node"], self._decide("inline", node)
+                )
             )
         ):
             node["subquery"]["node"] = syntax.parse_template(f"SELECT unnest({placeholder})")
@@ -330,6 +364,20 @@ def _is_correlated(nodes: Sequence[Node]) -> bool:
     aliases = {fold_case(node["alias"]) for node in nodes if "column_name_alias" in node}
     paths = [node["column_names"] for node in nodes if node.get("class") == "COLUMN_REF"]
     return any(len(path) > 1 and fold_case(path[0]) not in aliases for path in paths)
+
+
+def _find_correlation(subquery: Node, outer: Source) -> tuple[Node, Value] | None:
+    """Return a column of `subquery` that its WHERE clause equates with one of `outer`, and that one."""
+    aliases = {fold_case(table["alias"]) for table in syntax.list_tables(subquery["from_table"])}
+    for condition in syntax.split_conjunction(subquery["where_clause"]):
+        operands = [condition["left"], condition["right"]] if condition["type"] == "COMPARE_EQUAL" else []
+        columns = [node for node in operands if len(node.get("column_names", ())) == 2]
+        for own, other in itertools.permutations(columns, 2):
+            own_alias, other_alias = (syntax.get_column_path(node)[0] for node in (own, other))
+            is_correlation = own_alias in aliases and other_alias == outer.alias
+            if is_correlation and (name := outer.find_column_name(other)):
+                return own, outer.columns[name][1]
+    return None
 
 
 def _list_equalities(select: Node, source: Source) -> Iterator[tuple[Node, Node]]:

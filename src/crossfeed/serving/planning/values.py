@@ -88,7 +88,7 @@ class ValueConverter:
             return _OpenCall(escape_braces(".".join(map(quote_identifier, node["column_names"]))))
         if node_class == "COLUMN_REF" and path[0].startswith(PLACEHOLDER_PREFIX):
             return Call(path[0])
-        if keys := _find_constant_keys(node):
+        if keys := find_constant_keys(node):
             return build_key_test(self._convert_node(node["child"], variables), keys)
         if node_class not in _CONVERTED_CLASSES:
             return self._get_leaf(node)
@@ -227,7 +227,7 @@ def _lower_branches(operands: list[Value], is_coalesce: bool) -> Value | None:
     return result
 
 
-def _find_constant_keys(node: Node) -> str | None:
+def find_constant_keys(node: Node) -> str | None:
     """Return the placeholder in `x IN (SELECT unnest(placeholder))`."""
     if node.get("subquery_type") == "ANY" and node["comparison_type"] == "COMPARE_EQUAL":
         match node["subquery"]["node"].get("select_list"):

@@ -18,7 +18,7 @@ _HOURLY_UNIT = "year|isoyear|quarter|month|week|day|dow|isodow|doy|hour"
 # Each alternative depends only on the date and the hour of the timestamp `{0}`.
 _HOURLY_PART = re.compile(
     rf"""CAST\({_LOCAL_TIME} AS "?DATE"?\)"""
-    rf"""|\b(?:{_HOURLY_UNIT}|dayofweek|dayofyear|dayname|monthname|isinf|isfinite)"?\({_LOCAL_TIME}\)"""
+    rf"""|\b(?:{_HOURLY_UNIT}|dayofweek|dayofyear|dayname|monthname)"?\({_LOCAL_TIME}\)"""
     rf"|\bdate_(?:trunc|part)\('(?:{_HOURLY_UNIT})', {_LOCAL_TIME}\)"
     rf"|\bstrftime\({_LOCAL_TIME}, '(?:[^%']|%-?(?-i:[aAbBdGHIjmpuUVwWyY]))*'\)"
     rf"""|\(epoch_us\(\{{0\}}\) - \(\("?minute"?\(({_LOCAL_TIME})\) \* 60000000\)"""
@@ -89,7 +89,8 @@ def find_hourly_call(call: Call) -> Call | None:
     if len(list_columns([call])) != 1:
         return None
     flat_call = _flatten_call(call)
-    is_hourly = "{0}" not in _HOURLY_PART.sub("", flat_call.template)
+    template = flat_call.template.replace("isinf({0})", "").replace("isfinite({0})", "")
+    is_hourly = "{0}" in template and "{0}" not in _HOURLY_PART.sub("", template)
     return Call(flat_call.template, flat_call.arguments, "HOURLY") if is_hourly else None
 
 

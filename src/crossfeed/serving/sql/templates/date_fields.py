@@ -2,6 +2,7 @@
 
 from crossfeed.serving.sql.templates.dates import (
     INFINITY_ERROR,
+    Duration,
     build_epoch_microseconds,
     find_region_zone,
     is_utc,
@@ -51,6 +52,8 @@ def _build_field(field: str, value: Expression) -> tuple[str, int] | None:
     """Return an integer's SQL, and the power of ten by which that exceeds the field."""
     type_name = value.type.name
     if field == "epoch":
+        if isinstance(value.origin, Duration):
+            return value.origin.microseconds_sql, 6
         if type_name == "interval":
             return format_sql(_INTERVAL_EPOCH, value.sql), 6
         sql = f"epoch_us({value.sql})" if type_name == "time" else build_epoch_microseconds(value.sql)

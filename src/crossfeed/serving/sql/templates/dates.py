@@ -3,6 +3,7 @@
 import itertools
 import re
 from functools import cache
+from typing import NamedTuple
 
 import pytz
 
@@ -25,6 +26,12 @@ _ZONE_ABBREVIATIONS = {
     **{"cet": 1, "cest": 2, "jst": 9},
 }
 _POSIX_OFFSET = re.compile(r"(?:utc|gmt)?([+-])(0?\d|1[0-4])(?::([0-5]\d))?")
+
+
+class Duration(NamedTuple):
+    """The origin of the difference of two timestamps."""
+
+    microseconds_sql: str
 
 
 def is_utc(time_zone: str) -> bool:
@@ -89,12 +96,11 @@ def _translate_commuted_shift(call: Call, offset: Expression, moment: Expression
 
 
 @TEMPLATES.register("timestamp_mi(timestamp,timestamp)", "timestamptz_mi(timestamptz,timestamptz)")
-def _translate_difference(_: Call, left: Expression, right: Expression) -> str:
+def _translate_difference(call: Call, left: Expression, right: Expression) -> Expression:
     """DuckDB's own difference counts calendar days, where PostgreSQL counts periods of 24 hours."""
-    return format_sql(
-        f"(to_days({{0}} // {DAY_MICROSECONDS}) + to_microseconds({{0}} % {DAY_MICROSECONDS}))",
-        f"({build_epoch_microseconds(left.sql)} - {build_epoch_microseconds(right.sql)})",
-    )
+    microseconds = f"({build_epoch_microseconds(left.sql)} - {build_epoch_microseconds(right.sql)})"
+    pattern = f"(to_days({{0}} // {DAY_MICROSECONDS}) + to_microseconds({{0}} % {DAY_MICROSECONDS}))"
+    return Expression(format_sql(pattern, microseconds), call.result_type, origin=Duration(microseconds))
 
 
 @TEMPLATES.register("timezone(text,timestamp)", "timezone(text,timestamptz)", constants=[0])
