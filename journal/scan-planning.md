@@ -1,0 +1,60 @@
+# Planning a query's scans
+
+## The problem
+
+Two parts needed to find the filters, groups and limits that apply to each view of a query. Query nodes need them as
+SQL fragments. The segment store needs them as structures for its kernel, on every query, also without query nodes.
+The splitter produced only SQL, and found a valid fragment by binding candidates in DuckDB. That was a large part of
+a gateway's 15 to 30 ms a query. Its cache covered one plain SELECT, and a translated aggregate is never that.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The emitter builds the requests from PostgreSQL's tree | No parsing, but DuckDB's dialect and the fragments on a node would need a second matcher |
+| Keep the splitter, and add a matcher for the kernel | Both would resolve names, aliases and outer joins |
+| One planner on DuckDB's syntax tree, which binds nothing | Chosen. 23897d8 is the last commit with the splitter |
+
+A plan is a list of steps and a final query. What depends on types or on data is a decision that a step can decline,
+after which the query is planned again without it: a subquery with too many keys, a partial aggregate that the kernel
+lacks, an error on a row that a join would remove. Plans are cached by the query's text without its compared literals.
+Parsing and formatting a small query cost 0.7 and 0.5 ms in DuckDB, so a repeated shape does neither.
+
+With one shard, as with none, the scan computes final groups, so medians and distinct counts stay on the node.
+
+Two pushdowns were lost, because only the binder can expand them: `COLUMNS(...)` in `WHERE`, and an aggregate over a
+subquery with `unnest` in its select list. Both still give the right answer, from rows.
+
+## Changes, one at a time
+
+CPU ms of one thread, in process, on 5M flat rows of a shared machine. Each is the third run of a shape with new
+literals, so differences under 1.5 times are noise. "Plain" is DuckDB on its own table, with its own meaning.
+
+| Query | Change | Before | After | Plain |
+|---|---|---|---|---|
+| `sum(weight * amount)` | The kernel computes the value unchecked, and aggregates the overflow check | 134 | 63 | 40 to 51 |
+| `sum(weight * 0.45)` | The same | 107 | 53 | 17 |
+| `avg(extract(epoch FROM a - b))` over a year | That, and no interval in between | 221 | 19 to 28 | 355 to 700 |
+| A week joined to itself on three keys | No reduction by the other side's keys | 84 | 18 | 10 to 13 |
+| One order, with a correlated count | The subquery is reduced by the outer keys | 35 | 23 to 30 | 5 to 9 |
+
+The last gains little until the key's column has an index, which these three runs did not build.
+
+## Wrong guesses
+
+- I expected join keys always to pay. Each set costs a query, and in a self-join of the same rows it excludes nothing.
+  Now only the first equality is used, and none if both sides have the same conditions.
+- DuckDB factors `(a = b AND x) OR (a = b AND y)` in a pass that is disabled for its faults, so TPC-DS's query 13
+  became a cross product. The planner factors such conditions itself.
+- Expression templates come from formatting a node with placeholders as operands. DuckDB formats `(x).field` as
+  nothing unless the field is a constant, and a lambda's parameters as a `row` call. Both showed only where a fragment
+  was parsed again.
+- I thought that `SELECT d.weight ... ORDER BY weight` sorts by the output. DuckDB prefers a column of that name.
+
+## What is still slower than plain DuckDB
+
+| Query | Ours | Plain | Cause |
+|---|---|---|---|
+| The top 100 customers of 30 days by `avg(amount)` | 76 to 126 | 7 to 9 | An exact quotient and its sort key for every group |
+| The top 3 rows of each city by `row_number()` | 101 | 10 | The pass for it is disabled |
+| `NOT EXISTS` over all rows, for a week's customers | 336 | 102 | Too many keys to reduce by, so the rows are streamed |
