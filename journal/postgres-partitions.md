@@ -28,8 +28,19 @@ so backfill, repair and partial mirrors needed no change: workers convert it to 
   shrinks when a sibling is created. Bounds count as unknown until a checkpoint has passed the sibling's creation.
 - A partition with no row in the log is not empty for a backfill, whose chunks are ahead of the log.
 
+## Inheritance
+
+A parent's key is unique only within one table, so `tableoid` is appended to it as a hidden column. The log supplies
+it from each message's header, and a child's removal is a predicate on it. Giving every table that column would avoid
+the rebuild at the first child, but stored mirrors lack it and most tables never have a child.
+
+A child inherits no primary key, and PostgreSQL fails the updates of a published table without a replica identity. So a
+child without a key is refused, and never published.
+
 ## Not done
 
 - Workers scan the partition key in their mirror, since it has no ordered index. That part follows the table's size.
   The figures are in [docs/sources/postgres.md](../docs/sources/postgres.md#partitions).
 - Hash bounds need PostgreSQL's hash functions, and text ranges its collations. Both fall back to a table's repair.
+- Tables with `REPLICA IDENTITY FULL` and no key are still refused. Their changes are not blind writes, on which backfill,
+  repair and the copying of mirrors all rely.

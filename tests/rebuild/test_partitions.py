@@ -54,3 +54,23 @@ def test_partition_events_need_no_repair(tmp_path):
             for record in shop.pipeline.read_views().records.values():
                 assert not record.repair_counts
                 assert record.name in ({item.path for item in record.partial_mirrors.values()} or {"mirror"})
+
+
+def test_view_follows_inheritance_children(tmp_path):
+    with PostgresServer(tmp_path / "postgres") as server:
+        shop = Shop(server.url, tmp_path)
+        shop.execute("CREATE TABLE orders (id int PRIMARY KEY, amount int); INSERT INTO orders VALUES (1, 1)")
+        shop.views = {"sales": "SELECT * FROM shop.orders"}
+        shop.write_config()
+        with shop.pipeline:
+            shop.wait_until_exact()
+            shop.execute("CREATE TABLE a () INHERITS (orders); INSERT INTO a VALUES (1, 1), (2, 2)")
+            shop.pipeline.wait_for_status("sales", "stale", "lacks its primary key")
+            for statement in [
+                "UPDATE a SET amount = 1; ALTER TABLE a ADD PRIMARY KEY (id)",
+                "CREATE TABLE b (PRIMARY KEY (id)) INHERITS (orders); INSERT INTO b VALUES (1, 3)",
+                "DROP TABLE a; UPDATE orders SET amount = amount + 1",
+                "DROP TABLE b",
+            ]:
+                shop.execute(statement)
+                shop.wait_until_exact()

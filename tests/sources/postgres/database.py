@@ -8,8 +8,7 @@ import psycopg
 import pytest
 
 from crossfeed.config.sources import PostgresConfig
-from crossfeed.model.types import quote_identifier
-from crossfeed.sources.postgres.names import get_object_name, quote_table_name
+from crossfeed.sources.postgres.names import get_object_name, quote_column_name, quote_table_name
 from crossfeed.sources.registry import create_source
 from crossfeed.testbed.servers import PostgresServer, get_executable
 from tests.sources.replica import Replica
@@ -79,7 +78,7 @@ class Database:
 
     def read_rows(self, table):
         names = [column.name for column in table.columns]
-        statement = f"SELECT {', '.join(map(quote_identifier, names))} FROM {quote_table_name(table.name)}"
+        statement = f"SELECT {', '.join(map(quote_column_name, names))} FROM {quote_table_name(table.name)}"
         rows = (dict(zip(names, values, strict=True)) for values in self.execute(statement))
         return {tuple(row[name] for name in table.primary_key): row for row in rows}
 

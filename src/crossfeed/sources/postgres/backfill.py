@@ -15,12 +15,11 @@ from psycopg import sql
 
 from crossfeed.model.errors import DataError
 from crossfeed.model.schema import TableSchema
-from crossfeed.model.types import quote_identifier
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection
 from crossfeed.sources.postgres.copy_stream import COPY_HEADER_SIZE, CopyStream
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, split_fields
-from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.names import quote_column_name, quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.types import FIXED_WIDTH_TYPES, ColumnType
 
@@ -64,7 +63,7 @@ def plan_chunks(
     [(sample_weight,)] = connection.query(f"SELECT coalesce(sum({weight}), 0) FROM {sample}")
     fraction = min(1, max(fraction, _SAMPLE_PAGES_PER_CHUNK * sample_weight / fraction / max(page_count, 1)))
     aliases = [f"key_{index}" for index in range(len(table.primary_key))]
-    key = ", ".join(map(quote_identifier, table.primary_key))
+    key = ", ".join(map(quote_column_name, table.primary_key))
     boundaries = connection.query(
         f"SELECT ARRAY[{', '.join(f'concat({alias})' for alias in aliases)}] "
         f"FROM (SELECT {key}, {weight} / {fraction}, sum({weight} / {fraction}) "
@@ -86,7 +85,7 @@ def read_rows(connection: Connection, decoder: RowDecoder, descriptor: bytes) ->
 
 def format_range(connection: Connection, table: TableSchema, key_range: KeyRange) -> str:
     """Return the SQL condition for the keys in `key_range`."""
-    key = ", ".join(map(quote_identifier, table.primary_key))
+    key = ", ".join(map(quote_column_name, table.primary_key))
     conditions = [
         f"({key}) {operator} ({sql.SQL(', ').join(map(sql.Literal, bound)).as_string(connection)})"
         for operator, bound in ((">=", key_range.lower), ("<", key_range.upper))
@@ -129,7 +128,7 @@ def format_sample(table: TableSchema, fraction: float) -> str:
 
 def _format_size(connection: Connection, name: str, column_type: ColumnType, sample: str) -> str:
     """Return SQL that estimates the uncompressed size of a value without reading it from the TOAST table."""
-    value = quote_identifier(name)
+    value = quote_column_name(name)
     if column_type.wire_format == "bytea":
         return f"coalesce(octet_length({value}), 0)::int8"
     if column_type.sql_type == "VARCHAR" and column_type.wire_format == "text":

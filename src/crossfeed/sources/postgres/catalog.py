@@ -9,7 +9,7 @@ import msgspec
 from crossfeed.model.schema import Column
 from crossfeed.model.types import CaseMapping, SourceType
 from crossfeed.sources.postgres.connection import Connection
-from crossfeed.sources.postgres.names import get_object_name, parse_table_name
+from crossfeed.sources.postgres.names import TABLE_OID_COLUMN, get_object_name, parse_table_name
 from crossfeed.sources.postgres.transactions import Snapshot
 from crossfeed.sources.postgres.types import (
     CatalogType,
@@ -25,7 +25,8 @@ _CASE_MAPPINGS: dict[str, CaseMapping] = {"\u03a3": "ascii", "\u03c3": "simple",
 # Columns that only some server versions have are read through to_jsonb.
 _CATALOG_QUERY = """
 WITH RECURSIVE roots AS (
-    SELECT requested.name, c.oid
+    SELECT requested.name, c.oid,
+        relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) AS has_children
     FROM unnest(%(names)s::text[], %(schemas)s::name[], %(tables)s::name[])
         AS requested(name, nspname, relname)
     JOIN pg_namespace n USING (nspname)
@@ -35,10 +36,17 @@ WITH RECURSIVE roots AS (
     UNION ALL
     SELECT root, inhrelid, i.xmin, i.xmax, inhparent
     FROM tree JOIN pg_inherits i ON inhparent = tree.oid AND NOT inhdetachpending
+), memberships AS (
+    SELECT prrelid, json_build_object(
+        'oid', r.oid::int8, 'xmax', r.xmax::text::int8,
+        'is_filtered', coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL
+    ) AS membership
+    FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = %(publication)s
 ), attributes AS (
-    SELECT a.xmin, a.xmax, attrelid, attname, attnum, atttypid, atttypmod, attndims, attgenerated,
-        attcollation
-    FROM roots JOIN pg_attribute a ON attrelid = roots.oid AND attnum > 0 AND NOT attisdropped
+    SELECT a.xmin, a.xmax, attrelid, CASE WHEN attnum > 0 THEN attname ELSE %(table_oid)s END AS attname,
+        attnum, atttypid, atttypmod, attndims, attgenerated, attcollation
+    FROM roots JOIN pg_attribute a ON attrelid = roots.oid AND NOT attisdropped
+        AND (attnum > 0 OR has_children AND attname = 'tableoid')
 ), type_oids AS (
     SELECT atttypid AS oid FROM attributes
     UNION
@@ -68,6 +76,7 @@ WITH RECURSIVE roots AS (
             'file_node', relfilenode::int8, 'toast_oid', reltoastrelid::int8,
             'link_xmin', tree.xmin::text::int8, 'link_xmax', tree.xmax::text::int8,
             'parent_oid', tree.parent::int8, 'bound', coalesce(pg_get_expr(relpartbound, 0), ''),
+            'membership', (SELECT membership FROM memberships WHERE has_children AND prrelid = c.oid),
             'partition_key', ARRAY(
                 SELECT CASE WHEN opcdefault AND attcollation = partcollation[position]
                     THEN attname ELSE '' END
@@ -84,11 +93,7 @@ WITH RECURSIVE roots AS (
             ) ORDER BY indexrelid), '[]') FROM pg_index WHERE indrelid = c.oid
                 AND (indisprimary OR indisreplident) AND indimmediate AND indisvalid)
         ) ORDER BY c.oid <> root, c.oid) FROM tree JOIN pg_class c USING (oid) WHERE root = roots.oid),
-        'membership', (SELECT json_build_object(
-            'oid', r.oid::int8, 'xmax', r.xmax::text::int8,
-            'is_filtered', coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL
-        ) FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
-          WHERE pubname = %(publication)s AND prrelid = roots.oid)
+        'membership', (SELECT membership FROM memberships WHERE prrelid = roots.oid)
     ) ORDER BY name), '{}') FROM roots),
     'types', (SELECT coalesce(json_object_agg(oid, json_build_object(
         'oid', oid::int8, 'name', typname, 'kind', typtype, 'base_oid', typbasetype::int8,
@@ -150,11 +155,20 @@ class CatalogIndex(msgspec.Struct, frozen=True):
     oid: int = 0
 
 
+class Membership(msgspec.Struct, frozen=True):
+    """A row of `pg_publication_rel`."""
+
+    oid: int
+    xmax: int
+    is_filtered: bool
+
+
 class CatalogRelation(msgspec.Struct, frozen=True):
     """A row of `pg_class`, with the xids of the `pg_inherits` row that links it to its parent.
 
     `bound` is a partition's `FOR VALUES` clause or `DEFAULT`. `partition_key` has a partitioned table's key
     columns, with an empty name for an expression, or for a column with its own operator class or collation.
+    `membership` is read only in an inheritance tree, whose tables are published one by one.
     """
 
     oid: int
@@ -170,6 +184,7 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     parent_oid: int = 0
     bound: str = ""
     partition_key: tuple[str, ...] = ()
+    membership: Membership | None = None
 
     @property
     def primary_key(self) -> tuple[str, ...]:
@@ -181,14 +196,6 @@ class CatalogRelation(msgspec.Struct, frozen=True):
         if self.replica_identity == "i":
             return next((index.columns for index in self.indexes if index.is_identity), ())
         return self.primary_key if self.replica_identity == "d" else ()
-
-
-class Membership(msgspec.Struct, frozen=True):
-    """A row of `pg_publication_rel`."""
-
-    oid: int
-    xmax: int
-    is_filtered: bool
 
 
 class CatalogPublication(msgspec.Struct, frozen=True):
@@ -208,7 +215,7 @@ class PublishedFilter(msgspec.Struct, frozen=True):
 
 
 class CatalogTable(msgspec.Struct, frozen=True):
-    """A table. `relations` are the table itself followed by its partitions at every level."""
+    """A table. `relations` are the table itself followed by its partitions or children at every level."""
 
     columns: dict[str, CatalogColumn]
     relations: tuple[CatalogRelation, ...]
@@ -224,17 +231,26 @@ class CatalogTable(msgspec.Struct, frozen=True):
         return [relation for relation in self.relations if relation.kind != "p"]
 
     @property
+    def children(self) -> list[CatalogRelation]:
+        """The tables that inherit from this one, directly or not."""
+        return list({item.oid: item for item in self.relations[1:]}.values()) if self.root.kind == "r" else []
+
+    @property
     def key(self) -> tuple[str, ...]:
+        """The columns that identify a row across `relations`."""
+        return (*self.local_key, TABLE_OID_COLUMN) if self.local_key and self.children else self.local_key
+
+    @property
+    def local_key(self) -> tuple[str, ...]:
         """The primary key, unless the log identifies rows by an index that does not contain it."""
         primary_key, identity_key = self.root.primary_key, self.root.identity_key
         if identity_key and not (primary_key and set(primary_key) <= set(identity_key)):
             return identity_key
         return primary_key
 
-    @property
-    def key_index_oids(self) -> set[int]:
-        """The indexes that keep `key` unique."""
-        return {index.oid for index in self.root.indexes if set(index.columns) == set(self.key)}
+    def get_key_index_oids(self, relation: CatalogRelation) -> set[int]:
+        """Return the indexes that keep `local_key` unique in `relation`."""
+        return {index.oid for index in relation.indexes if set(index.columns) == set(self.local_key)}
 
     def list_path_to_root(self, oid: int) -> list[CatalogRelation]:
         """Return the relation `oid`, followed by its known ancestors."""
@@ -312,6 +328,7 @@ def fetch_catalog(
         "declared": msgspec.json.encode(
             {name: table.columns for name, table in connection.context.config.tables.items()}
         ).decode(),
+        "table_oid": TABLE_OID_COLUMN,
         "sample": _UPPERCASE_SAMPLE.encode(),
         "digest": previous.digest if previous else b"",
     }

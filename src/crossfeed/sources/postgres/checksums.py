@@ -21,7 +21,7 @@ from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays, get_
 from crossfeed.columnar.hashing import Hashes
 from crossfeed.model.errors import DataError
 from crossfeed.model.schema import TableSchema
-from crossfeed.model.types import get_arrow_type, quote_identifier
+from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.checksums import BUCKET_ROW_COUNT, AddRows, TableChecksums, count_preceding_bounds
 from crossfeed.sources.hash_inputs import (
     SUM_BITS,
@@ -38,7 +38,7 @@ from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, ConnectionPool
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.key_arrays import encode_fixed_width
-from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.names import quote_column_name, quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.tables import check_table
 from crossfeed.sources.postgres.types import (
@@ -142,12 +142,12 @@ class PostgresChecksums(TableChecksums):
             return self._format_hash(self._table.primary_key)
         text = "0"
         for name in self._table.primary_key:
-            key = f"{quote_identifier(name)}::int8"
+            key = f"{quote_column_name(name)}::int8"
             text = f"mod(({text} + (({key} # ({key} >> 31)) & {_MODULUS})) * {_MULTIPLIER}, {_MODULUS})"
         return text
 
     def _format_hash(self, names: Sequence[str]) -> str:
-        fields = ", ".join(_format_field(quote_identifier(name), self._types[name]) for name in names)
+        fields = ", ".join(_format_field(quote_column_name(name), self._types[name]) for name in names)
         digest = f"md5('{self._salt}'::bytea || record_send(ROW({fields})))"
         return f"('x' || {digest})::bit({SUM_BITS})::int8"
 

@@ -13,10 +13,11 @@ from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import TableSchema
-from crossfeed.model.types import get_arrow_type, quote_identifier
+from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.error_cells import Cells, build_rows
 from crossfeed.sources.postgres import kernels
 from crossfeed.sources.postgres.kernels import Bytes, Integers
+from crossfeed.sources.postgres.names import quote_column_name
 from crossfeed.sources.postgres.types import ColumnType, format_text, is_decimal_type
 
 _EPOCH_DAYS = 10_957  # From 1970-01-01 to PostgreSQL's epoch, 2000-01-01.
@@ -83,7 +84,7 @@ class RowDecoder:
         """Return the SQL expressions whose binary results `decode` reads."""
         text_formats = ("printed",) if self.print_values else ("printed", "opaque")
         types = {
-            quote_identifier(column.name): self.column_types[column.name]
+            quote_column_name(column.name): self.column_types[column.name]
             for column in self.table.value_columns
         }
         return ", ".join(format_text(n, t) if t.wire_format in text_formats else n for n, t in types.items())

@@ -29,12 +29,11 @@ import pyarrow.compute as pc
 
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError
-from crossfeed.model.types import quote_identifier
 from crossfeed.sources.postgres.catalog import CatalogTable
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder
 from crossfeed.sources.postgres.kernels import UNCHANGED, Integers
-from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.names import quote_column_name, quote_table_name
 from crossfeed.sources.postgres.table_log import WireChanges
 from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_snapshot
 
@@ -160,7 +159,7 @@ class MovedRows:
         )
         results = connection.query_binary(
             f"SELECT {self._decoder.format_select_list()} FROM {quote_table_name(schema.name)} "
-            f"WHERE ({', '.join(map(quote_identifier, schema.primary_key))}) IN (VALUES {placeholders})",
+            f"WHERE ({', '.join(map(quote_column_name, schema.primary_key))}) IN (VALUES {placeholders})",
             [value for key in keys for value in key],
             [table.columns[name].type_oid for name in schema.primary_key] * len(keys),
         )

@@ -3,10 +3,13 @@
 import hashlib
 import re
 
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.base import ShardContext
 
 DEFAULT_SCHEMA = "public"
+TABLE_OID_COLUMN = f"{HIDDEN_COLUMN_PREFIX}tableoid"
+"""Completes the key of a table that has inheritance children."""
 
 
 def get_object_name(context: ShardContext) -> str:
@@ -33,3 +36,7 @@ def parse_table_name(name: str) -> tuple[str, str]:
 def quote_table_name(name: str) -> str:
     """Return the canonical `name` as a schema-qualified SQL identifier."""
     return ".".join(map(quote_identifier, parse_table_name(name)))
+
+
+def quote_column_name(name: str) -> str:
+    return "tableoid" if name == TABLE_OID_COLUMN else quote_identifier(name)

@@ -10,6 +10,7 @@ from collections.abc import Collection, Sequence
 
 from crossfeed.model.predicates import Comparison, Operator, Predicate
 from crossfeed.sources.postgres.catalog import Catalog, CatalogRelation
+from crossfeed.sources.postgres.names import TABLE_OID_COLUMN
 from crossfeed.sources.postgres.predicates import CONSTANT_PATTERNS
 from crossfeed.sources.postgres.types import INTEGER_FORMATS, TEXT_OID, VARCHAR_OID, find_base_type
 
@@ -31,6 +32,8 @@ def build_key_predicate(
     belonged to a default partition.
     """
     table, predicate = catalog.tables[table_name], list[tuple[Comparison, ...]]()
+    if table.children:
+        return ((Comparison(TABLE_OID_COLUMN, "IN", (str(oid),)),),)
     path = table.list_path_to_root(oid)
     if path[-1].oid != table.root.oid:
         return None

@@ -9,6 +9,7 @@ showed it. No checkpoint is given until the log has passed the DDL, so only the 
   delete the same keys before that. Its rows are then read in a snapshot that includes every transaction
   returned so far. The later changes that the snapshot includes are ignored too, and no checkpoint is given
   until the log has passed them.
+- An inheritance child counts as a partition. It must first be published, and its earlier writers must end.
 
 A backfill's chunk can have a row whose delete is ignored in this way. So during a backfill, an attachment is
 a gap in its table, as is any event whose keys are unknown.
@@ -18,6 +19,7 @@ import contextlib
 from collections.abc import Collection, Generator, Mapping
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from crossfeed.model.changes import Changes, RangeDelete
@@ -26,9 +28,21 @@ from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connecti
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.kernels import Integers
 from crossfeed.sources.postgres.predicates import format_predicate
+from crossfeed.sources.postgres.prerequisites import check_prerequisites
+from crossfeed.sources.postgres.publication import build_publication_statement
 from crossfeed.sources.postgres.schema_changes import Attachment, SchemaMonitor
 from crossfeed.sources.postgres.table_log import IndexedMessages
-from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_snapshot, wait_until_visible
+from crossfeed.sources.postgres.transactions import (
+    Snapshot,
+    emit_barrier,
+    fetch_snapshot,
+    wait_for_writers,
+    wait_until_visible,
+)
+
+_PARTITION_QUERY = """
+SELECT pg_get_partition_constraintdef(%s::oid), has_column_privilege(%s::oid, 'tableoid', 'SELECT')
+"""
 
 
 class PartitionLog:
@@ -98,14 +112,26 @@ class PartitionLog:
         for name, items in range_deletes.items():
             empty = Changes.from_rows(self._decoders[name].table.arrow_schema.empty_table())
             yield {name: replace(empty, range_deletes=tuple(items))}
+        self._publish_children()
         for attachment in list(monitor.attachments):
             if attachment.table_name in self.backfilling_tables:
                 monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached with rows")
             if attachment.table_name not in monitor.gaps:
-                if lsn < attachment.lsn:
+                if attachment.lsn is None or lsn < attachment.lsn:
                     continue
                 yield from self._read_partition(attachment, invisible_xids)
             monitor.attachments.remove(attachment)
+
+    def _publish_children(self) -> None:
+        monitor, tables = self._monitor, [decoder.table for decoder in self._decoders.values()]
+        if oids := [item.oid for item in monitor.attachments if item.lsn is None]:
+            with self._pool.acquire() as connection:
+                check_prerequisites(connection, monitor.schema.catalog, tables)
+                if statement := build_publication_statement(connection, monitor.schema.catalog, tables):
+                    connection.query(statement)
+                wait_for_writers(connection, oids)
+                lsn = monitor.min_checkpoint_lsn = emit_barrier(connection)
+            monitor.attachments = [msgspec.structs.replace(a, lsn=a.lsn or lsn) for a in monitor.attachments]
 
     def _read_partition(
         self, attachment: Attachment, invisible_xids: list[int]
@@ -113,14 +139,18 @@ class PartitionLog:
         decoder = self._decoders[attachment.table_name]
         with self._pool.acquire() as connection:
             wait_until_visible(connection, invisible_xids)
+            root_oid = self._monitor.schema.catalog.tables[attachment.table_name].root.oid
+            [(constraint, can_read_oid)] = connection.query(_PARTITION_QUERY, [attachment.oid, root_oid])
+            if not can_read_oid:
+                self._monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached")
+                return
             # The role may read only the root. The constraint lets the server prune the other partitions.
-            [(constraint,)] = connection.query(
-                "SELECT pg_get_partition_constraintdef(%s::oid)", [attachment.oid]
-            )
             condition = f"tableoid = {attachment.oid}::oid AND ({constraint or 'true'}) AND "
             condition += format_predicate(connection, decoder.table, decoder.column_types)
             connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
             snapshot = fetch_snapshot(connection)
+            if connection.query("SELECT 1 WHERE pg_relation_size(%s::oid) = 0", [attachment.oid]):
+                condition = "false"  # The server cannot prune a new child's siblings.
             for rows in copy_rows(connection, decoder, condition, LONG_TIMEOUT_SECONDS):
                 yield {attachment.table_name: Changes.from_rows(rows)}
             self._monitor.min_checkpoint_lsn = emit_barrier(connection)

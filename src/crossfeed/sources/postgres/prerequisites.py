@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator, Sequence
 
+from msgspec.structs import replace
+
 from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
@@ -25,8 +27,9 @@ SELECT current_setting('wal_level'), current_setting('max_replication_slots')::i
 """
 _PRIVILEGES_QUERY = """
 SELECT has_schema_privilege(relnamespace, 'USAGE'),
-    (SELECT bool_and(has_column_privilege(c.oid, name, 'SELECT')) FROM unnest(%s::text[]) AS name),
-    row_security_active(oid), pg_has_role(relowner, 'USAGE'),
+    (SELECT bool_and(has_column_privilege(c.oid, number, 'SELECT')) FROM unnest(%s::int2[]) AS number),
+    row_security_active(oid),
+    (SELECT bool_and(pg_has_role(relowner, 'USAGE')) FROM pg_class WHERE oid = ANY(%s::oid[])),
     has_database_privilege(current_database(), 'CREATE')
 FROM pg_class c WHERE oid = %s
 """
@@ -37,7 +40,7 @@ def check_prerequisites(connection: Connection, catalog: Catalog, tables: Sequen
     problems = ProblemList(_find_server_problems(connection))
     label, name = connection.context.label, get_object_name(connection.context)
     if catalog.publication and not catalog.publication.has_required_options:
-        statement = build_publication_statement(connection, Catalog(), tables)
+        statement = build_publication_statement(connection, replace(catalog, publication=None), tables)
         problems.add(
             ConfigError(
                 f"{label}: publication {name} has options that omit changes or hide partitions",
@@ -132,8 +135,11 @@ def _find_missing_privileges(
     catalog_table = catalog.tables[table.name]
     role = quote_identifier(connection.info.user)
     prefix = f"{connection.context.label}: role {role}"
+    numbers = [catalog_table.columns[name].number for name in table.value_names]
+    unpublished_oids = [child.oid for child in catalog_table.children if not child.membership]
+    unpublished_oids += [] if catalog_table.membership else [catalog_table.root.oid]
     [(has_usage, can_select, has_row_security, is_owner, can_create)] = connection.query(
-        _PRIVILEGES_QUERY, [[column.name for column in table.value_columns], catalog_table.root.oid]
+        _PRIVILEGES_QUERY, [numbers, unpublished_oids, catalog_table.root.oid]
     )
     if not has_usage:
         schema = quote_identifier(parse_table_name(table.name)[0])
@@ -151,7 +157,7 @@ def _find_missing_privileges(
             f"Run: ALTER ROLE {role} BYPASSRLS;",
         )
     can_publish = is_owner and (catalog.publication.is_owned if catalog.publication else can_create)
-    if catalog_table.membership is None and not can_publish:
+    if unpublished_oids and not can_publish:
         yield ConfigError(
             f"{prefix} may not publish table {table.name!r}, which takes ownership of the table and "
             "CREATE on the database",

@@ -1,11 +1,12 @@
 """Estimates for the choice of an access path, from the catalog and a sample of a table's pages."""
 
 from crossfeed.model.schema import TableProfile, TableSchema
-from crossfeed.model.types import get_arrow_type, quote_identifier
+from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.postgres.backfill import fetch_page_count, format_sample
 from crossfeed.sources.postgres.catalog import Catalog, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.key_arrays import is_key_type
+from crossfeed.sources.postgres.names import quote_column_name
 from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.tables import check_table
 from crossfeed.sources.postgres.types import (
@@ -53,12 +54,15 @@ def profile_table(connection: Connection, table: TableSchema) -> TableProfile:
     )
     indexed_names = {name for (name,) in connection.query(_INDEXED_COLUMNS_QUERY, {"oids": leaf_oids})}
     age_limits = [seconds for (seconds,) in connection.query(_SNAPSHOT_AGE_QUERY)]
-    can_send_keys = all(is_key_type(all_types[name]) for name in catalog_table.key)
+    # A query in an earlier snapshot would silently omit a child that has left the table since.
+    can_look_up = not catalog_table.children and all(
+        is_key_type(all_types[name]) for name in catalog_table.key
+    )
     return TableProfile(
         row_size=_ROW_HEADER_SIZE + _FIELD_HEADER_SIZE * len(types) + (value_size or 8 * len(types)),
         selectivity=passing_count / row_count if row_count else 1.0,
         has_partial_updates=has_partial_updates(catalog, table),
-        history_seconds=min([connection.context.config.max_log_delay, *age_limits]) if can_send_keys else 0.0,
+        history_seconds=min([connection.context.config.max_log_delay, *age_limits]) if can_look_up else 0.0,
         indexed_columns=frozenset(
             name
             for name in indexed_names & types.keys()
@@ -90,6 +94,6 @@ def _can_be_out_of_line(column_type: ColumnType, base_type: CatalogType) -> bool
 
 def _format_size(name: str, column_type: ColumnType) -> str:
     """Neither function reads a value that is stored out of line."""
-    value = quote_identifier(name)
+    value = quote_column_name(name)
     size = f"octet_length({value}::text)" if column_type.sql_type == "VARCHAR" else f"pg_column_size({value})"
     return f"coalesce({size}, 0)::int8"

@@ -22,11 +22,16 @@ def build_publication_statement(
 ) -> str:
     """Return the SQL that publishes `tables`, which is empty if they are published already."""
     name = get_object_name(connection.context)
-    table_list = ", ".join(
-        f"ONLY {quote_table_name(table.name)}"
-        for table in tables
-        if not (catalog.publication and catalog.tables[table.name].membership)
-    )
+    unpublished: dict[int, str] = {}
+    for table in tables:
+        if (tree := catalog.tables.get(table.name)) is None:
+            continue
+        members = [(tree.root.oid, quote_table_name(table.name), tree.membership)]
+        members += [(child.oid, child.name, child.membership) for child in tree.children]
+        unpublished |= {
+            oid: text for oid, text, membership in members if not (catalog.publication and membership)
+        }
+    table_list = ", ".join(f"ONLY {text}" for text in unpublished.values())
     if catalog.publication:
         return table_list and f"ALTER PUBLICATION {name} ADD TABLE {table_list}"
     statement = f"CREATE PUBLICATION {name}" + (table_list and f" FOR TABLE {table_list}")
@@ -42,7 +47,8 @@ def update_publication(connection: Connection, catalog: Catalog, tables: Sequenc
     if statement := build_publication_statement(connection, catalog, tables):
         connection.query(statement)
     if catalog.publication and catalog.publication.is_owned:
-        oids = [catalog.tables[table.name].root.oid for table in tables]
+        trees = [catalog.tables[table.name] for table in tables]
+        oids = [relation.oid for tree in trees for relation in (tree.root, *tree.children)]
         for (table_name,) in connection.query(_OTHER_TABLES_QUERY, [name, oids]):
             connection.query(f"ALTER PUBLICATION {name} DROP TABLE ONLY {table_name}")
 

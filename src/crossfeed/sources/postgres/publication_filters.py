@@ -64,7 +64,14 @@ def _choose_filter(
 ) -> PublishedFilter:
     catalog_table = catalog.tables[table.name]
     root, columns = catalog_table.root, catalog_table.columns
-    if root.kind == "p" or any(column.generated for column in columns.values()):
+    inheriting_oids = {
+        item.oid for tree in catalog.tables.values() if tree.children for item in tree.relations
+    }
+    if (
+        root.kind == "p"
+        or root.oid in inheriting_oids
+        or any(column.generated for column in columns.values())
+    ):
         return unfiltered
     is_full = root.replica_identity == "f"
     identity = set(columns if is_full else root.identity_key)

@@ -97,12 +97,15 @@ class Removal(msgspec.Struct, frozen=True):
 
 
 class Attachment(msgspec.Struct, frozen=True):
-    """The partition `name` joined its table before `lsn`, with rows that may not be in the log."""
+    """The partition `name` joined its table before `lsn`, with rows that may not be in the log.
+
+    `lsn` is None for an inheritance child, until it has been published.
+    """
 
     table_name: str
     name: str
     oid: int
-    lsn: int
+    lsn: int | None
 
 
 class SchemaMonitor:
@@ -142,6 +145,7 @@ class SchemaMonitor:
         parent_oids = [
             relation.oid for table in tables for relation in table.relations if relation.kind == "p"
         ]
+        parent_oids += [relation.oid for table in tables if table.children for relation in table.relations]
         # Locks are released after the commit is visible, so they must be read before the catalog.
         if parent_oids and connection.query(_PARTITION_LOCKS_QUERY, [parent_oids]):
             return None
@@ -219,6 +223,7 @@ class SchemaMonitor:
             yield from (relation.link_xmax for relation in table.relations)
             if table.membership:
                 yield table.membership.xmax
+            yield from (child.membership.xmax for child in table.children if child.membership)
 
     def _accept_catalog(self, connection: Connection) -> None:
         old, new = self.schema.catalog, self._reading.catalog
@@ -253,6 +258,13 @@ class SchemaMonitor:
             self.removals.append(Removal(name, leaf.name, predicate, leaf.oid in schema.empty_partitions))
             schema.empty_partitions.discard(leaf.oid)
             self._removed_oids.add(leaf.oid)
+            self.attachments = [a for a in self.attachments if (a.table_name, a.oid) != (name, leaf.oid)]
+        if children := new.tables[name].children:
+            self.attachments += [
+                Attachment(name, c.name, c.oid, None) for c in children if c.oid not in kept_oids
+            ]
+            self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
+            return
         states = [connection.query(_NEW_PARTITION_QUERY, {"oid": relation.oid})[0] for relation in added]
         lsn, is_logged = fetch_head_lsn(connection), not removed
         # The log may have changes to these from before they were last added.
@@ -308,7 +320,9 @@ def _find_table_gaps(old: CatalogTable, new: CatalogTable, column_names: list[st
     for name in column_names if _list_rewritten_relations(old, new) else ():
         if _may_be_retyped(old.columns[name], new.columns[name]):
             yield f"column {name!r} was altered and the table rewritten, as by ALTER COLUMN TYPE ... USING"
-    if old.key_index_oids.isdisjoint(new.key_index_oids):
+    previous = {relation.oid: old.get_key_index_oids(relation) for relation in (old.root, *old.children)}
+    kept = (relation for relation in (new.root, *new.children) if relation.oid in previous)
+    if any(previous[relation.oid].isdisjoint(new.get_key_index_oids(relation)) for relation in kept):
         yield "its key was dropped and created again, so it may have had duplicates"
 
 
@@ -325,8 +339,20 @@ def _find_log_breaks(old: Catalog, new: Catalog, table_name: str, column_names: 
         or old.get_filter(table_name).first_oid != new.get_filter(table_name).first_oid
     ):
         yield "it was removed from its publication"
-    if new_table.root.kind != "p" and len(new_table.relations) > 1:
-        yield f"{new_table.relations[1].name} now inherits from it"
+    if new_table.children and not old_table.children:
+        yield f"{new_table.children[0].name} now inherits from it"
+    if old_table.children and not new_table.children:
+        yield "its last inheritance child has left it"
+    old_memberships = {child.oid: child.membership.oid for child in old_table.children if child.membership}
+    for child in new_table.children:
+        if not new_table.get_key_index_oids(child):
+            yield f"its child {child.name} lacks its key"
+        if child.oid in old_memberships and old_memberships[child.oid] != (
+            child.membership and child.membership.oid
+        ):
+            yield f"its child {child.name} was removed from its publication"
+        if child.membership and child.membership.is_filtered:
+            yield f"its child {child.name} is published with a row filter or a column list"
     for relation in new_table.leaves:
         if relation.kind != "r" or relation.persistence != "p":
             yield f"{relation.name} is unlogged or foreign"

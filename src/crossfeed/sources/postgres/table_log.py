@@ -14,6 +14,7 @@ from crossfeed.sources.postgres import kernels
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, list_distinct_texts
 from crossfeed.sources.postgres.kernels import Integers
+from crossfeed.sources.postgres.names import TABLE_OID_COLUMN
 from crossfeed.sources.postgres.pgoutput import DELETE, Messages, Relation
 from crossfeed.sources.postgres.types import CatalogType, find_enum_type
 
@@ -167,6 +168,8 @@ class TableLog:
         layout = [-1] * len(relation.columns)
         fields = {column.name: field for field, column in enumerate(relation.columns)}
         for column_index, name in enumerate(self._column_names):
+            if name == TABLE_OID_COLUMN:
+                continue
             column = relation.columns[fields[name]] if name in fields else None
             if column is None:
                 problem = "was dropped or renamed"
@@ -198,6 +201,10 @@ class TableLog:
         kernels.split_tuples(
             messages.data, positions, kinds, layout_indexes, layouts, key_count, starts, lengths, is_move
         )
+        if TABLE_OID_COLUMN in table.primary_key:
+            # The relation's OID precedes a message's first tuple.
+            key_index = table.primary_key.index(TABLE_OID_COLUMN)
+            starts[key_index::column_count], lengths[key_index::column_count] = positions - 4, 4
         is_delete = kinds == DELETE
         lengths[key_count:column_count, is_delete] = kernels.NULL
         operations = np.full(len(indexes), Operation.UPSERT, np.uint8)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.schema import TableDescription, TableSchema
-from crossfeed.model.types import covers_source_type
+from crossfeed.model.types import covers_source_type, quote_identifier
 from crossfeed.sources.postgres.catalog import Catalog, CatalogColumn, CatalogTable, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.decoding import is_fallible
@@ -86,18 +86,19 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
                 f"{prefix} has no change log, because {relation.name} is unlogged",
                 f"Run: ALTER TABLE {relation.name} SET LOGGED;",
             )
-    if table.root.kind == "r" and len(table.relations) > 1:
-        raise ConfigError(
-            f"{prefix} has inheritance children, across which its key is not unique",
-            "Use declarative partitioning, or name a child table in the view's SQL.",
-        )
-    if not table.key:
+    if not (key := table.local_key):
         raise ConfigError(
             f"{prefix} has no primary key, or only a deferrable one",
             f"Run: ALTER TABLE {quote_table_name(name)} ADD PRIMARY KEY (...); or set REPLICA IDENTITY "
             "USING INDEX to a unique index on NOT NULL columns.",
         )
-    for column_name in table.key:
+    for child in table.children:
+        if not table.get_key_index_oids(child):
+            raise ConfigError(
+                f"{prefix} has the inheritance child {child.name}, which lacks its primary key",
+                f"Run: ALTER TABLE {child.name} ADD PRIMARY KEY ({', '.join(map(quote_identifier, key))});",
+            )
+    for column_name in key:
         column = table.columns[column_name]
         base_type, reason = (
             find_base_type(column.type_oid, catalog.types),
@@ -142,8 +143,8 @@ def _check_replica_identity(prefix: str, table: CatalogTable) -> None:
             problem = "is FULL and includes a virtual generated column, so publishing would fail its updates"
         elif not leaf.identity_key:
             problem = "is NOTHING or a missing index, so publishing would fail its updates and deletes"
-        elif not set(table.key) <= set(leaf.identity_key):
-            problem = f"does not include the key ({', '.join(table.key)})"
+        elif not set(table.local_key) <= set(leaf.identity_key):
+            problem = f"does not include the key ({', '.join(table.local_key)})"
         else:
             continue
         raise ConfigError(

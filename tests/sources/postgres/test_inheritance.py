@@ -1,0 +1,75 @@
+import pytest
+
+from crossfeed.model.errors import ConfigError, LogGapError
+from tests.sources.checksum_checks import assert_nothing_is_fetched, read_table
+from tests.sources.postgres.database import LARGE_TEXT
+from tests.sources.replica import Replica
+
+CREATE_CHILD = "CREATE TABLE new (PRIMARY KEY (id)) INHERITS (orders, old)"
+
+
+@pytest.fixture
+def family(orders):
+    """`orders` has a child with the same keys and another column order."""
+    orders.execute(f"""
+        CREATE TABLE old (extra int, note text, amount int, id bigint PRIMARY KEY);
+        INSERT INTO old SELECT 0, {LARGE_TEXT}, -n, n FROM generate_series(1, 50) AS n;
+        ALTER TABLE old INHERIT orders""")
+    return orders
+
+
+def test_equal_keys_of_children_stay_apart_during_a_backfill(family):
+    with Replica(family.source, [family.describe("orders")], chunk_row_count=25) as replica:
+        replica.backfill(lambda: family.execute("UPDATE orders SET id = -id WHERE id % 7 = 0"))
+        family.execute("DELETE FROM ONLY orders WHERE id < 5; UPDATE old SET amount = 0")
+        family.assert_replicated(replica)
+
+
+def test_children_join_and_leave_without_a_gap(family):
+    with family.replicate("orders") as replica:
+        for statement in [
+            f"{CREATE_CHILD}; INSERT INTO new VALUES (1, 1, 'a')",
+            "TRUNCATE ONLY orders",
+            "DROP TABLE new",
+            "CREATE TABLE new (PRIMARY KEY (id)) INHERITS (orders)",
+            "INSERT INTO new VALUES (1), (2)",
+            "ALTER TABLE old NO INHERIT orders; DELETE FROM old WHERE id < 9",
+            "DELETE FROM old WHERE id = 9; ALTER TABLE old INHERIT orders",
+            "TRUNCATE orders",
+        ]:
+            family.execute(f"{statement}; UPDATE orders SET amount = amount + 1")
+            family.assert_replicated(replica)
+
+
+def test_child_is_added_between_sessions(family):
+    with family.replicate("orders") as replica:
+        family.execute(f"{CREATE_CHILD}; INSERT INTO new VALUES (1, 1, 'a')")
+        for _ in range(2):
+            replica.reopen()
+            family.execute("UPDATE orders SET amount = amount + 1")
+            family.assert_replicated(replica)
+
+
+@pytest.mark.parametrize(
+    ("statement", "cause"),
+    [
+        ("CREATE TABLE new () INHERITS (orders)", "lacks its key"),
+        (f"{CREATE_CHILD}; ALTER TABLE new REPLICA IDENTITY NOTHING", "would fail its updates"),
+        ("ALTER PUBLICATION {0} DROP TABLE old; ALTER PUBLICATION {0} ADD TABLE old", "removed from its pub"),
+    ],
+)
+def test_child_with_unlogged_changes_stops_capture_and_stays_writable(family, statement, cause):
+    with family.replicate("orders") as replica:
+        head = replica.session.fetch_head()
+        family.execute(statement.format(family.object_name))
+        with pytest.raises((ConfigError, LogGapError), match=cause):
+            replica.catch_up()
+        assert replica.checkpoint.position.log_offset <= head
+        family.execute("UPDATE orders SET amount = 0")
+
+
+def test_checksums_match_across_children(family):
+    table = family.describe("orders")
+    rows = read_table(family.source, table)
+    assert rows.num_rows == 150
+    assert_nothing_is_fetched(family.source, table, rows)
