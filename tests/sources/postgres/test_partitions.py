@@ -182,3 +182,19 @@ def test_state_that_was_stored_without_bounds_resumes(parts, is_dropped_before_u
             replica.reopen()
             parts.execute("DROP TABLE low")
             parts.assert_replicated(replica)
+
+
+def test_only_a_partition_that_is_still_empty_needs_no_range_delete(parts):
+    parts.execute("TRUNCATE low, high_0")
+    with parts.replicate("parts") as replica:
+        parts.execute("UPDATE parts SET amount = 0")
+        replica.catch_up()
+        parts.execute("DROP TABLE low")
+        head, checkpoint = replica.session.fetch_head(), None
+        while not checkpoint or checkpoint.position.log_offset < head:
+            batch = replica.session.read_log(0.05)
+            assert not batch.changes and not batch.table_gaps
+            checkpoint = batch.checkpoint
+        for statement in ["INSERT INTO parts VALUES (11)", "DROP TABLE high_0"]:
+            parts.execute(statement)
+            parts.assert_replicated(replica)

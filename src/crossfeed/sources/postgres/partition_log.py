@@ -13,9 +13,13 @@ showed it. No checkpoint is given until the log has passed the DDL, so only the 
 
 A backfill's chunk can have a row whose delete is ignored in this way. So during a backfill, an attachment is
 a gap in its table, as is any event whose keys are unknown.
+
+A range delete scans the mirror's keys, so it is omitted for a partition that is known to be empty: its file
+was empty, and the log has since passed that moment with no change to it.
 """
 
 import contextlib
+import time
 from collections.abc import Collection, Generator, Mapping
 from dataclasses import replace
 
@@ -35,6 +39,7 @@ from crossfeed.sources.postgres.table_log import IndexedMessages
 from crossfeed.sources.postgres.transactions import (
     Snapshot,
     emit_barrier,
+    fetch_head_lsn,
     fetch_snapshot,
     wait_for_writers,
     wait_until_visible,
@@ -43,6 +48,13 @@ from crossfeed.sources.postgres.transactions import (
 _PARTITION_QUERY = """
 SELECT pg_get_partition_constraintdef(%s::oid), has_column_privilege(%s::oid, 'tableoid', 'SELECT')
 """
+# pg_relation_size would wait for an exclusive lock.
+_EMPTY_PARTITIONS_QUERY = """
+SELECT oid::int8 FROM unnest(%s::oid[]) AS oid
+WHERE CASE WHEN oid IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock') THEN false
+    ELSE pg_relation_size(oid) = 0 END
+"""
+_PROBE_INTERVAL_SECONDS = 10.0
 
 
 class PartitionLog:
@@ -65,6 +77,29 @@ class PartitionLog:
         self._decoders = decoders
         self._reader: Generator[dict[str, Changes], None, None] | None = None
         self._snapshots: list[tuple[Attachment, Snapshot, int]] = []
+        self._probed_oids: set[int] = set()
+        self._probe_lsn, self._next_probe_time = 0, 0.0
+
+    def update_empty_partitions(self, lsn: int) -> None:
+        """Extend `CapturedSchema.empty_partitions`. Call at checkpoint `lsn`, before `pass_checkpoint`."""
+        schema = self._monitor.schema
+        if self._monitor.has_unlogged_changes:
+            self._probed_oids = set()
+        if lsn < self._probe_lsn:
+            return
+        schema.empty_partitions |= self._probed_oids
+        self._probed_oids = set()
+        if time.monotonic() < self._next_probe_time:
+            return
+        self._next_probe_time = time.monotonic() + _PROBE_INTERVAL_SECONDS
+        tables = schema.catalog.tables.values()
+        oids = {leaf.oid for table in tables if len(table.relations) > 1 for leaf in table.leaves}
+        if candidates := list(oids - schema.empty_partitions):
+            with self._pool.acquire_reserved() as connection:
+                self._probed_oids = {
+                    oid for (oid,) in connection.query(_EMPTY_PARTITIONS_QUERY, [candidates])
+                }
+                self._probe_lsn = fetch_head_lsn(connection) if self._probed_oids else 0
 
     def read_changes(self, lsn: int, invisible_xids: list[int]) -> dict[str, Changes] | None:
         """Return the next changes that must precede the rest of the log, which has reached `lsn`."""
@@ -76,6 +111,8 @@ class PartitionLog:
 
     def select_messages(self, table_name: str, indexed: IndexedMessages, xids: Integers) -> IndexedMessages:
         """Remove the ignored changes of the table's attached partitions. `xids` has each change's xid."""
+        if self._probed_oids:
+            self._probed_oids -= set(np.unique(indexed.change_oids).tolist())
         pending_oids = [item.oid for item in self._monitor.attachments if item.table_name == table_name]
         if not pending_oids and not self._snapshots:
             return indexed

@@ -75,7 +75,7 @@ class CapturedSchema(msgspec.Struct):
 
     Attributes:
         columns: The captured columns, by table name.
-        empty_partitions: OIDs of partitions that were added empty and have had no row in the log yet.
+        empty_partitions: OIDs of partitions that were empty, and have had no row in the log since.
         altered_until: By table name, an LSN that follows the last change to a captured column's catalog row.
         added_until: By OID, an LSN that follows the addition of a partition, until a checkpoint passes it.
     """
@@ -135,6 +135,9 @@ class SchemaMonitor:
     def capture_all_columns(self, connection: Connection) -> None:
         """Start to monitor the tables and columns that the stored schema lacked. They must be published."""
         self._refresh_catalog(connection)
+        # The log has not followed the partitions of a table that no session captured for a time.
+        tables = [item for name, item in self.schema.catalog.tables.items() if name in self.schema.columns]
+        self.schema.empty_partitions &= {leaf.oid for table in tables for leaf in table.leaves}
         self.schema.columns = {
             table.name: [column.name for column in table.value_columns] for table in self._tables
         }

@@ -343,6 +343,7 @@ class PostgresSession(SourceSession):
         self._are_tables_changing = False
         if self._monitor.has_unlogged_changes:
             self._keeper.history = None  # No earlier snapshot can be compensated from the log.
+        self._partition_log.update_empty_partitions(self._lsn)
         gaps = self._monitor.pass_checkpoint(self._lsn)
         for table_log in self._table_logs.values():
             table_log.new_columns = ()
