@@ -26,6 +26,10 @@ so backfill, repair and partial mirrors needed no change: workers convert it to 
   deleted later. Ignoring the transactions that the snapshot includes has no such state.
 - The catalog is ahead of the log, so today's bounds may not be those of a logged truncation: a default partition
   shrinks when a sibling is created. Bounds count as unknown until a checkpoint has passed the sibling's creation.
+- The workers' scan of the partition key was expected to be negligible. Dropping an empty partition took 0.35, 0.55 and
+  2.47 s at 300,000, 3M and 20M rows, at load averages of 50 to 160. In that run at 20M rows, dropping, truncating,
+  detaching and attaching 2M took 2.83, 2.66, 1.41 and 2.93 s. Capture now checks every 10 s which partitions have an
+  empty file, and dropping one took 0.30, 0.16 and 0.16 s on a less loaded machine.
 - A partition with no row in the log is not empty for a backfill, whose chunks are ahead of the log.
 
 ## Inheritance
