@@ -125,7 +125,10 @@ class PartitionLog:
                         table_name, f"partition {attachment.name} was attached and truncated"
                     )
         return replace(
-            indexed, change_indexes=indexed.change_indexes[is_kept], change_oids=indexed.change_oids[is_kept]
+            indexed,
+            change_indexes=indexed.change_indexes[is_kept],
+            change_oids=indexed.change_oids[is_kept],
+            truncations=[(index, oids.difference(pending_oids)) for index, oids in indexed.truncations],
         )
 
     def close(self) -> None:
