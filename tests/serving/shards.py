@@ -59,10 +59,10 @@ class ShardedGateway(Gateway):
         ]
 
     def load_view(self, name, sql, version=1):
-        """Spread the rows at random over all shards but the last, which stays empty."""
+        """Spread the rows at random over all shards but the last of several, which stays empty."""
         columns, rows = compute_view_rows(sql)
         status = build_status(name, version)
-        shard_indexes = np.random.default_rng(1).integers(0, len(self.nodes) - 1, rows.num_rows)
+        shard_indexes = np.random.default_rng(1).integers(0, max(len(self.nodes) - 1, 1), rows.num_rows)
         self.shard_indexes[name] = shard_indexes
         for index, node in enumerate(self.nodes):
             replace_view(node.database, status, columns, 2, [rows.filter(shard_indexes == index)])

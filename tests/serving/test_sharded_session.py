@@ -146,3 +146,11 @@ def test_split_is_not_reused_for_a_view_with_other_columns(sharded, connection):
     assert [connection.execute(sql, [minimum]).fetchone() for minimum in (0, 100)] == [(100,), (None,)]
     sharded.load_view("salaries", "SELECT 0.25::DOUBLE AS salary", version=2)
     assert connection.execute(sql, [0]).fetchone() == (0.25,)
+
+
+def test_only_shard_returns_final_groups(tmp_path):
+    sql = "SELECT i % 2, count(DISTINCT i), percentile_disc(0.5) WITHIN GROUP (ORDER BY i)"
+    with ShardedGateway(tmp_path, 1) as gateway, gateway.connect() as connection:
+        gateway.load_view("numbers", "FROM range(1000) t(i)")
+        assert sorted(connection.execute(f"{sql} FROM numbers GROUP BY 1")) == [(0, 500, 498), (1, 500, 499)]
+        assert gateway.count_gathered_rows() == 2
