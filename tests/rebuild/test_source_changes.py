@@ -86,24 +86,26 @@ def test_dropped_column_stops_only_its_view_until_it_returns(shop, table):
     shop.wait_until_exact()
 
 
-def test_value_that_does_not_fit_stops_the_view_until_it_is_corrected(shop, table):
+def test_key_that_does_not_fit_stops_the_view_until_it_is_corrected(shop, table):
+    shop.execute(f"ALTER TABLE {table} ALTER id TYPE numeric(10)")
     add_sales_view(shop, table)
     shop.wait_until_exact()
-    shop.execute(f"UPDATE {table} SET amount = 'NaN' WHERE id = 7; DELETE FROM {table} WHERE id = 8")
+    shop.execute(f"UPDATE {table} SET id = 'NaN' WHERE id = 7; DELETE FROM {table} WHERE id = 8")
     shop.pipeline.wait_for(lambda: f"scan of shop.{table} is suspended" in shop.pipeline.log_path.read_text())
-    shop.pipeline.wait_for_status(table, "stale", "amount")
+    shop.pipeline.wait_for_status(table, "stale", "'id'")
     assert_customers_advance(shop)
     generation = shop.pipeline.read_capture("shop").first_generation
-    shop.execute(f"UPDATE {table} SET amount = 1 WHERE id = 7")
+    shop.execute(f"UPDATE {table} SET id = 7 WHERE id = 'NaN'")
     shop.wait_until_exact()
     assert shop.pipeline.read_generations(table, "shop") == [generation]
     assert shop.pipeline.log_path.read_text().count(f"scan of shop.{table} is suspended") <= 2
 
 
-def test_gap_ends_a_scan_that_a_value_has_suspended(shop, table):
-    shop.execute(f"UPDATE {table} SET amount = 'NaN' WHERE id = 7")
+def test_gap_ends_a_scan_that_a_key_has_suspended(shop, table):
+    shop.execute(f"ALTER TABLE {table} ALTER id TYPE numeric(10)")
+    shop.execute(f"UPDATE {table} SET id = 'NaN' WHERE id = 7")
     add_sales_view(shop, table)
-    shop.pipeline.wait_for_status(table, "backfilling", "amount")
+    shop.pipeline.wait_for_status(table, "backfilling", "'id'")
     assert_customers_advance(shop)
     with shop.pipeline.pause_role("capture"):
         drop_slot(shop.url)
