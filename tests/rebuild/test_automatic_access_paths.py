@@ -11,7 +11,7 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.rebuild.support import Shop, drop_slot
 
 _CREATE_TABLES_SQL = """
-CREATE TABLE items (id int PRIMARY KEY, code int, price numeric(10, 2));
+CREATE TABLE items (id numeric(10) PRIMARY KEY, code int, price numeric(10, 2));
 CREATE INDEX items_code ON items (code);
 INSERT INTO items SELECT i, i, i FROM generate_series(1, 60000) i;
 CREATE TABLE parts (LIKE items INCLUDING ALL);
@@ -91,14 +91,14 @@ def test_dropped_index_ends_the_lookups(shop):
 
 def test_costly_lookups_end_in_a_scan_that_a_bad_row_only_delays(shop):
     with shop.pipeline.pause_role("capture"):  # The log must not have the value.
-        shop.execute("UPDATE parts SET price = 'NaN' WHERE id = 59999")
+        shop.execute("UPDATE parts SET id = 'NaN' WHERE id = 59999")
         drop_slot(shop.url)
     shop.pipeline.wait_for(
         lambda: change_picks(shop) or "pauses its scan" in shop.pipeline.log_path.read_text()
     )
     change_picks(shop)
     assert read_states(shop, "parts")["shop_parts"].next_path == "mirror"
-    shop.execute("UPDATE parts SET price = 1 WHERE id = 59999")
+    shop.execute("UPDATE parts SET id = 59999 WHERE id = 'NaN'")
     shop.pipeline.wait_for(lambda: change_picks(shop) or not read_states(shop, "parts"))
     shop.execute("UPDATE picks SET code = 30 * id - 1 WHERE id <= 2000")
     shop.wait_until_exact()

@@ -240,6 +240,7 @@ class _ActiveCapture:
                 self._send_report(f"{error.message}; repair cannot start: {cause}", is_blocked=True)
             else:
                 _logger.warning("starting a new log, and repairing the views from it")
+                self._suspensions.clear()  # The change that corrects a table may be in the gap.
                 self._gap_backoff.record_attempt()
                 self._record.write(abandon_log(self._record.value, str(error)))
                 self._send_report(str(error))
