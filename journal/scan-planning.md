@@ -58,3 +58,19 @@ The last gains little until the key's column has an index, which these three run
 | The top 100 customers of 30 days by `avg(amount)` | 76 to 126 | 7 to 9 | An exact quotient and its sort key for every group |
 | The top 3 rows of each city by `row_number()` | 101 | 10 | The pass for it is disabled |
 | `NOT EXISTS` over all rows, for a week's customers | 336 | 102 | Too many keys to reduce by, so the rows are streamed |
+
+## Joins of several views are slower than before
+
+TPC-H at scale 1, with each table as a view, through a gateway with four threads. Each figure sums the best of three
+runs of the 22 queries, on a busy machine. The target was 1.2 times the old total.
+
+| Variant | Wall s | CPU s |
+|---|---|---|
+| 420ae71, on DuckDB tables | 1.4 | 3.3 |
+| Segments, with every possible grouping below a join | 7.5 | 11.1 |
+| Grouping below a join only if the keys' bounds allow at most a quarter as many groups as rows. Chosen | 4.7 | 9.1 |
+| Also telling DuckDB each stream's greatest row count, through its private `Source.rows` | 5.4 | 9.3 |
+
+The row counts cut Q9 from 660 to 290 ms and raised Q5 from 398 to 1,082, so they did not justify a private interface.
+A stream gives DuckDB no statistics for the join order, cannot take the filters that a hash join derives from its
+build side, and is produced by one thread. Q18 spends a second in the kernel on 1.5M hashed groups.

@@ -84,6 +84,9 @@ class LocalQuery(PlanRunner):
         except UnsupportedError:
             return None
         row_count = lowering.add_aggregate(Aggregate("count")) if not keys else "1"
+        # Grouping below a join is optional, and pays only if it leaves far fewer rows.
+        if request.kind == "partial groups" and not scan.has_few_groups(keys):
+            return None
         groups = scan.aggregate_rows(keys, list(lowering.aggregates))
         if groups is None or lowering.has_failed_guard(groups):
             return None

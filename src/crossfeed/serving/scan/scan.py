@@ -1,5 +1,6 @@
 """One scan of one version of a view."""
 
+import math
 from collections.abc import Callable, Sequence
 
 import pyarrow as pa
@@ -13,6 +14,8 @@ from crossfeed.serving.scan.requests import Aggregate, TopRows, Value
 from crossfeed.serving.scan.rows import RowStream, restrict_to_top_rows
 from crossfeed.serving.scan.values import parse_view_expression
 from crossfeed.serving.store.stored_table import TableVersion
+
+_SMALL_ROW_COUNT = 100_000
 
 
 class Scan:
@@ -45,6 +48,11 @@ class Scan:
         """Return whether the kernel computes `value`, in a type that an Arrow column has."""
         operand = self._plan.compiler.find_operand(value)
         return operand is not None and get_carried_type(operand.sql_type) == operand.sql_type
+
+    def has_few_groups(self, keys: Sequence[Value]) -> bool:
+        """Return whether the bounds of the compiled `keys` allow few groups, for the number of rows."""
+        group_count = math.prod(self._plan.compiler.compile_value(key).domain_size for key in keys)
+        return self.max_row_count <= _SMALL_ROW_COUNT or 4 * group_count <= self.max_row_count
 
     def aggregate_rows(self, keys: Sequence[Value], aggregates: Sequence[Aggregate]) -> pa.Table | None:
         """Return `keys` and `aggregates` for each group, or None if the kernel cannot compute them."""
