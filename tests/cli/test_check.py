@@ -41,7 +41,7 @@ def test_one_problem_does_not_hide_the_others(tmp_path, create_database):
         {
             "two_bad_tables": "SELECT 1 AS a FROM erp.ordrs o JOIN erp.notes n ON n.body = o.id",
             "bad_column": "SELECT amont FROM erp.orders",
-            "bad_sql": "SELECT sum(amount) FROM erp.orders",
+            "bad_sql": "SELECT amount FROM erp.orders LIMIT 1",
             "bad_source": "SELECT id FROM epr.orders",
             "unreachable": "SELECT id FROM down.orders",
             **ORDERS_VIEW,

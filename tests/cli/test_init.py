@@ -148,12 +148,13 @@ def test_unreadable_columns_are_listed_and_credentials_get_no_view(tmp_path, cre
     url = create_database()
     execute_sql(
         url,
-        "ALTER TABLE orders ADD origin point; CREATE TABLE logins (id int PRIMARY KEY, password_hash text);"
+        "ALTER TABLE orders ADD origin int GENERATED ALWAYS AS (1) VIRTUAL;"
+        "CREATE TABLE logins (id int PRIMARY KEY, password_hash text);"
         "INSERT INTO logins VALUES (1, 'x'); ANALYZE",
     )
     assert run_command("init", f"erp={url}", "--output", tmp_path / "new.toml").returncode == 0
     text = (tmp_path / "new.toml").read_text()
-    assert "origin cannot be read: PostgreSQL type point is not supported" in text
+    assert "origin cannot be read: virtual generated columns are not in" in text
     assert list(tomllib.loads(text)["views"]) == ["erp_orders"]
 
 

@@ -28,7 +28,7 @@ def assert_refused(config_path, source_urls, cause, fix):
         ("SELECT id FROM erp.ordrs", "table 'ordrs' does not exist", "Did you mean orders?"),
         ("SELECT amont FROM erp.orders", "amont", "amount"),
         ("SELECT body FROM erp.notes", "'notes' has no primary key", "ADD PRIMARY KEY"),
-        ("SELECT id FROM erp.orders GROUP BY id", "GROUP BY", "Rewrite the view without it"),
+        ("SELECT id FROM erp.orders LIMIT 1", "LIMIT", "Rewrite the view without it"),
     ],
     ids=["missing-table", "missing-column", "missing-primary-key", "unsupported-sql"],
 )
