@@ -83,7 +83,7 @@ class VersionAttempt:
                     [(channel, part.extent) for channel, part in parts],
                     lookup_targets,
                     self.committed_sequence,
-                    max_deferred_size=max_deferred_size if step_index == 0 else 0,
+                    max_deferred_size=max_deferred_size if step_index == 0 and range_count > 1 else 0,
                 )
             )
         return requests

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
+from crossfeed.cluster.compute_lock import ComputeLock
 from crossfeed.cluster.connection import Connection, PeerUnreachableError
 from crossfeed.cluster.health import measure_delay
 from crossfeed.cluster.messages import (
@@ -25,7 +26,6 @@ from crossfeed.cluster.messages import (
     WorkerHello,
 )
 from crossfeed.cluster.node import CoordinatorLink, Node
-from crossfeed.cluster.worker.compute_lock import ComputeLock
 from crossfeed.cluster.worker.exchange import Exchange, StepPeers
 from crossfeed.cluster.worker.lookups import LookupBatch, Request
 from crossfeed.cluster.worker.replica import Replica

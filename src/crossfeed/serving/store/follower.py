@@ -15,6 +15,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.compute_lock import ComputeLock
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.errors import TransientError
@@ -65,6 +66,7 @@ class Follower:
         self._view_names: dict[int, str] = {}
         self._builds: dict[int, BuildFollower] = {}
         self._builds_by_name: dict[str, set[int]] = defaultdict(set)
+        self._compute_lock = ComputeLock()
         self._removed_builds: set[int] = set()
         self._record_events: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -177,7 +179,8 @@ class Follower:
         name, executor = follower.report.record.name, ThreadPoolExecutor(1)
 
         async def call(function: Callable[[], ResultT]) -> ResultT:
-            return await asyncio.wrap_future(executor.submit(function))
+            async with self._compute_lock.acquire_time_slice():
+                return await asyncio.wrap_future(executor.submit(function))
 
         async def change_view(function: Callable[[], ResultT]) -> ResultT | None:
             async with self._view_locks[name]:

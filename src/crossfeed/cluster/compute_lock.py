@@ -1,4 +1,4 @@
-"""Lets the replicas of one worker compute one after another.
+"""Lets the views of one worker or reader compute one after another.
 
 Arrow and NumPy release the GIL in nearly every call, so threads that compute at the same time hand it over
 thousands of times a second. That costs more than their work when steps are small (journal/control-plane.md).
