@@ -54,11 +54,17 @@ coordinator. Writes include MinIO's barriers. Every sample was exact.
 | Before | 5 | 10.2, 12.3 | 59, 48, 8 |
 | Before, with the segment store | 40 | 17.4, 20.4 | 56, 25, 7 |
 | Turns, single ranges and shared reads | 60 | 3.1, 6.1 | 23, 21, 9 |
-| Final | 150 | 5.2, 7.8 | 13, 11, 7 |
-| Final | 46 | 3.7, 13.8 | 29, 35, 22 |
+| Also bundles and pipelining | 150 | 5.2, 7.8 | 13, 11, 7 |
+| The same | 46 | 3.7, 13.8 | 29, 35, 22 |
+| The same | 29 | 7.9, 15.3 | 29, 39, 24 |
+| The gateway applies one view at a time | 16 | 1.58, 2.2 | 34, 27, 26 |
+| A single range writes its own share | 15 | 1.47, 3.1 | 40, 27, 17 |
+| The same | 15 | 1.42, 2.4 | 42, 28, 18 |
 
-The three changes were not measured apart. Before them, segment reads were a quarter of a worker's samples, and grew with the
-lag that they caused. The goal of 1.5 s is missed. In the last run the gateway used a whole core and the workers had slack.
+Turns, single ranges and shared reads were not measured apart. Before them, segment reads were a quarter of a worker's
+samples, and grew with the lag that they caused. I blamed the remaining lag on the host, but it rose as the host got
+quieter: faster workers made more versions, and the gateway's hundred threads fought over the GIL. The workers' compute lock cured
+that. The coordinator was then the busiest process, and bundling a single share had only moved a write to it.
 
 With 1,000 views on etcd, the coordinator first stalled until nodes disconnected: half of its time went to each view's scan
 of all others. An index by name, and a limit of 500 passes a second, let it publish all of them in 154 s. Planning them took 212 s.
