@@ -90,3 +90,12 @@ SELECT a.id, b.raw FROM db.t0 a LEFT JOIN (
 SELECT DISTINCT ON (1, n) lower(name) AS x, n, d FROM db.t0 ORDER BY x, d DESC;
 -- largest groups
 SELECT name, count(*) AS c FROM db.t0 GROUP BY name QUALIFY row_number() OVER (ORDER BY count(*) DESC, name) <= 2;
+-- QUALIFY filters after numbering
+SELECT k, n FROM db.t0 QUALIFY n > 0 AND row_number() OVER (ORDER BY n, k) <= 4;
+-- distinct on ordered by an output name
+SELECT DISTINCT ON (a.k) a.k, b.n FROM db.t0 a LEFT JOIN (FROM db.t0 WHERE n % 2 = 0) b USING (n)
+ORDER BY a.k, n NULLS FIRST;
+-- lambda parameter that shadows a key
+SELECT k, list_transform([5, 6], lambda k: k + n + count(*)) AS sums FROM db.t0 GROUP BY k, n;
+-- not in a union all
+SELECT id, n NOT IN (SELECT k FROM db.t1 WHERE n = 1 UNION ALL SELECT d FROM db.t2 WHERE n = 1) AS x FROM db.t0;

@@ -20,10 +20,13 @@ from crossfeed.planner.logical import Block, Scan
 from crossfeed.planner.sandbox import Sandbox, build_empty_query
 from crossfeed.planner.scalar import Scalar, Variable, cast_scalar
 from crossfeed.planner.scope import Scope, ScopeColumn
+from crossfeed.planner.source_types.comparisons import resolve_union_type
 from crossfeed.planner.source_types.numerics import NUMERIC, STAND_IN_TYPE
 from crossfeed.planner.source_types.rewriter import ExpressionRewriter
+from crossfeed.planner.source_types.terms import Term
 from crossfeed.planner.syntax import (
     Node,
+    build_column_reference,
     build_refusal,
     find_view_name,
     get_common_table_expressions,
@@ -133,12 +136,9 @@ class Binder:
                 [v if v.type == sql_type else cast_scalar(v, sql_type, is_fallible=True) for v in values]
             )
             value = Scalar.from_variable(Variable(column.name, sql_type))
-            outputs.append(
-                (
-                    column.name,
-                    replace(value, source_type=source_types.pop()) if len(source_types) == 1 else value,
-                )
-            )
+            terms = [_get_output_term(b, index) for b in branches if b.outputs[index][1].type != NULL_TYPE]
+            source_type = source_types.pop() if len(source_types) == 1 else resolve_union_type(terms)
+            outputs.append((column.name, replace(value, source_type=source_type)))
         blocks = (branch.block for branch in branches)
         rows = build_union(
             list(zip(blocks, zip(*converted, strict=True), strict=True)), [v.variables[0] for _, v in outputs]
@@ -240,6 +240,12 @@ class Binder:
             columns.append(ScopeColumn((alias.lower(),), column.name, replace(value, is_collated=False)))
         syntax = stub | {"subquery": {"node": query.syntax}, "column_name_alias": [c.name for c in columns]}
         return FromItem(query.block, Scope(tuple(columns)), stub, syntax, query.is_single_row)
+
+
+def _get_output_term(query: Query, index: int) -> Term:
+    name, value = query.outputs[index]
+    items = query.syntax.get("select_list")
+    return Term(items[index] if items else build_column_reference(name), value.source_type)
 
 
 def _starts_with_unnest(table: Node) -> bool:

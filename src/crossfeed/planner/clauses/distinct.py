@@ -2,7 +2,7 @@
 
 from crossfeed.planner.clauses.select import find_select_item
 from crossfeed.planner.sandbox import Sandbox
-from crossfeed.planner.syntax import Node, build_refusal
+from crossfeed.planner.syntax import Node, build_refusal, iterate_nodes
 
 
 def rewrite_distinct(query: Node, sandbox: Sandbox) -> Node:
@@ -17,6 +17,7 @@ def rewrite_distinct(query: Node, sandbox: Sandbox) -> Node:
         if query["qualify"]:
             raise build_refusal("DISTINCT ON together with QUALIFY", "Nest subqueries.")
         items, orders = query["select_list"], modifiers.get("ORDER_MODIFIER", {}).get("orders", [])
+        _check_star_names(query, [*targets, *(item["expression"] for item in orders)])
         [condition] = sandbox.parse_query("SELECT row_number() OVER () = 1")["select_list"]
         condition["left"] |= {
             "partitions": [find_select_item(target, items) for target in targets],
@@ -26,3 +27,19 @@ def rewrite_distinct(query: Node, sandbox: Sandbox) -> Node:
     grouped = sandbox.parse_query("SELECT * FROM (SELECT 1) AS distinct_rows GROUP BY ALL")
     grouped["from_table"]["subquery"]["node"] = plain
     return grouped
+
+
+def _check_star_names(query: Node, keys: list[Node]) -> None:
+    """Refuse `keys` that may name an output of `*` which differs from the input column of that name."""
+    names = {key["column_names"][0].lower() for key in keys if len(key.get("column_names", ())) == 1}
+    has_merged_name = any(
+        node["ref_type"] == "NATURAL" or not names.isdisjoint(map(str.lower, node["using_columns"]))
+        for node in iterate_nodes(query["from_table"])
+        if node["type"] == "JOIN" and node["join_type"] != "INNER"
+    )
+    for star in (item for item in query["select_list"] if names and item["class"] == "STAR"):
+        if star["replace_list"] or star["rename_list"] or (star["relation_name"] and has_merged_name):
+            raise build_refusal(
+                "DISTINCT ON with REPLACE, RENAME, or table.* over an outer join with USING,",
+                "List the columns, or qualify the names in DISTINCT ON and ORDER BY.",
+            )

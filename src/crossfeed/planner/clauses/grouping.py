@@ -50,6 +50,10 @@ def is_scalar(node: Node) -> bool:
     )
 
 
+def _collect_names(node: Node) -> set[str]:
+    return {part["column_names"][0].lower() for part in iterate_expression(node) if "column_names" in part}
+
+
 def _get_identity(value: Scalar) -> str:
     return value.format_sql(lambda variable: f"\0{id(variable)}")
 
@@ -105,10 +109,15 @@ class Grouping:
                 columns.append(column)
         state.set_scope(Scope(tuple(columns), state.scope.outer))
 
-    def _find_replacement(self, node: Node) -> Node | None:
+    def _find_replacement(self, node: Node, parameters: frozenset[str] = frozenset()) -> Node | None:
+        """`parameters` are those of the enclosing lambdas, which shadow the keys of the same name."""
+        if node.get("syntax_type") == "LAMBDA_KEYWORD":
+            names = parameters | _collect_names(node["lhs"])
+            body = transform_expression(node["expr"], lambda part: self._find_replacement(part, names))
+            return node | {"expr": body}
         if is_aggregate(node):
             return self._state.create_reference(self._lower_aggregate(node))
-        if self._key_values and is_scalar(node):
+        if self._key_values and is_scalar(node) and parameters.isdisjoint(_collect_names(node)):
             with suppress(ConfigError):  # A part of a lambda cannot be bound by itself.
                 if key := self._key_values.get(_get_identity(self._bind_value(node).value)):
                     return self._state.create_reference(key)

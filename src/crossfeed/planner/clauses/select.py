@@ -33,14 +33,17 @@ class EnclosingQuery(NamedTuple):
 
 
 def find_select_item(node: Node, items: Sequence[Node]) -> Node:
-    """Return the one of `items` whose position or alias `node` is, or else `node`."""
+    """Return the one of `items` whose position or output name `node` is, or else `node`."""
     if node["class"] == "CONSTANT" and node["literal"]["kind"] == "INTEGER":
         position = int(node["literal"]["text"])
         if not 0 < position <= len(items) or any(item["class"] == "STAR" for item in items[:position]):
             raise ConfigError(f"position {position} is not that of a listed column", "Use the column's name.")
         return items[position - 1] | {"alias": ""}
     names = [name.lower() for name in node.get("column_names", ())]
-    return next((item | {"alias": ""} for item in items if [item["alias"].lower()] == names), node)
+    for item in sorted(items, key=lambda item: not item["alias"]):
+        if [(item["alias"] or item.get("column_names", [""])[-1]).lower()] == names:
+            return item | {"alias": ""}
+    return node
 
 
 def bind_unnest(state: QueryState, call: Node, keeps_empty: bool = False) -> tuple[Bound, Scalar]:
@@ -63,6 +66,11 @@ def bind_unnest(state: QueryState, call: Node, keeps_empty: bool = False) -> tup
         ).value
     value = replace(Scalar.from_variable(element), source_type=values.source_type)
     return Bound(value, state.build_syntax("unnest($1)", syntax)), number
+
+
+def _remove_distinct(select: Node) -> Node:
+    """Return `select` without `DISTINCT`. `DISTINCT ON` is kept."""
+    return select | {"modifiers": [m for m in select["modifiers"] if m.get("distinct_on_targets") != []]}
 
 
 class SelectBinder:
@@ -109,6 +117,9 @@ class SelectBinder:
                 "having": self._add_conditions(having),
             }
         outputs = [self._bind_item(item) for item in items]
+        for part in iterate_expression(qualify) if qualify else ():
+            if part["class"] == "WINDOW":  # Rows are numbered before any conjunct of QUALIFY filters them.
+                self._lower_node(part)
         syntax |= {"select_list": [item.syntax for item in outputs], "qualify": self._add_conditions(qualify)}
         is_single_row = bool(is_grouped and not (keys or state.block.steps or self._references))
         if is_grouped and self._correlation and not (keys or is_single_row):
@@ -159,7 +170,9 @@ class SelectBinder:
                 )
                 keys += [item] if value.variables or any(map(scope.find_column, paths)) else []
         has_aggregate = any(is_aggregate(part) for item in items for part in iterate_expression(item))
-        return keys if keys or has_aggregate else list(items)
+        if not (keys or has_aggregate):
+            raise build_refusal("GROUP BY ALL with only constants and subqueries", "Use DISTINCT.")
+        return keys
 
     def _add_conditions(self, clause: Node | None) -> Node | None:
         """Return the syntax of `clause`. Conjuncts without a subquery come first, and reduce its domain."""
@@ -216,6 +229,19 @@ class SelectBinder:
         syntax = node | {"partitions": [key.syntax for key in keys], "orders": order_syntax}
         return Bound(Scalar.from_variable(rows.indicator), syntax)
 
+    def _bind_subquery(self, select: Node) -> Query:
+        enclosing = EnclosingQuery(self._state.scope, self._domain)
+        try:
+            return self._bind_query(select, enclosing)
+        except ConfigError:
+            # DISTINCT becomes a subquery in FROM, which cannot resolve the names of `enclosing`.
+            plain = _remove_distinct(select)
+            if plain == select or not self._bind_query(plain, enclosing).correlation:
+                raise
+            raise build_refusal(
+                "SELECT DISTINCT in a correlated scalar subquery", "Use an aggregate such as min()."
+            ) from None
+
     def _lower_subquery(self, node: Node, is_condition: bool) -> Node:
         state, kind, select = self._state, node["subquery_type"], node["subquery"]["node"]
         operands, child = [], node["child"]
@@ -224,13 +250,14 @@ class SelectBinder:
             operands = [self._bind_value(item) for item in (list_operands(child) if is_row else [child])]
             parameters = ", ".join(f"${number}" for number in range(1, len(operands) + 1))
             child = state.build_syntax(f"({parameters})", *(operand.syntax for operand in operands))
-        if kind != "SCALAR" and select["type"] == "SELECT_NODE":
-            select = select | {
-                "modifiers": [m for m in select["modifiers"] if m.get("distinct_on_targets") != []]
-            }
+        if kind == "ANY" and select["type"] != "SELECT_NODE":  # `rewrite_membership` needs a select list.
+            union, select = select, state.sandbox.parse_query("SELECT * FROM (SELECT 1) AS union_rows")
+            select["from_table"]["subquery"]["node"] = union
+        elif kind != "SCALAR" and select["type"] == "SELECT_NODE":
+            select = _remove_distinct(select)
             if kind == "EXISTS" and all(item["class"] == "STAR" for item in select["select_list"]):
                 select["select_list"] = [state.build_syntax("true")]
-        query = self._bind_query(select, EnclosingQuery(state.scope, self._domain))
+        query = self._bind_subquery(select)
         self.subquery_stubs[id(node["subquery"]["node"])] = query.stub
         if kind == "ANY":
             value = subqueries.bind_membership(state, operands, query, is_condition)

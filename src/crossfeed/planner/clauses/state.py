@@ -1,11 +1,12 @@
 """What the clauses of one `SELECT` share while they are bound, and the result."""
 
+import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
-from crossfeed.model.types import SourceType
+from crossfeed.model.types import SourceType, get_carried_type
 from crossfeed.planner.expressions import bind_expression
 from crossfeed.planner.join_keys import build_keys
 from crossfeed.planner.logical import Block, LeftJoin, Predicate
@@ -18,6 +19,7 @@ from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operand
 from crossfeed.planner.syntax import Node, build_column_reference, build_refusal
 
 NULL_TYPE = '"NULL"'
+_FLOAT_PATTERN = re.compile(r"\b(FLOAT|DOUBLE)\b")
 
 
 @dataclass(frozen=True)
@@ -91,9 +93,9 @@ class QueryState:
     def bind_value(self, node: Node) -> Bound:
         return self._bind_term(self.rewriter.rewrite_expression(node, self.scope))
 
-    def bind_predicate(self, node: Node) -> tuple[Predicate, Node]:
-        """Return the conjunct `node`, and its syntax."""
-        node = self.rewriter.rewrite_expression(node, self.scope, is_condition=True).node
+    def bind_predicate(self, node: Node, is_condition: bool = True) -> tuple[Predicate, Node]:
+        """Return the conjunct `node`, and its syntax. `is_condition` allows NULL in place of false."""
+        node = self.rewriter.rewrite_expression(node, self.scope, is_condition).node
         condition, syntax = self._bind_term(Term(node))
         if condition.type != "BOOLEAN":
             condition = cast_scalar(condition, "BOOLEAN", is_fallible=True)
@@ -107,6 +109,13 @@ class QueryState:
 
     def bind_equality(self, left: Bound, right: Bound) -> tuple[Predicate, Node]:
         return self.bind_predicate(self.build_syntax("$1 = $2", *map(self.create_reference, (left, right))))
+
+    def bind_membership_test(self, operand: Bound, member: Bound) -> tuple[Predicate, Node]:
+        """Return `operand = member` with its sides in that order, and NULL only where one of them is."""
+        is_literal = operand.syntax["class"] == "CONSTANT"  # It takes the source type of `member`.
+        left = operand.syntax if is_literal else self.create_reference(operand)
+        equality = self.build_syntax("$1 = $2", left, self.create_reference(member))
+        return self.bind_predicate(equality, is_condition=False)
 
     def bind_template(self, template: str, *operands: Bound, source_type: SourceType | None = None) -> Bound:
         """Bind SQL in which `$1` is the first of `operands`, and in which source types have no effect."""
@@ -125,10 +134,18 @@ class QueryState:
             term = self.rewriter.rewrite_expression(self.create_reference(bound), self.scope)
             [key] = comparisons.build_keys(TermBuilder(self.scope, self.sandbox), [term], is_ordered)
             return self._bind_term(key)
-        if "INTERVAL" not in bound.value.type or is_ordered:
+        sql_type = bound.value.type
+        if any(nested_type in sql_type for nested_type in self.rewriter.erased_nested_types):
+            raise build_refusal(
+                "grouping or sorting by a struct or a computed list of a PostgreSQL type such as citext",
+                "Use its fields as separate keys.",
+            )
+        # A float within text has two forms of zero and of NaN.
+        has_float_text = _FLOAT_PATTERN.search(sql_type) and "VARCHAR" in get_carried_type(sql_type)
+        if is_ordered or not ("INTERVAL" in sql_type or has_float_text):
             return bound
-        if bound.value.type != "INTERVAL":
-            raise build_refusal(f"grouping by the type {bound.value.type}")
+        if sql_type != "INTERVAL":
+            raise build_refusal(f"grouping by the type {sql_type}", "Use its fields as separate keys.")
         return self.bind_template("normalized_interval($1)", bound)
 
     def restore_syntax(self, node: Node) -> Node:

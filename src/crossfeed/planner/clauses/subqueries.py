@@ -88,7 +88,7 @@ def bind_membership(state: QueryState, operands: Sequence[Bound], query: Query, 
     if len(operands) != len(values) or (len(values) > 1 and (query.is_single_row or not is_condition)):
         raise build_refusal("IN with several columns, other than as a condition by itself,", "Use EXISTS.")
     predicates = [
-        state.bind_equality(operand, Bound(value, operand.syntax))[0]
+        state.bind_membership_test(operand, Bound(value, operand.syntax))[0]
         for operand, value in zip(operands, values, strict=True)
     ]
     if query.is_single_row:
@@ -118,7 +118,7 @@ def rewrite_membership(state: QueryState, operands: Sequence[Bound], query: Quer
     """Return the syntax of both sides of `operands IN query`, with the comparison keys of source types."""
     lefts, rights = [], []
     for operand, (_, value), item in zip(operands, query.outputs, query.syntax["select_list"], strict=True):
-        _, equality = state.bind_equality(operand, Bound(value, item))
+        _, equality = state.bind_membership_test(operand, Bound(value, item))
         lefts.append(equality["left"])
         rights.append(equality["right"])
     row = state.build_syntax(f"({', '.join(f'${index + 1}' for index in range(len(lefts)))})", *lefts)

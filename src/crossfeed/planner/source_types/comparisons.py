@@ -35,6 +35,20 @@ def resolve_source_type(operands: Sequence[Term]) -> SourceType | None:
     return next(iter(types.values()))
 
 
+def resolve_union_type(branches: Sequence[Term]) -> SourceType | None:
+    """Return the type of a column of a `UNION`, which has a value in each of `branches`."""
+    source_type = resolve_source_type(branches)
+    texts = {term.literal_text for term in branches if term.literal_text is not None}
+    if source_type and source_type.kind == "char" and any(text.endswith(" ") for text in texts):
+        raise build_refusal("the UNION of char(n) and a literal with trailing spaces", "Remove the spaces.")
+    if source_type and source_type.kind == "enum":
+        if not texts.issubset(source_type.labels):
+            return None
+        if any(term.source_type and term.source_type.labels != source_type.labels for term in branches):
+            return SourceType("other", f"{source_type.name} in a UNION with another enum")
+    return source_type
+
+
 def convert_to_common_type(
     builder: TermBuilder, operands: Sequence[Term]
 ) -> tuple[list[Term], SourceType | None]:

@@ -31,6 +31,7 @@ _LIST_SEARCHES = {"contains", "&&", "@>", "<@"} | {
     for prefix in ("list", "array")
     for name in ("contains", "has", "has_any", "has_all", "position", "indexof")
 }
+_NESTING_FUNCTIONS = {"row", "struct_pack", "struct_insert", "struct_update"}
 _SUBSCRIPTS = {"ARRAY_EXTRACT", "list_extract", "array_extract", "list_element"}
 _LIKE_OPERATORS = {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape"}
 _SEARCHES = {"strpos", "instr"}
@@ -45,11 +46,17 @@ _INET_TO_TEXT = "$1 || CASE WHEN contains($1, '/') THEN '' WHEN contains($1, ':'
 
 
 class ExpressionRewriter:
-    """`has_source_types` says whether any expression so far has applied an operator to such a column."""
+    """Rewrites the expressions of one view.
+
+    Attributes:
+        has_source_types: Whether any expression so far has applied an operator to such a column.
+        erased_nested_types: The types of the structs and lists so far that hold such a column as plain text.
+    """
 
     def __init__(self, sandbox: Sandbox) -> None:
         self._sandbox = sandbox
         self.has_source_types = False
+        self.erased_nested_types: set[str] = set()
 
     def rewrite_expression(self, node: Node, scope: Scope, is_condition: bool = False) -> Term:
         """`is_condition` allows NULL in place of false. A name that `USING` merges gets its table's name."""
@@ -71,6 +78,9 @@ class ExpressionRewriter:
         if not any(term.source_type or term.reads_json for term in operands):
             return Term(replace_operands(node, operands))
         self.has_source_types = True
+        if name == "ARRAY_CONSTRUCTOR":
+            parameters = ", ".join(f"${number}" for number in range(1, len(operands) + 1))
+            node = builder.build_term(f"[{parameters}]", *operands).node
         if name in json_numbers.CONSTRUCTORS:
             operands = [
                 replace(builder.build_term("CAST($1 AS JSON)", term), reads_json=True)
@@ -87,6 +97,11 @@ class ExpressionRewriter:
             or json_numbers.rewrite_json_function(builder, node, operands)
             or _rewrite_operator(builder, node, operands)
         )
+        typed = [term for term in operands if term.kind not in ("", "numeric")]
+        if not result.source_type and any(term.is_list or name in _NESTING_FUNCTIONS for term in typed):
+            sql_type = builder.find_type(result)
+            if "VARCHAR" in sql_type and sql_type != "VARCHAR":
+                self.erased_nested_types.add(sql_type)
         return replace(result, reads_json=any(term.reads_json for term in operands))
 
     def _rewrite_reference(self, node: Node, builder: TermBuilder) -> Term:

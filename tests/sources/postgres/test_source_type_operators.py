@@ -1,0 +1,67 @@
+"""Grouping, `IN` and `UNION` on PostgreSQL's columns, compared with PostgreSQL's own results."""
+
+from collections import Counter
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from crossfeed.model.changes import Changes, Operation
+from crossfeed.model.errors import ConfigError
+from crossfeed.planner.planner import plan_view
+from tests.engine.local_cluster import LocalCluster
+from tests.sources.checksum_checks import read_table
+from tests.sources.postgres.test_source_types import load_pairs
+
+VALUES = {
+    "citext": ["PAID", "paid", "Zed", "ab"],
+    "stage": ["new", "paid", "shipped", "delivered"],
+    "numeric": ["10", "10.00", "-2.5", "99"],
+}
+TEXT_QUERIES = [
+    "SELECT count(*) FROM (SELECT a FROM pairs UNION SELECT 'paid' FROM pairs) u",
+    "SELECT max(a) FROM (SELECT a FROM pairs UNION ALL SELECT 'paid' FROM pairs) u",
+    "SELECT id, 'paid' IN (SELECT max(b) FROM pairs q WHERE q.id = p.id) FROM pairs p",
+    "SELECT id FROM pairs WHERE a IN (SELECT a FROM pairs WHERE id = 1 UNION ALL SELECT NULL FROM pairs)",
+    "SELECT count(*) FROM pairs, unnest(ARRAY[a, b]) t(x) GROUP BY x",
+    "SELECT (max(ARRAY[a, b]))[1], count(DISTINCT list) FROM pairs WHERE a <> b",
+]
+NUMERIC_QUERIES = [
+    "SELECT id FROM pairs WHERE a NOT IN (SELECT id FROM pairs)",
+    "SELECT id FROM pairs WHERE a NOT IN (SELECT max(id) FROM pairs)",
+    "SELECT id FROM pairs WHERE id IN (SELECT b FROM pairs)",
+]
+
+
+def plan_query(database, sql):
+    view_sql = {"v": f"WITH pairs AS (FROM erp.pairs) {sql}"}
+    return plan_view("v", view_sql, lambda _, name_parts: database.source.describe_table(name_parts))
+
+
+def compute_rows(plan, source_rows):
+    [mirror], cluster = plan.mirrors, LocalCluster(plan, 1)
+    rows = pa.Table.from_pylist(source_rows, mirror.table.arrow_schema)
+    cluster.apply({(mirror.name, 0): Changes(rows, np.full(len(rows), Operation.UPSERT, np.uint8))})
+    return [tuple(row.values()) for row in cluster.read_view().to_pylist()]
+
+
+@pytest.mark.parametrize("column_type", VALUES)
+def test_operators_keep_the_source_type(database, column_type):
+    load_pairs(database, column_type, VALUES[column_type])
+    source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
+    for sql in NUMERIC_QUERIES if column_type == "numeric" else TEXT_QUERIES:
+        actual = compute_rows(plan_query(database, sql), source_rows)
+        assert Counter(actual) == Counter(database.execute(sql).fetchall()), sql
+
+
+@pytest.mark.parametrize("column_type", ["citext", "stage"])
+def test_key_that_loses_the_source_type_is_refused(database, column_type):
+    load_pairs(database, column_type, [])
+    for sql in [
+        "SELECT count(DISTINCT (a, b)) FROM pairs",
+        "SELECT DISTINCT {x: a} FROM pairs",
+        "SELECT max(list_concat(list, list)) FROM pairs",
+        "SELECT id FROM pairs QUALIFY row_number() OVER (ORDER BY (b, id)) = 1",
+    ]:
+        with pytest.raises(ConfigError, match="a struct or a computed list of a PostgreSQL type"):
+            plan_query(database, sql)
