@@ -13,12 +13,14 @@ import math
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import duckdb
 import numpy as np
+import psutil
 
 from crossfeed.testbed.benchmark.clients import Analyst
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
@@ -64,31 +66,32 @@ class ServingRun:
 
     def run_phases(self) -> None:
         duration_seconds = self._arguments.duration
-        self._run_analysts("warm-up", duration_seconds / 2)
         self._read_answers()
-        start = self._read_usage()
-        time.sleep(duration_seconds / 3)
-        self.idle_usage = self._read_usage(start)
-        start = self._read_usage()
-        self.analysts = self._run_analysts("measured", duration_seconds)
+        self.idle_usage = self._measure_period(duration_seconds / 3)
+        seeds = [f"{self._arguments.seed}/{index}" for index in range(ANALYST_COUNT)]
+        self.analysts = [Analyst(self._pipeline, seed, self._mix) for seed in seeds]
+        with run_clients(self.analysts):
+            time.sleep(duration_seconds / 2)  # The analysts connect, and caches fill.
+            self.start_time = time.time()
+            start = self._read_usage()
+            time.sleep(duration_seconds)
         self.mix_usage = self._read_usage(start)
         self.family_cpu_seconds = {name: self._measure_burst(items) for name, items in self.families.items()}
 
     def _read_usage(self, start: Usage | None = None) -> Usage:
         roles = self._pipeline.get_role_processes()
-        # The first four times include those of children that have ended.
-        cpu_seconds = sum(
-            sum(process.cpu_times()[:4]) for process in roles["gateway"] + roles.get("query", [])
-        )
+        cpu_seconds = 0.0
+        # Children come first, because the times of one that has ended are among its parent's first four.
+        for process in reversed(roles["gateway"] + roles.get("query", [])):
+            with suppress(psutil.NoSuchProcess, FileNotFoundError):
+                cpu_seconds += sum(process.cpu_times()[:4])
         start = start or Usage(0, 0)
         return Usage(time.monotonic() - start.seconds, cpu_seconds - start.cpu_seconds)
 
-    def _run_analysts(self, phase: str, duration_seconds: float) -> list[Analyst]:
-        seeds = [f"{self._arguments.seed}/{phase}/{index}" for index in range(ANALYST_COUNT)]
-        analysts = [Analyst(self._pipeline, seed, self._mix) for seed in seeds]
-        with run_clients(analysts):
-            time.sleep(duration_seconds)
-        return analysts
+    def _measure_period(self, duration_seconds: float) -> Usage:
+        start = self._read_usage()
+        time.sleep(duration_seconds)
+        return self._read_usage(start)
 
     def _read_answers(self) -> None:
         queries = [sql for items in self.families.values() for sql in items[:CHECKED_QUERIES_PER_FAMILY]]
@@ -151,6 +154,7 @@ def are_rows_equal(expected: Rows, actual: Rows) -> bool:
 def print_report(run: ServingRun, database: duckdb.DuckDBPyConnection) -> bool:
     """Return whether every query succeeded and every checked answer is right."""
     answered = [item for analyst in run.analysts for item in analyst.answered_queries]
+    answered = [item for item in answered if item.ended_at >= run.start_time]
     errors = [error for analyst in run.analysts for error in analyst.errors]
     print(f"Serving used {run.mix_usage.cores:.2f} cores, and {run.idle_usage.cores:.2f} without queries.\n")
     print("| Queries | Count | Crossfeed, CPU ms | DuckDB, CPU ms | Ratio | Latency p50, s | p95 | Maximum |")

@@ -62,3 +62,10 @@ It sends each distinct row of arguments once per query, so a function of a colum
 size. The limit of 1,000,000 rows is about 3 s of work. It runs under a role of its own on a server without views,
 so that query nodes can run it too. Running it on the session's connection would allow catalog functions and an
 immediate cancellation, but every cast from text would then gather its rows in the gateway.
+
+## Cost of the checks
+
+The test for overflow made `sum(weight * item_count)` an opaque call, which DuckDB computed from a stream: 315 ms on 4M rows,
+against 76 ms in plain DuckDB. Sums, differences, and products that cannot underflow now have one form that the planner passes to the
+kernel. `avg(amount / quantity)` still takes 3 µs a row, because the quotient is computed once for the sum, once for its scale and once for
+the count. One function that returns all three was not built.
