@@ -187,8 +187,7 @@ class _ActiveCapture:
             while True:
                 self._lease.check()
                 session.capture_batch(interval, views)
-                if has_finished_scans(self._record.value):
-                    self._gap_backoff.reset()
+                self._reset_backoff_if_repaired()
                 self._suspensions.observe_changes(session.changed_at)
                 if views is not self._views:
                     views = self._views
@@ -197,6 +196,10 @@ class _ActiveCapture:
                     runnable = self._list_runnable_requests(views)
                     if self._get_tables(views) != tables or not set(runnable) <= set(session.requests):
                         return
+
+    def _reset_backoff_if_repaired(self) -> None:
+        if has_finished_scans(self._record.value):
+            self._gap_backoff.reset()
 
     def _list_runnable_requests(self, views: ViewSnapshot) -> list[BackfillRequest]:
         requests = self._suspensions.select_runnable(list_backfill_requests(views, self._shard_id))
@@ -228,6 +231,7 @@ class _ActiveCapture:
 
     def _handle_error(self, error: CrossfeedError, views: ViewSnapshot) -> None:
         """Report `error`. Start a new log if the old one can never get past it, and otherwise wait."""
+        self._reset_backoff_if_repaired()  # The session's last write may have finished the repair.
         is_log_unusable = self._record.value.checkpoint is not None and (
             isinstance(error, LogGapError) or (isinstance(error, DataError) and self._source.logs_every_write)
         )
