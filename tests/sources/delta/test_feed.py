@@ -140,7 +140,8 @@ def test_large_commit_spans_batches_and_restart_inside_it_loses_nothing(lake, mo
 
 def test_backfill_reads_start_version_while_table_changes(lake):
     lake.create(build_rates(range(100)), writer_properties=WriterProperties(max_row_group_size=45))
-    lake.write(build_rates(range(100, 102)))
+    # The files have random names. This one shares no chunk, whichever comes first.
+    lake.write(build_rates(range(100, 107)))
     chunk_count = 0
 
     def change_table_and_restart():
@@ -153,7 +154,7 @@ def test_backfill_reads_start_version_while_table_changes(lake):
     with lake.create_replica(chunk_row_count=20) as replica:
         replica.backfill(change_table_and_restart)
         lake.assert_replicated(replica)
-    assert chunk_count == 6
+    assert chunk_count == 7
 
 
 def test_empty_partitioned_table_is_backfilled(lake):
