@@ -65,3 +65,7 @@ CPU time on a machine that other jobs kept busy, so differences under 1.5 times 
 
 The kernel is a third of a gateway's profile on the fair mix at 16M rows. The slowest queries have about as many groups
 as rows, and keep 100 of them. All those groups are decoded first, and an exact `avg` is computed for each as text.
+
+The interpreter lock limits a gateway. In process, on 2M rows with mostly new shapes, one client got 53 queries a second
+at 19 ms of CPU each, and eight clients 51 at 33 ms. A switch interval of 0.2 ms made that 45 at 45 ms, and the system
+allocator for Arrow changed nothing. The remedy is fewer Python calls for each query, or several processes.

@@ -49,7 +49,7 @@ from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.checksums import TableChecksums
 from crossfeed.sources.metering import EgressMeter
-from crossfeed.sources.rate_limit import RateLimiter, ResultT, retry_throttled
+from crossfeed.sources.rate_limit import RateLimiter, ResultT
 from crossfeed.sources.waits import WaitTracker
 
 ConfigT = TypeVar("ConfigT", bound=BaseSourceConfig)
@@ -274,7 +274,7 @@ class ShardContext(Generic[ConfigT]):
             self.charge_request()
             return request()
 
-        return retry_throttled(send_once)
+        return self.rate_limiter.retry_fairly(send_once)
 
     def charge_request(self) -> None:
         """Wait for the query budget, and count the request."""

@@ -14,6 +14,7 @@ ResultT = TypeVar("ResultT")
 _BUDGET_SHARE = 0.95
 _FIRST_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 1.0
+_STARVATION_SECONDS = 2.0
 THROTTLING_TIMEOUT_SECONDS = 20.0
 
 
@@ -33,6 +34,7 @@ class RateLimiter:
     def __init__(self, requests_per_second: float | None) -> None:
         self._interval = 1 / (requests_per_second * _BUDGET_SHARE) if requests_per_second else 0.0
         self._next_start = 0.0
+        self._reserved_until = 0.0
         self._lock = threading.Lock()
 
     def acquire(self) -> None:
@@ -43,6 +45,25 @@ class RateLimiter:
             self._next_start = start + self._interval
         if start > now:
             time.sleep(start - now)
+
+    def retry_fairly(self, request: Callable[[], ResultT]) -> ResultT:
+        """Like `retry_throttled`. New requests wait for the next attempt of one that is long refused.
+
+        They have no backoff yet, so they would otherwise take all capacity that the source frees.
+        """
+        if (delay := self._reserved_until - time.monotonic()) > 0:
+            time.sleep(delay)
+        starved_at = time.monotonic() + _STARVATION_SECONDS
+
+        def send_once() -> ResultT:
+            try:
+                return request()
+            except ThrottledError:
+                if (now := time.monotonic()) > starved_at:
+                    self._reserved_until = now + 1.25 * _MAX_BACKOFF_SECONDS
+                raise
+
+        return retry_throttled(send_once)
 
 
 def retry_throttled(request: Callable[[], ResultT], timeout: float = THROTTLING_TIMEOUT_SECONDS) -> ResultT:
