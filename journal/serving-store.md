@@ -83,3 +83,8 @@ not saved, since all of it would be written every time. A restart of a view of t
 - Arrow dictionaries suit DuckDB only while they are short. A group-by took 8, 12 and 135 ns a row with 5, 500 and
   50,000 entries, against 32, 34 and 112 for flat strings.
 - Values of 1 MiB stayed in memory up to the pool's limit: 2.9 GB for 2,500 of them. Such chunks now start on disk.
+- Layers were first applied one by one, since a delta's fixed cost is a few milliseconds. But each of its calls gives up
+  the interpreter lock, so under more queries than it can answer, a gateway never caught up. With 300 analysts of the
+  rich mix on 2M orders, lag reached 65 s. Now a backlog is folded into one delta, and a write that has taken 0.3 s
+  limits each user to one query. The same command then gave 5.2 s. The two changes were not measured apart, and the
+  machine was much busier during the first run.

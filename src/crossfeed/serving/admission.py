@@ -17,6 +17,7 @@ from crossfeed.serving.priority import QueryThread
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
 MIN_USER_QUERY_COUNT = 12
+_LONG_WRITE_SECONDS = 0.3
 
 ResultT = TypeVar("ResultT")
 
@@ -119,6 +120,17 @@ class AdmissionQueue:
         self._max_user_query_count = max(2 * slot_count, MIN_USER_QUERY_COUNT)
         self._waiting: deque[_Request] = deque()
         self._running: list[_Request] = []
+        self._write_start_times: dict[object, float] = {}
+
+    @contextmanager
+    def prefer_writer(self) -> Iterator[None]:
+        """Admit one query per user once the body has run for long. Queries compete with it for the GIL."""
+        self._write_start_times[key := object()] = time.monotonic()
+        try:
+            yield
+        finally:
+            del self._write_start_times[key]
+            self._grant_slots()
 
     @contextmanager
     def hold_slot(self, cancellation: Cancellation, is_continuation: bool = False) -> Iterator[None]:
@@ -157,5 +169,9 @@ class AdmissionQueue:
             return None
         counts = Counter(request.user_name for request in self._running)
         request = min(self._waiting, key=lambda request: counts[request.user_name])
-        user_limit = self._max_user_query_count if short_count < self._slot_count else 1
+        write_started_at = min(self._write_start_times.copy().values(), default=math.inf)
+        has_capacity = (
+            short_count < self._slot_count and time.monotonic() - write_started_at < _LONG_WRITE_SECONDS
+        )
+        user_limit = self._max_user_query_count if has_capacity else 1
         return request if counts[request.user_name] < user_limit else None

@@ -106,8 +106,9 @@ class BuildFollower(BuildReports):
                 self._database.set_status(self.build_status(record))
                 self.served, self.is_withdrawn = record, False
             else:
-                self._replica.advance_to(record)
-                self._publish_replica()
+                with self._database.query_queue.prefer_writer():
+                    self._replica.advance_to(record)
+                    self._publish_replica()
             self.errors.set_error(None)
             version = self._database.get_latest_views()[record.name].table
             if version and self.checkpoint.sequence != record.manifest.sequence:

@@ -1,5 +1,6 @@
 """Brings a table to a view's records, from the layers in the object store."""
 
+import itertools
 from collections import deque
 from collections.abc import Iterable, Iterator
 
@@ -10,19 +11,20 @@ from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.checkpoints import Checkpoint
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable, TableVersion, coalesce_tables
-from crossfeed.storage.layers import LayerFold, Piece, PieceKind, prefetch_layers, read_pieces
+from crossfeed.storage.layers import Layer, LayerFold, Piece, PieceKind, prefetch_layers, read_pieces
 from crossfeed.storage.manifest import read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.records import ViewRecord
 
 _MAX_BATCH_BYTES = 64 << 20
+_MAX_FOLDED_SIZE = 8 << 20  # Compressed.
 
 
 class TableReplica:
     """The fact rows in `partitions`, and all dimensions. For one thread at a time.
 
-    Invariant: applying the pending pieces to `table`, in order, gives the rows of `record`. So a version of
-    any size needs little memory, and one that an error interrupts is continued and never undone.
+    Invariant: applying the pending pieces and then layers to `table` gives the rows of `record`. So a version
+    of any size needs little memory, and one that an error interrupts is continued, not undone.
     """
 
     def __init__(
@@ -42,6 +44,7 @@ class TableReplica:
         self._store = store
         self._ranges = {item.name: ALL_PARTITIONS for item in view.relations} | {view.fact.name: partitions}
         self._pending: deque[Piece] = deque()
+        self._layers: deque[Layer] = deque()
         layers = read_manifest(store, record.manifest, partitions).layers
         loaded_ranges = self._ranges.copy()
         if saved:
@@ -57,12 +60,41 @@ class TableReplica:
         """Return the stored size of what was applied. ObjectNotFoundError means that it was collected."""
         fact_range = self._ranges[record.stored_view.fact.name]
         _, layers = read_added_layers(self._store, record.manifest, [self.record.manifest], fact_range)
-        for layer in layers:
-            pieces = (piece for piece in layer if piece.relation in self._ranges)
-            self._pending += sorted(
-                pieces, key=lambda piece: (piece.relation, piece.kind != PieceKind.DELETED)
-            )
-        self.record, pending = record, tuple(self._pending)
+        self._layers += (
+            tuple(piece for piece in layer if piece.relation in self._ranges) for layer in layers
+        )
+        self.record, stored_size = record, sum(map(_get_stored_size, [self._pending, *self._layers]))
+        self._apply_pending_pieces()
+        while self._layers:
+            sizes = itertools.accumulate(map(_get_stored_size, self._layers))
+            if (layer_count := sum(size <= _MAX_FOLDED_SIZE for size in sizes)) > 1:
+                self._apply_folded_layers(layer_count)
+            else:
+                layer = self._layers.popleft()
+                self._pending += sorted(
+                    layer, key=lambda item: (item.relation, item.kind != PieceKind.DELETED)
+                )
+                self._apply_pending_pieces()
+        return stored_size
+
+    def freeze_version(self) -> TableVersion:
+        assert not (self._pending or self._layers)
+        return self.table.freeze_version(self.record.stored_view)
+
+    def _apply_folded_layers(self, layer_count: int) -> None:
+        """Apply the net effect, so that a node that is behind pays a delta's fixed cost only once."""
+        layers, delta = list(itertools.islice(self._layers, layer_count)), {}
+        prefetched = prefetch_layers(self._store, layers, self._ranges)
+        for name in {piece.relation for layer in layers for piece in layer}:
+            fold = LayerFold(self._store, layers, name, self._ranges[name], prefetched)
+            inserted = list(fold.read_inserted())
+            delta[name] = RelationDelta(next(fold.read_deleted(), None), inserted)
+        self.table.apply_delta(delta)
+        for _ in layers:
+            self._layers.popleft()
+
+    def _apply_pending_pieces(self) -> None:
+        pending = tuple(self._pending)
         prefetched = prefetch_layers(self._store, [pending], self._ranges) if pending else {}
         for piece, tables in _group_pieces(read_pieces(self._store, pending, self._ranges, prefetched)):
             is_delete = piece.kind == PieceKind.DELETED
@@ -70,11 +102,10 @@ class TableReplica:
             self.table.apply_delta({piece.relation: delta})
             for _ in tables:
                 self._pending.popleft()
-        return sum(piece.extent.size for piece in pending)
 
-    def freeze_version(self) -> TableVersion:
-        assert not self._pending
-        return self.table.freeze_version(self.record.stored_view)
+
+def _get_stored_size(pieces: Iterable[Piece]) -> int:
+    return sum(piece.extent.size for piece in pieces)
 
 
 def _group_pieces(pieces: Iterable[tuple[Piece, pa.Table]]) -> Iterator[tuple[Piece, list[pa.Table]]]:
