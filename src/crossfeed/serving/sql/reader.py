@@ -38,6 +38,7 @@ from crossfeed.serving.sql.commands import Parameters, Query, build_query
 from crossfeed.serving.sql.compiler import DuckDbQuery, QueryCompiler, list_references
 from crossfeed.serving.sql.egress import encode_egress_variable
 from crossfeed.serving.sql.postgres.analyzer import Analysis
+from crossfeed.serving.sql.postgres.connection import ConnectionLostError
 from crossfeed.serving.sql.postgres.front_end import SET_CONFIG_REQUEST, FrontEnd
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.values.expression import get_cast_name
@@ -130,14 +131,20 @@ class SnapshotReader:
     def start_query(self, query: Query, row_format: RowFormat) -> tuple[list[ResultColumn], RowStream]:
         """Run `query` until it has produced its first rows."""
         retry_deadline = 0.0 if self._is_pinned else time.monotonic() + UNAVAILABLE_TIMEOUT
+        restart_deadline = time.monotonic() + UNAVAILABLE_TIMEOUT
         while True:
             analysis = self._compiler.analyze_query(query)
             if analysis and not analysis.relations:
                 return self._open_postgres_result(query, analysis, row_format)
             try:
-                return self._open_result(
-                    query.prefix, self._compiler.build_duckdb_query(query, analysis), row_format
-                )
+                duckdb_query = self._compiler.build_duckdb_query(query, analysis)
+            except ConnectionLostError:  # Translation reads PostgreSQL's catalog.
+                if time.monotonic() > restart_deadline:
+                    raise
+                time.sleep(POLL_INTERVAL_SECONDS)
+                continue
+            try:
+                return self._open_result(query.prefix, duckdb_query, row_format)
             except _ColumnsChangedError:
                 pass  # The snapshot is pinned now, so the next analysis has its columns.
             except SnapshotLostError:

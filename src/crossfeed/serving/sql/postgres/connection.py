@@ -19,6 +19,7 @@ from crossfeed.serving.sql.commands import Parameters
 from crossfeed.serving.sql.lexer import fold_case
 
 _MAX_NOTICE_COUNT = 10_000
+_SHUTDOWN_STATES = ("57P01", "57P02")  # These can arrive before the socket closes.
 
 
 class ConnectionLostError(SqlError):
@@ -140,7 +141,7 @@ class Connection:
         if result.status != ExecStatus.FATAL_ERROR:
             return result
         state, message, detail = _read_notice(result)
-        if not state or self._libpq.status == ConnStatus.BAD:
+        if not state or state in _SHUTDOWN_STATES or self._libpq.status == ConnStatus.BAD:
             raise ConnectionLostError
         error = SqlError(state, message, _get_field(result, DiagnosticField.MESSAGE_HINT) or None)
         error.detail = detail
