@@ -11,6 +11,7 @@ from pymongo import monitoring
 from crossfeed.config.sources import MongoConfig
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.mongodb.source import MongoSource
+from crossfeed.sources.rate_limit import RateLimiter
 from tests.sources.mongodb.helpers import COLUMNS, build_replica, get_rows, get_url
 from tests.sources.replica import Replica
 
@@ -97,10 +98,11 @@ def test_drop_during_backfill(database):
         assert set(get_rows(replica)) == {"3"}
 
 
-class RequestCounter(monitoring.CommandListener):
+class RequestCounter(RateLimiter, monitoring.CommandListener):
     """Stands in for the rate limiter, and counts the commands that the driver sends."""
 
     def __init__(self):
+        super().__init__(None)
         self.acquired_count = 0
         self.sent_commands = []
 
