@@ -92,6 +92,13 @@ Nine violations, none of them a wrong answer. The run was not repeated, for lack
 A gateway also answered 75 queries with "still backfilling: cannot read the object" while a MinIO node was paused. It could
 not read a version that the other gateway might have served, so the error is as documented. Only "backfilling" misleads.
 
+## The matrix on one machine
+
+These runs also used commit e4fac3d, with up to 23 faults each. They reached 39,750 to 40,040 changes/s, except for the
+steady run of `gateway`, `query` and `exporter`, whose sources took only 35,100. Of the 63 runs during backfill, 58 had
+34,100 to 40,400 changes/s, and five on the exporter had 4,000. Two figures are older: the 14.1 s of a partitioned
+coordinator on too few cores is from e296fa9, and the 10-minute cut of MongoDB from 0cc9da5.
+
 ## Corrections to the manual
 
 - The 60 s need both stores and a node of every role, and do not cover the export.

@@ -35,3 +35,17 @@ Egress is between each source and its capture process.
 - Backfill took 29.2 s, or 479,000 source rows/s, including the first compilation of the kernels.
 - Storage held 1,527 MB at the end, for a view of 13.2M rows.
 - The oracle found no mismatch in 24 versions sampled under load, nor in the final version.
+
+## Conditions of later comparisons
+
+The manual's figures for release 0.1.0 are from commit e4fac3d. The release differs from it by 18 added and 8 removed
+lines of source.
+
+- Against the baseline, the host was busy during the third pair of runs, and PostgreSQL took only 33,600 and 36,400
+  changes/s.
+- The 30-minute run shared its disk with unrelated tests, and had five compactions in the gateway. That release's cache
+  file kept the space that a compaction needed for a second copy of the view.
+- The runs of `benchmarks/postgres_log.py` had load averages of 18 to 175 on 32 cores.
+- The first runs of `benchmarks/serving.py` compared 420ae71 with e0bd574, with both key orders on the machine at once and
+  47,400 to 50,100 changes/s. The host was busy during the fair mix, and during 420ae71's rich mix. The script did not
+  record the view's lag. 420ae71 could read Valkey only with `repl-diskless-sync-delay 0`.

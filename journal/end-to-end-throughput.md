@@ -112,3 +112,14 @@ trimming the allocator after every large step instead of every 10 s.
 One Valkey with 1M keys takes 7.5 to 10.7 s to its first served version, against 17 to 22 s in the baseline. Its scan is still
 the longest part of the freight backfill. At a steady 50,000 changes/s the pipeline does 54,000 to 73,000 changes per CPU-second,
 and a small step's profile is as flat as before, with 46% of it in the interpreter.
+
+## Under a memory cap
+
+Four workers in a control group of 3.5 GB, on 50M orders with uniformly random updates. All three views were exact. The
+baseline was not run.
+
+| Commit | Backfill | Lag: p50, p99, maximum |
+|---|---|---|
+| 99c49d6, with 45 s of load | 57 s | 2.2, 9.5, 10.0 s |
+| e4fac3d | 55 s | 0.6, 2.7, 3.2 s |
+| e4fac3d | 69 s | Not valid: the kernel killed a worker for lack of memory, and it restarted outside the group |
