@@ -25,6 +25,27 @@ and took 1.5 CPU-seconds to read and write (one run). The table also has a write
 feature that no other client knows, and deltalake then refuses to append, optimize or vacuum, while all three
 readers still read.
 
+## Claiming the location
+
+One run of the fault test with a paused exporter ended with a table that stayed at its first version, also after
+every process had been restarted. Its logs were lost, so the cause comes from the code and from a forced
+interleaving with the same symptoms.
+
+An exporter wrote its marker, checked again that the location held nothing else, and deleted the marker if that check
+failed. On S3 the checks before and after the write took 1.5 s each, because each asked for two missing objects. An
+exporter that was paused there resumed after its successor's first commit, took that for another writer's table, and
+deleted the marker that both shared. Every later exporter then refused the table as foreign. The test that pauses
+an exporter before each write had missed it: its first pause was at the third write, and the marker is the first.
+
+| Option | Verdict |
+|---|---|
+| Check the lease before the deletion | A pause between the two defeats it |
+| Never delete a marker | Safe, but the loser of a race between two pipelines blocks a winner that restarts before its first commit |
+| **Change the record's table id by a fenced write, then delete the old marker** | If that write succeeds, no successor has the old id or will get it |
+
+The second check now looks only for other markers. So a successor can repeat it until the first commit, among its
+predecessor's uncommitted files. Before, a crash right after the marker's write skipped it.
+
 ## Finding the row that a key names
 
 | Option | Verdict |

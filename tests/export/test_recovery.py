@@ -53,6 +53,22 @@ def read_files(export):
     return {path: path.read_bytes() for path in Path(export.url).rglob("*") if path.is_file()}
 
 
+def interrupt_marker_write(monkeypatch, location, moment, interrupt):
+    """Call `interrupt` "before" or "after" the next write of a marker to a store like that of `location`."""
+    store_type = type(location.store)
+    put = store_type.put
+
+    def put_with_interruption(store, name, data):
+        steps = [lambda: put(store, name, data)]
+        if name.startswith("_crossfeed_table_"):
+            monkeypatch.setattr(store_type, "put", put)
+            steps.insert(["before", "after"].index(moment), interrupt)
+        for step in steps:
+            step()
+
+    monkeypatch.setattr(store_type, "put", put_with_interruption)
+
+
 @pytest.mark.parametrize("fault", ["error", "crash", "pause"])
 def test_fault_before_each_write_changes_no_version(storage, view, export, monkeypatch, fault):
     """In a pause, a successor takes over and commits twice before the write goes on."""
@@ -167,12 +183,56 @@ def test_used_location_is_refused_and_unchanged(storage, view, export, fill_loca
 
 
 @pytest.mark.parametrize("export", ["directory", "s3"], indirect=True)
-def test_second_of_two_concurrent_claims_is_withdrawn(export):
+def test_second_of_two_concurrent_claims_is_withdrawn(storage, view, export, monkeypatch):
     location = TableLocation(export)
-    location.claim("first")
+    interrupt_marker_write(monkeypatch, location, "before", lambda: location.claim("first"))
     with pytest.raises(ConfigError):
-        location.claim("second")
-    assert location.is_owned_by("first") and not location.is_owned_by("second")
+        TableExporter(storage, "view", export, 1).export_latest_version()
+    names = [name for name in location.store.list_names("") if not name.startswith("barriers/")]
+    assert location.is_owned_by("first") and len(names) == 1
+
+
+def test_successor_checks_an_interrupted_claim(storage, view, export, monkeypatch):
+    def claim_and_crash():
+        location.store.put("_crossfeed_table_other", b"")
+        raise TransientError("injected")
+
+    location = TableLocation(export)
+    interrupt_marker_write(monkeypatch, location, "after", claim_and_crash)
+    with pytest.raises(TransientError, match="injected"):
+        TableExporter(storage, "view", export, 1).export_latest_version()
+    with pytest.raises(ConfigError, match="another pipeline"):
+        TableExporter(storage, "view", export, 2).export_latest_version()
+
+
+@pytest.mark.parametrize("moment", ["before", "after"])
+def test_exporter_paused_during_its_claim_leaves_the_table_to_its_successor(
+    storage, view, export, monkeypatch, moment
+):
+    def take_over():
+        TableExporter(storage, "view", export, 2).export_latest_version()
+
+    interrupt_marker_write(monkeypatch, TableLocation(export), moment, take_over)
+    with pytest.raises(CrossfeedError) as failure:
+        TableExporter(storage, "view", export, 1).export_latest_version()
+    view.commit_changes(1, 1)
+    TableExporter(storage, "view", export, 3).export_latest_version()
+    check_history(export, view)
+    assert failure.type is FencedError
+
+
+def test_fenced_exporter_withdraws_no_claim(storage, view, export, monkeypatch):
+    def take_over_before_another_claim():
+        TableExporter(storage, "view", export, 2).export_latest_version()
+        location.store.put("_crossfeed_table_other", b"")
+
+    location = TableLocation(export)
+    interrupt_marker_write(monkeypatch, location, "after", take_over_before_another_claim)
+    with pytest.raises(FencedError):
+        TableExporter(storage, "view", export, 1).export_latest_version()
+    view.commit_changes(1, 1)
+    TableExporter(storage, "view", export, 3).export_latest_version()
+    check_history(export, view)
 
 
 def test_other_clients_refuse_to_write_the_table(view, export, exporter):

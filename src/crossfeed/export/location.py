@@ -29,6 +29,7 @@ RESET_HINT = (
     "Set export.url to an empty location, or delete everything in this one. The view is then exported anew."
 )
 
+_MARKER_PREFIX = "_crossfeed_table_"
 _FILE_ID_PATTERN = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _IGNORED_NAME_PATTERN = re.compile(r"\.|barriers/|lost\+found$|$")
 
@@ -51,10 +52,6 @@ def parse_file_version(table_id: str, name: str) -> int | None:
     return int(match[0][-10:], 16) if match and match[0].startswith(table_id[:8]) else None
 
 
-def _get_marker_name(table_id: str) -> str:
-    return f"_crossfeed_table_{table_id}"
-
-
 class TableLocation:
     """Construction does no I/O."""
 
@@ -73,12 +70,11 @@ class TableLocation:
         return None
 
     def is_owned_by(self, table_id: str) -> bool:
-        return self.read_optional(_get_marker_name(table_id)) is not None
+        return self.read_optional(_MARKER_PREFIX + table_id) is not None
 
-    def check_unused(self, table_id: str = "") -> None:
-        """Raise `ConfigError` if the location holds anything but the marker of `table_id`."""
+    def check_unused(self) -> None:
+        """Raise `ConfigError` if the location is not empty."""
         names = {name for name in self._list_entries() if not _IGNORED_NAME_PATTERN.match(name)}
-        names.discard(_get_marker_name(table_id))
         # A listing can be incomplete, so the files that identify a table are also asked for by name.
         if names := names or set(filter(self.read_optional, (get_commit_name(0), LAST_CHECKPOINT_NAME))):
             is_table = any(name.startswith(LOG_DIRECTORY) for name in names)
@@ -86,16 +82,15 @@ class TableLocation:
             raise ConfigError(f"{self.url} holds {contents} that this pipeline did not write", RESET_HINT)
 
     def claim(self, table_id: str) -> None:
-        """Mark the unused location as that of `table_id`.
+        """Mark the unused location as that of `table_id`."""
+        self.store.put(_MARKER_PREFIX + table_id, b"Crossfeed is the only writer of this table.\n")
 
-        The check follows the write, so of two pipelines that claim it at once, at least one sees the other.
-        """
-        self.store.put(_get_marker_name(table_id), b"Crossfeed is the only writer of this table.\n")
-        try:
-            self.check_unused(table_id)
-        except (ConfigError, TransientError):
-            self.store.delete([_get_marker_name(table_id)])
-            raise
+    def has_other_claim(self, table_id: str) -> bool:
+        markers = {name for name in self._list_entries() if name.startswith(_MARKER_PREFIX)}
+        return bool(markers - {_MARKER_PREFIX + table_id})
+
+    def withdraw_claim(self, table_id: str) -> None:
+        self.store.delete([_MARKER_PREFIX + table_id])
 
     def publish(self, name: str, data: bytes, file_id: UUID) -> None:
         """Write a log file atomically, because readers find it by listing."""

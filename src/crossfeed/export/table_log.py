@@ -11,6 +11,10 @@ So a paused predecessor can write only files that nothing refers to, or the same
 
 A file that was written for version N, and is not in a committed version C >= N, is in no later version
 either. So any exporter, even a fenced one, may delete it once the versions before C have expired.
+
+A pipeline claims a location by writing a marker with the table's id, and looks for other markers before its
+first commit. So of two pipelines that claim it at once, at least one sees the other, and withdraws. A
+successor inherits the marker, so it is deleted only after a fenced write has given the record another id.
 """
 
 import math
@@ -89,11 +93,7 @@ class TableLog:
         self._checkpoints: list[_Checkpoint] = []
         self._collected_number = 0
         self._unpublished_commit: bytes | None = None
-        if not location.is_owned_by(record.value.table_id):
-            location.check_unused()
-            if record.value.head:  # The user has deleted the table.
-                record.write(ExportRecord(record.value.epoch, str(uuid4())))
-            location.claim(record.value.table_id)
+        self._claim_location()
         if head := record.value.head:
             state = self._read_state(head.state_name)
             self.head, self._checkpoints = state.version, list(state.checkpoints)
@@ -193,6 +193,21 @@ class TableLog:
     @property
     def _next_number(self) -> int:
         return self.head.number + 1 if self.head else 0
+
+    def _claim_location(self) -> None:
+        if not self.is_intact():
+            self._location.check_unused()
+            if self._record.value.head:  # The user has deleted the table.
+                self._replace_table_id()
+            self._location.claim(self._record.value.table_id)
+        record = self._record.value
+        if record.head is None and self._location.has_other_claim(record.table_id):
+            self._replace_table_id()
+            self._location.withdraw_claim(record.table_id)
+            raise ConfigError(f"another pipeline has claimed {self._location.url}", RESET_HINT)
+
+    def _replace_table_id(self) -> None:
+        self._record.write(ExportRecord(self._record.value.epoch, str(uuid4())))
 
     def _read_tombstones(self, last: _Checkpoint | None) -> Iterator[pa.Table]:
         """Yield those of the checkpoint `last` and of all later commits. A missing file has expired."""
