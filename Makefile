@@ -13,6 +13,7 @@ UNIT_TESTS := tests/columnar tests/planner tests/engine tests/store/test_tables.
 install: $(INSTALL_STAMP)
 
 test: install
+	$(BIN)/python -m tests.compile_kernels
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder -ra --durations 15
 
 test-unit: install
