@@ -9,9 +9,10 @@ import dataclasses
 import functools
 import itertools
 import tempfile
+from collections.abc import Mapping
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import psycopg
 import typer
@@ -37,21 +38,26 @@ _PEAK_RATES = LoadRates(orders=40_000, shipments=10_000, tiers=20, rates=0.5, fa
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
 
 
-def _start_pipeline(
-    stack: ExitStack, config_path: Path, worker_count: int, checkout: Path | None
-) -> Pipeline:
+def scale_peak_rates(factor: float) -> LoadRates:
+    return dataclasses.replace(_PEAK_RATES, **{name: getattr(_PEAK_RATES, name) * factor for name in TABLES})
+
+
+def write_config(directory: Path, sources: Mapping[str, Any], views: Mapping[str, str]) -> Path:
+    config = {
+        "storage": {"url": str(directory / "data")},
+        "sources": sources,
+        "views": {name: {"sql": sql} for name, sql in views.items()},
+    }
+    config_path = directory / "crossfeed.toml"
+    config_path.write_text("".join(f"{name} = {format_toml(value)}\n" for name, value in config.items()))
+    return config_path
+
+
+def start_pipeline(stack: ExitStack, config_path: Path, worker_count: int, checkout: Path | None) -> Pipeline:
     pipeline = Pipeline(config_path, worker_count)
     if checkout:
         pipeline.environment["PYTHONPATH"] = str((checkout / "src").resolve(strict=True))
     return stack.enter_context(pipeline)
-
-
-def _report_verdict(timer: PhaseTimer, pipeline: Pipeline, is_correct: bool) -> None:
-    # A restarted worker would be outside its control group, and a dead node's CPU time would be missing.
-    restart_count = pipeline.log_path.read_text().count("restarting the")
-    timer.print_result("check", is_correct=is_correct, restart_count=restart_count)
-    if restart_count or not is_correct:
-        raise typer.Exit(1)
 
 
 @app.command("freight")
@@ -73,9 +79,7 @@ def measure_freight(
     `freight` then drains a backlog, and `uniform` follows uniformly random updates.
     """
     size = FreightSize(orders, shipments)
-    rates = dataclasses.replace(
-        _PEAK_RATES, **{name: getattr(_PEAK_RATES, name) * load_factor for name in TABLES}
-    )
+    rates = scale_peak_rates(load_factor)
     with FreightEnvironment(size, seed=seed) as environment:
         environment.proxies.clear()
         urls = {source: url for source, [url] in environment.dataset.urls.items()}
@@ -91,11 +95,11 @@ def measure_freight(
         for case, checkout in itertools.product(cases, checkouts or [None]):
             table_names, sql = _FREIGHT_CASES[case]
             with ExitStack() as stack:
-                stack.callback(_release_postgres_log, urls["erp"])
+                stack.callback(release_postgres_log, urls["erp"])
                 directory = stack.enter_context(tempfile.TemporaryDirectory(dir=environment.directory))
                 environment.views, environment.storage_directory = {"result": sql}, Path(directory)
                 environment.write_config()
-                pipeline = _start_pipeline(stack, environment.config_path, workers, checkout)
+                pipeline = start_pipeline(stack, environment.config_path, workers, checkout)
                 timer = PhaseTimer(stack, f"{case} {checkout or ''}".strip(), pipeline, urls)
                 if cgroup and case == "uniform":
                     timer.move_workers(cgroup)
@@ -109,14 +113,14 @@ def measure_freight(
                     mismatch = oracle.find_mismatch(read_sample(connection, "result", fetch_rows=False))
                 if case == "freight":
                     timer.measure_idle(min(seconds, 5))
-                _report_verdict(timer, pipeline, mismatch is None)
+                timer.report_verdict(mismatch is None)
 
 
-def _release_postgres_log(url: str) -> None:
+def release_postgres_log(url: str) -> None:
     """Drop the slot and the publications of a killed pipeline."""
     with psycopg.connect(url, autocommit=True) as connection:
-        connection.execute("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots")
-        connection.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+        for call in ("pg_terminate_backend(active_pid, 60000)", "pg_drop_replication_slot(slot_name)"):
+            connection.execute(f"SELECT {call} FROM pg_replication_slots WHERE slot_type = 'logical'")
         for (name,) in connection.execute("SELECT quote_ident(pubname) FROM pg_publication").fetchall():
             connection.execute(f"DROP PUBLICATION {name}")
 
@@ -140,14 +144,10 @@ def measure_shape(
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="crossfeed-")))
         server = stack.enter_context(PostgresServer(directory / "postgres", POSTGRES_SETTINGS))
         database = ShapeDatabase(shape, server.url, directory)
-        config = {
-            "storage": {"url": str(directory / "data")},
-            "sources": {"erp": {"type": "postgres", "urls": [server.url]}},
-            "views": {name: {"sql": sql} for name, sql in database.views.items()},
-        }
-        config_path = directory / "crossfeed.toml"
-        config_path.write_text("".join(f"{name} = {format_toml(value)}\n" for name, value in config.items()))
-        pipeline = _start_pipeline(stack, config_path, workers, checkout)
+        config_path = write_config(
+            directory, {"erp": {"type": "postgres", "urls": [server.url]}}, database.views
+        )
+        pipeline = start_pipeline(stack, config_path, workers, checkout)
         timer = PhaseTimer(stack, case, pipeline, {"erp": server.url})
         row_share = sum(table.row_share for table in shape.tables.values())
         timer.measure_backfill(database.views, round(shape.row_count * row_share))
@@ -155,12 +155,8 @@ def measure_shape(
         timer.measure_load("steady", lambda: database.write_changes(round(rate * seconds), rate))
         if shape.backlog_change_count:
             timer.measure_backlog(lambda: database.write_changes(shape.backlog_change_count))
-        with pipeline.connect() as connection:
-            samples = [read_sample(connection, name, fetch_rows=False) for name in database.views]
-        actual = {sample.view_name: (sample.row_count, sample.checksum) for sample in samples}
-        expected = database.compute_checksums()
         timer.measure_idle(min(seconds, 5))
-        _report_verdict(timer, pipeline, actual == expected)
+        timer.report_verdict(database.check_views(pipeline))
 
 
 if __name__ == "__main__":

@@ -1,44 +1,60 @@
 """The phases that `pipeline.py` measures, through `crossfeed run` and a SQL client."""
 
 import json
-import math
+import sys
 import time
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import psutil
 import psycopg
 import pymongo
+from lag_probe import TIMEOUT_SECONDS, LagProbe, repeat_in_thread
 from log_ceilings import copy_slot, time_mongo_log, time_postgres_log
 
-from crossfeed.testbed.benchmark.lag import summarize_latencies
 from crossfeed.testbed.benchmark.resources import MAINTENANCE_ROLES, ResourceMonitor
 from crossfeed.testbed.pipeline import Pipeline
+from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.record import parse_position
 
 WriteChanges = Callable[[], Mapping[str, int]]
 """Applies load, and returns the number of changes by source name."""
 
-_POLL_INTERVAL_SECONDS = 0.05
-_TIMEOUT_SECONDS = 900
+
+@contextmanager
+def sample_peaks(measure_values: Callable[[], Counter[str]]) -> Iterator[Counter[str]]:
+    """Yield the maxima of `measure_values`, which a thread calls until the block ends."""
+    peaks = Counter[str]()
+    with repeat_in_thread(lambda: peaks.update(measure_values() - peaks), 0.1):
+        yield peaks
 
 
 class PhaseTimer:
     """Prints a line of JSON for each phase of the running `pipeline`.
 
-    `urls` has the PostgreSQL source `erp`, and may have the MongoDB source `tms`.
+    Lag is measured for the PostgreSQL source `erp` and, if `urls` has it, the MongoDB source `tms`. If the
+    pipeline reads `erp` through `proxy`, the phases report its egress.
     """
 
-    def __init__(self, stack: ExitStack, case: str, pipeline: Pipeline, urls: Mapping[str, str]) -> None:
+    def __init__(
+        self,
+        stack: ExitStack,
+        case: str,
+        pipeline: Pipeline,
+        urls: Mapping[str, str],
+        proxy: Proxy | None = None,
+    ) -> None:
         self._case = case
         self._pipeline = pipeline
         self._urls = urls
+        self._proxy = proxy
         self._started_at = time.monotonic()
         self._monitor = ResourceMonitor(pipeline, None)
-        self._postgres = stack.enter_context(psycopg.connect(urls["erp"], autocommit=True))
+        if "erp" in urls:
+            self._postgres = stack.enter_context(psycopg.connect(urls["erp"], autocommit=True))
         self._mongo = stack.enter_context(pymongo.MongoClient[dict](urls["tms"])) if "tms" in urls else None
 
     def print_result(self, phase: str, **figures: Any) -> None:
@@ -57,41 +73,54 @@ class PhaseTimer:
 
     def measure_backfill(self, view_names: Iterable[str], row_count: int) -> None:
         """Measure from the start of `crossfeed run` until all views answer a query."""
-        for name in view_names:
-            self._pipeline.wait_until_served(name, timeout_seconds=_TIMEOUT_SECONDS)
+        with self.sample_anonymous_memory() as peaks:
+            for name in view_names:
+                self._pipeline.wait_until_served(name, timeout_seconds=TIMEOUT_SECONDS)
         seconds, cpu_seconds = time.monotonic() - self._started_at, self._monitor.sample_processes()
         self.print_result(
-            "backfill", seconds=seconds, per_second=round(row_count / seconds), cpu_seconds=cpu_seconds
+            "backfill",
+            seconds=seconds,
+            per_second=round(row_count / seconds),
+            peak_anonymous_mb=peaks,
+            restart_count=self.count_restarts(),
+            cpu_seconds=cpu_seconds,
         )
 
+    def sample_anonymous_memory(self) -> AbstractContextManager[Counter[str]]:
+        """Yield the peak MB of each role and their `total`, without mapped files, which can be evicted."""
+
+        def measure_memory() -> Counter[str]:
+            sizes = Counter[str]()
+            for role, processes in self._pipeline.get_role_processes().items():
+                with suppress(psutil.NoSuchProcess):
+                    usages = [process.memory_info() for process in processes]
+                    sizes[role] = sum(usage.rss - usage.shared for usage in usages) // 10**6
+            return sizes + Counter(total=sizes.total())
+
+        return sample_peaks(measure_memory)
+
+    def count_restarts(self) -> int:
+        return self._pipeline.log_path.read_text().count("restarting the")
+
+    def report_verdict(self, is_correct: bool) -> None:
+        # A restarted worker would be outside its control group, and a dead node's CPU time would be missing.
+        self.print_result("check", is_correct=is_correct, restart_count=self.count_restarts())
+        if self.count_restarts() or not is_correct:
+            sys.exit(1)
+
     def measure_idle(self, seconds: float) -> None:
-        with self._measure_cpu("idle", {}):
+        with self.measure_phase("idle", {}):
             time.sleep(seconds)
 
     def measure_load(self, phase: str, write_changes: WriteChanges) -> None:
-        """Lag runs from a poll that finds a source's log advanced, until all views have that position."""
-        heads = self._read_heads()
-        pending: list[tuple[str, int, float]] = []
-        lags: list[float] = []
         change_counts: dict[str, int] = {}
-        with (
-            self._measure_cpu(phase, change_counts) as figures,
-            self._pipeline.connect() as connection,
-            ThreadPoolExecutor(1) as executor,
-        ):
-            load = executor.submit(write_changes)
-            for positions in self._poll_positions(connection):
-                now, is_finished = time.monotonic(), load.done()
-                lags += [now - seen_at for source, head, seen_at in pending if head <= positions[source]]
-                pending = [item for item in pending if item[1] > positions[item[0]]]
-                if not change_counts:
-                    previous_heads, heads = heads, self._read_heads()
-                    pending += [(*item, now) for item in heads.items() - previous_heads.items()]
-                    change_counts |= load.result() if is_finished else {}
-                if change_counts and not pending:
-                    break
-            lag = summarize_latencies(lags)
+        with self.measure_phase(phase, change_counts) as figures, self.create_lag_probe() as probe:
+            change_counts |= write_changes()
+            lag = probe.summarize_lag(0, time.monotonic())
             figures["lag_p50_p99_max"] = [lag.p50_seconds, lag.p99_seconds, lag.max_seconds]
+
+    def create_lag_probe(self) -> LagProbe:
+        return LagProbe(self._pipeline, self._read_heads)
 
     def measure_backlog(self, write_changes: WriteChanges) -> None:
         """Write while capture is paused. Then measure from its resumption until the last change is served."""
@@ -100,17 +129,13 @@ class PhaseTimer:
             process.suspend()
         change_counts = write_changes()
         ends, end_lsn = self._read_heads(), copy_slot(self._urls["erp"])
-        seconds: dict[str, float] = {}
-        with self._measure_cpu("backlog", change_counts), self._pipeline.connect() as connection:
-            started_at = time.monotonic()
+        with self.measure_phase("backlog", change_counts), self.create_lag_probe() as probe:
+            resumed_at = time.monotonic()
             for process in captures:
                 process.resume()
-            for positions in self._poll_positions(connection):
-                for source in ends.keys() - seconds.keys():
-                    if positions[source] >= ends[source]:
-                        seconds[source] = time.monotonic() - started_at
-                if len(seconds) == len(ends):
-                    break
+            seconds = {
+                source: probe.summarize_lag(0, resumed_at, source=source).max_seconds for source in ends
+            }
         ceiling_seconds = {"erp": time_postgres_log(self._urls["erp"], end_lsn)}
         if self._mongo:
             ceiling_seconds["tms"] = time_mongo_log(self._urls["tms"], starts["tms"], ends["tms"])
@@ -121,9 +146,10 @@ class PhaseTimer:
             )
 
     @contextmanager
-    def _measure_cpu(self, phase: str, change_counts: Mapping[str, int]) -> Iterator[dict[str, Any]]:
+    def measure_phase(self, phase: str, change_counts: Mapping[str, int]) -> Iterator[dict[str, Any]]:
         """The block may fill `change_counts`, and add figures. `cores` leaves out the gateway."""
         started_at, initial = time.monotonic(), self._monitor.sample_processes()
+        initial_bytes = self._proxy.get_byte_counts().from_server if self._proxy else 0
         figures: dict[str, Any] = {}
         yield figures
         seconds = time.monotonic() - started_at
@@ -136,6 +162,9 @@ class PhaseTimer:
                 "per_second": round(change_count / seconds),
                 "per_cpu_second": round(change_count / total),
             }
+            if self._proxy:
+                byte_count = self._proxy.get_byte_counts().from_server - initial_bytes
+                figures["bytes_per_change"] = byte_count / change_counts["erp"]
         self.print_result(phase, seconds=seconds, cores=total / seconds, **figures, cpu_seconds=cpu_seconds)
 
     def _read_heads(self) -> dict[str, int]:
@@ -149,14 +178,3 @@ class PhaseTimer:
             assert entry is not None
             heads["tms"] = entry["ts"].time << 32 | entry["ts"].inc
         return heads
-
-    def _poll_positions(self, connection: psycopg.Connection) -> Iterator[Mapping[str, float]]:
-        """Yield, again and again, each source's lowest position in any view."""
-        deadline = time.monotonic() + _TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
-            positions: dict[str, float] = defaultdict(lambda: math.inf)
-            for source, text in connection.execute("SELECT source, position FROM crossfeed.positions"):
-                positions[source] = min(positions[source], parse_position(source, text))
-            yield positions
-            time.sleep(_POLL_INTERVAL_SECONDS)
-        raise TimeoutError(f"a phase of {self._case} took more than {_TIMEOUT_SECONDS} s")

@@ -8,7 +8,8 @@ from pathlib import Path
 import duckdb
 import psycopg
 
-from crossfeed.testbed.oracle import CHECKSUM_SQL
+from crossfeed.testbed.oracle import CHECKSUM_SQL, read_sample
+from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import get_executable
 
 POSTGRES_SETTINGS = {"shared_buffers": "2GB", "max_wal_size": "4GB"}
@@ -79,6 +80,12 @@ SHAPES = {
         row_count=1_000_000,
         changes_per_second=20_000,
         backlog_change_count=500_000,
+    ),
+    "used-first": Shape(
+        _ORDERS | {"orders": Table(1, 1, f"{_ORDERS['orders'].columns}, {WIDE_COLUMNS}")}, [_ORDERS_VIEW]
+    ),
+    "used-last": Shape(
+        _ORDERS | {"orders": Table(1, 1, f"{WIDE_COLUMNS}, {_ORDERS['orders'].columns}")}, [_ORDERS_VIEW]
     ),
     "text-keys": Shape(
         {
@@ -184,7 +191,14 @@ class ShapeDatabase:
             [(count,)] = connection.execute("SELECT sum(n_tup_upd)::int8 FROM pg_stat_user_tables")
         return count
 
-    def compute_checksums(self) -> dict[str, tuple[int, str]]:
+    def check_views(self, pipeline: Pipeline) -> bool:
+        """Return whether `pipeline` serves the join of the tables' current rows."""
+        with pipeline.connect() as connection:
+            samples = [read_sample(connection, name, fetch_rows=False) for name in self.views]
+        actual = {sample.view_name: (sample.row_count, sample.checksum) for sample in samples}
+        return actual == self._compute_checksums()
+
+    def _compute_checksums(self) -> dict[str, tuple[int, str]]:
         """Return each view's row count and checksum, from DuckDB's join of the tables' current rows."""
         with psycopg.connect(self._url) as source, duckdb.connect() as database:
             database.execute("CREATE SCHEMA erp")

@@ -1,10 +1,8 @@
 import re
 import shutil
-import subprocess
 
 import pytest
 
-from crossfeed.installation.binaries import get_executable
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.postgres.names import get_object_name
@@ -150,22 +148,8 @@ def test_tls_and_password_authentication(tmp_path):
     server = PostgresServer(tmp_path)
     with server, Database(server.url) as database:
         database.execute("ALTER ROLE postgres PASSWORD 's3cr@t/x'")
-    data_directory = server.data_directory
-    subject = ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]
-    key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", "server.key"]
-    command = [
-        get_executable("postgres").with_name("openssl"),
-        "req",
-        "-x509",
-        *subject,
-        *key,
-        "-out",
-        "server.crt",
-    ]
-    subprocess.run(command, cwd=data_directory, check=True, capture_output=True)
-    certificate = shutil.copy(data_directory / "server.crt", tmp_path)
-    (data_directory / "pg_hba.conf").write_text("hostssl all all 127.0.0.1/32 scram-sha-256\n")
-    server.settings["ssl"] = "on"
+    certificate = shutil.copy(server.enable_tls(), tmp_path)
+    (server.data_directory / "pg_hba.conf").write_text("hostssl all all 127.0.0.1/32 scram-sha-256\n")
     url = server.url.replace("postgres@", "postgres:s3cr%40t%2Fx@")
     with server, Database(f"{url}?sslmode=verify-full&sslrootcert={certificate}") as database:
         database.create_orders()

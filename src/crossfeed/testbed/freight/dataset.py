@@ -23,6 +23,7 @@ class Dataset(msgspec.Struct, frozen=True):
         directory: Holds the rows' current codes and the commit record.
         urls: The direct URL of each shard, by source name. Other sources are not generated.
         order_id_stride: Shipments refer only to the orders equal to `key_offset` modulo this.
+        order_partition_bounds: The ascending order ids at which a partition of `orders` ends.
     """
 
     directory: str
@@ -32,6 +33,7 @@ class Dataset(msgspec.Struct, frozen=True):
     key_stride: int = 1
     key_offset: int = 0
     order_id_stride: int = 1
+    order_partition_bounds: tuple[int, ...] = ()
 
     @property
     def tables(self) -> dict[str, FreightTable]:
@@ -80,3 +82,8 @@ class TableState:
 
     def set_rows(self, keys: np.ndarray, shards: np.ndarray, codes: np.ndarray) -> None:
         self._rows[keys] = np.column_stack([shards + 1, codes])
+
+    def reserve_rows(self, keys: np.ndarray) -> np.ndarray:
+        """Exclude the initial rows `keys` from the load, before its first run. Return their codes."""
+        self._rows[keys, 0] = ABSENT + 1
+        return self._rows[keys, 1:]

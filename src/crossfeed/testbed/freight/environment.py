@@ -93,6 +93,7 @@ class FreightEnvironment:
         mongo_history_seconds: The servers' `minSnapshotHistoryWindowInSeconds`, if not the default.
         has_order_id_index: Whether `shipments.order_id` has an index.
         mongo_directory: Where to create a directory for MongoDB's files, if not in `directory`.
+        order_partition_bounds: See `Dataset`.
 
     Attributes:
         servers: The servers of each networked source, by source name and shard index.
@@ -114,6 +115,7 @@ class FreightEnvironment:
         mongo_history_seconds: int | None = None,
         has_order_id_index: bool = False,
         mongo_directory: Path | None = None,
+        order_partition_bounds: tuple[int, ...] = (),
     ) -> None:
         self.size = size or FreightSize()
         self.shard_counts = {table.source: 1 for table in TABLES.values()} | dict(shard_counts or {})
@@ -132,6 +134,7 @@ class FreightEnvironment:
         self._mongo_history_seconds = mongo_history_seconds
         self._has_order_id_index = has_order_id_index
         self._mongo_directory = mongo_directory
+        self._order_partition_bounds = order_partition_bounds
         self._seed = seed
         self._parent_directory = parent_directory
         self._report_progress = report_progress
@@ -140,7 +143,13 @@ class FreightEnvironment:
         with ExitStack() as resources:
             self._create_directory(resources)
             self._start_servers(resources)
-            self.dataset = Dataset(str(self.directory), self._seed, self.size, self._create_databases())
+            self.dataset = Dataset(
+                str(self.directory),
+                self._seed,
+                self.size,
+                self._create_databases(),
+                order_partition_bounds=self._order_partition_bounds,
+            )
             self.record = CommitRecord(self.dataset.record_directory)
             load_dataset(self.dataset, self._report_progress)
             self._configure_mongo_servers()

@@ -13,6 +13,7 @@ from crossfeed.testbed.freight.dataset import Dataset, TableState
 from crossfeed.testbed.freight.tables import TABLES, FreightTable
 from crossfeed.testbed.record import CommitRecord, annotate_rows
 from crossfeed.testbed.stores import STORE_WRITERS
+from crossfeed.testbed.stores.postgres import OrdersWriter
 
 _CHUNK_ROW_COUNT = 50_000
 _MAX_WORKER_COUNT = 8
@@ -31,6 +32,8 @@ def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> No
     try:
         for writer in writers:
             writer.create_table()
+            if dataset.order_partition_bounds and isinstance(writer, OrdersWriter):
+                writer.create_partitions(dataset.order_partition_bounds)
         CommitRecord(dataset.record_directory).append_commit_lsns(0, [])
         for table in dataset.tables.values():
             TableState(dataset, table)  # Creates the file, which the chunks then map concurrently.

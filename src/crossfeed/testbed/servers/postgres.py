@@ -3,6 +3,7 @@
 import os
 import pwd
 import signal
+import subprocess
 import weakref
 from collections.abc import Sequence
 from functools import cached_property
@@ -36,6 +37,17 @@ class PostgresServer(Server):
     def discard(self) -> None:
         self.stop_signal = signal.SIGQUIT  # Unlike SIGKILL, an immediate shutdown frees shared memory.
         self.stop()
+
+    def enable_tls(self) -> Path:
+        """Accept TLS from the next start of an initialized server. Return its self-signed certificate."""
+        options = (
+            f"req -x509 -subj /CN=test -addext subjectAltName=IP:{LOOPBACK_HOST} -nodes "
+            "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -keyout server.key -out server.crt"
+        )
+        command = [get_executable("postgres", self.version).with_name("openssl"), *options.split()]
+        subprocess.run(list(map(str, command)), cwd=self.data_directory, check=True, capture_output=True)
+        self.settings["ssl"] = "on"
+        return self.data_directory / "server.crt"
 
     @cached_property
     def _directory_descriptor(self) -> int:

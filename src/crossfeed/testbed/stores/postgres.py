@@ -5,6 +5,7 @@ A client cannot learn the LSN of its own commit record, so the writer returns th
 """
 
 import io
+import itertools
 from collections.abc import Sequence
 
 import msgspec
@@ -43,6 +44,15 @@ class OrdersWriter(StoreWriter):
 
     def create_table(self) -> None:
         self._connection.execute(_CREATE_TABLE_SQL)
+
+    def create_partitions(self, bounds: Sequence[int]) -> None:
+        """Split the empty table at the order ids `bounds`, into `orders_0`, `orders_1` and so on."""
+        self._connection.execute("DROP TABLE orders")
+        self._connection.execute(f"{_CREATE_TABLE_SQL} PARTITION BY RANGE (order_id)")
+        for index, (start, end) in enumerate(itertools.pairwise(["MINVALUE", *bounds, "MAXVALUE"])):
+            self._connection.execute(
+                f"CREATE TABLE orders_{index} PARTITION OF orders FOR VALUES FROM ({start}) TO ({end})"
+            )
 
     def load_rows(self, rows: pa.Table) -> None:
         buffer = io.BytesIO()
