@@ -3,10 +3,17 @@
 from dataclasses import replace
 from random import Random
 
+import numpy as np
+import pyarrow as pa
 import pytest
 
+from crossfeed.columnar.zone_map import ZONE_SLOT_COUNT
+from crossfeed.engine.resolve import MirrorResolver
 from crossfeed.model.changes import Changes, RangeDelete, concatenate_changes, decode_changes, encode_changes
 from crossfeed.model.predicates import Comparison
+from crossfeed.model.schema import Column, TableDescription, TableSchema
+from crossfeed.planner.planner import plan_view
+from tests.engine.local_cluster import LocalCluster
 from tests.engine.random_tables import COLUMNS, RandomTable
 from tests.engine.random_view import RandomView
 
@@ -37,3 +44,40 @@ def test_view_is_exact_after_range_deletes(seed):
     for step in range(6):
         cluster.apply(view.change_tables(is_first_step=step == 0))
         view.assert_exact(cluster)
+
+
+@pytest.mark.parametrize(
+    ("sql_type", "dtype"),
+    [("BIGINT", "int64"), ("SMALLINT", "int16"), ("DATE", "datetime64[D]"), ("TIMESTAMP", "datetime64[us]")],
+)
+def test_range_delete_reads_only_the_zones_of_its_rows(sql_type, dtype, monkeypatch):
+    table = TableSchema("db", "orders", (Column("id", "BIGINT"), Column("day", sql_type)), ("id", "day"))
+    plan = plan_view("view", {"view": "SELECT id FROM db.orders"}, lambda *_: TableDescription(table, 10**8))
+    cluster, channel = LocalCluster(plan, 2), (plan.mirrors[0].name, 0)
+    ids = np.arange(20_000)
+    days = ids // 500 - 20
+    rows = pa.table([ids, days.astype(dtype)], schema=table.arrow_schema)
+    cluster.apply({channel: Changes.from_rows(rows)})
+    read_counts, read_column = [], MirrorResolver.read_column
+
+    def count_reads(resolver, name, slots):
+        read_counts.append(len(slots))
+        return read_column(resolver, name, slots)
+
+    def compare_day(operator, *values):
+        return Comparison("day", operator, tuple(map(str, np.array(values).astype(dtype))))
+
+    monkeypatch.setattr(MirrorResolver, "read_column", count_reads)
+    # Each predicate runs twice, since a scan narrows the bounds that a rollback must still satisfy.
+    for predicate, is_deleted in 2 * [
+        (((compare_day(">=", -1),), (compare_day("<", 1),)), (days >= -1) & (days < 1)),
+        (((compare_day("<=", -20), compare_day(">", 18)),), (days <= -20) | (days > 18)),
+        (((compare_day("IN", 7, 8),),), np.isin(days, [7, 8])),
+        (((compare_day(">", 100),),), days > 100),
+    ]:
+        read_counts.clear()
+        changes = replace(Changes.from_rows(rows[:0]), range_deletes=(RangeDelete(0, predicate),))
+        cluster.run_step({channel: changes})
+        assert sorted(cluster.read_view()["id"].to_pylist()) == ids[~is_deleted].tolist()
+        assert max(read_counts, default=0) <= is_deleted.sum() + 2 * ZONE_SLOT_COUNT
+        cluster.roll_back()

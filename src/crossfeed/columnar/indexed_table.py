@@ -14,6 +14,7 @@ from crossfeed.columnar.column_store import create_column_store
 from crossfeed.columnar.hash_index import HashIndex
 from crossfeed.columnar.hashing import Hashes, hash_columns
 from crossfeed.columnar.record_store import RecordStore
+from crossfeed.columnar.zone_map import ZoneMap
 
 NO_LIMIT = 1 << 40
 ANY_STATE = np.arange(256) > 0
@@ -62,11 +63,15 @@ class IndexedTable:
 
     Removed slots are collected until the indexes are purged of them, and then reused in ascending order. So
     writes sweep through the records, and dirty one page for many rows.
+
+    Attributes:
+        zone_maps: By column name. Inserts maintain those that the caller has added to the empty table.
     """
 
     def __init__(self, schema: pa.Schema) -> None:
         self.schema = schema
         self.states = np.zeros(1, np.uint8)  # The last slot stays free, so that slot -1 has state 0.
+        self.zone_maps: dict[str, ZoneMap] = {}
         self._records = RecordStore()
         self._columns = {field.name: create_column_store(field.type, self._records) for field in schema}
         self._indexes: dict[tuple[str, ...], HashIndex] = {}
@@ -96,6 +101,8 @@ class IndexedTable:
         """Like `insert`, for the result of `select_arrays` on one row or more."""
         self._collect_garbage()
         slots = self._find_free_slots(len(next(iter(arrays.values()))))
+        for name, zone_map in self.zone_maps.items():
+            zone_map.add_values(slots, arrays[name], len(self.states))
         for start in range(0, len(slots), _WRITE_BATCH_SIZE):
             batch = list(arrays.values())
             if len(slots) > _WRITE_BATCH_SIZE:

@@ -15,6 +15,7 @@ from crossfeed.columnar.arrays import (
     get_values,
 )
 from crossfeed.columnar.hashing import compute_partitions
+from crossfeed.columnar.zone_map import ZONE_SLOT_COUNT, ZoneMap, list_zone_slots, supports_zone_map
 from crossfeed.engine.layout import SHARD_COLUMN, RelationLayout
 from crossfeed.engine.relation import UNCHANGED, Relation
 from crossfeed.model.changes import Changes, Operation
@@ -40,6 +41,10 @@ class MirrorResolver:
         self._key_names = layout.get_stored_names(mirror.table.primary_key)
         self._relation = relation
         relation.create_index(self._key_names)
+        self.zone_maps: dict[str, ZoneMap] = {}
+        for name, stored_name in zip(self.table.primary_key, self._key_names, strict=True):
+            if supports_zone_map(column_type := relation.schema.field(stored_name).type):
+                self.zone_maps[name] = relation.zone_maps[stored_name] = ZoneMap(column_type)
 
     def compute_partitions(self, keys: pa.Table) -> np.ndarray:
         return compute_partitions(get_arrays(keys, self.table.primary_key))
@@ -96,6 +101,19 @@ class MirrorResolver:
     def find_shard_slots(self, shard: Shards) -> Indexes:
         slots = np.flatnonzero(UNCHANGED[self._relation.states])
         return slots[self._is_in_shard(shard, slots)]
+
+    def list_zones(self) -> Indexes:
+        return np.arange(len(self._relation.states) // ZONE_SLOT_COUNT + 1)
+
+    def scan_zones(self, shard: int, zones: Indexes) -> Indexes:
+        """Return the slots of `shard` in `zones`, and narrow those zones' bounds to their present rows."""
+        states = self._relation.states
+        slots = list_zone_slots(zones, states)
+        for name, zone_map in self.zone_maps.items():
+            values = self.read_column(name, slots)
+            zone_map.clear_zones(zones)
+            zone_map.add_values(slots, values, len(states))
+        return slots[UNCHANGED[states[slots]] & self._is_in_shard(shard, slots)]
 
     def read_column(self, name: str, slots: Indexes) -> pa.Array:
         return self._relation.read_column(self._stored_names[name], slots)
