@@ -6,12 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import asyncpg
+import duckdb
 import psycopg
 import pytest
 from psycopg import errors
 
 from crossfeed.model.schema import Column
 from crossfeed.model.types import SourceType
+from crossfeed.serving.sql.postgres.front_end import FrontEnd
 from tests.serving.gateway import (
     FREIGHT_SQL,
     Gateway,
@@ -114,6 +116,34 @@ def test_literal_for_the_current_time_is_not_cached(connection, source):
 
 
 @pytest.mark.parametrize("source", ["", "FROM freight LIMIT 1"])
+def test_clock_words_and_age_use_the_start_of_the_transaction(request, source, monkeypatch):
+    monkeypatch.setattr(FrontEnd, "begin_transaction", lambda _: "2024-02-29 20:00:00.5+00")
+    connection = request.getfixturevalue("connection")
+    connection.execute("SET TimeZone = 'Asia/Kolkata'")
+    expected_texts = {
+        "'now'::timestamptz": "2024-03-01 01:30:00.5+05:30",
+        "timestamp(0) ' NOW '": "2024-03-01 01:30:01",
+        "'é now ' || 'now'::text::time": "é now 01:30:00.5",
+        "'now'::timetz": "01:30:00.5+05:30",
+        "'yesterday 10:00'::timestamp": "2024-02-29 10:00:00",
+        "'{today,now}'::date[]": "{2024-03-01,2024-03-01}",
+        "'[today,tomorrow)'::daterange": "[2024-03-01,2024-03-02)",
+        "age(timestamp '2024-01-01')": "2 mons",
+        "age(now())": "-01:30:00.5",
+    }
+    for sql, expected in expected_texts.items():
+        assert fetch_value(connection, f"SELECT ({sql})::text {source}") == expected
+    assert fetch_value(connection, f"SELECT %s::date::text {source}", "tomorrow") == "2024-03-02"
+
+
+@pytest.mark.parametrize("source", ["", ", freight"])
+@pytest.mark.parametrize("text_sql", ["word", "lower('TODAY')"])
+def test_computed_clock_word_is_refused(connection, source, text_sql):
+    with pytest.raises(errors.FeatureNotSupported, match="computed text"):
+        connection.execute(f"SELECT {text_sql}::date FROM (VALUES ('today')) words(word){source}")
+
+
+@pytest.mark.parametrize("source", ["", "FROM freight LIMIT 1"])
 def test_settings_apply_to_their_session_only(shared_gateway, connection, source):
     sql = f"SELECT '1/2/2024'::date::text, '2024-01-01 00:00+00'::timestamptz::text {source}"
     with shared_gateway.connect() as other:
@@ -188,3 +218,34 @@ def test_names_that_postgres_reserves_or_truncates(postgres_gateway):
         assert fetch_value(connection, "SELECT xmax - xmin FROM boxes") == 2
         with pytest.raises(errors.UndefinedTable, match='write "Mixed"'):
             connection.execute("TABLE Mixed")
+
+
+def test_sum_of_doubles_that_overflows_is_an_error(postgres_gateway):
+    sql = "SELECT range::DOUBLE AS small, range * 1e200 AS large, 1e308 - range * 1e300 AS huge"
+    load_view(postgres_gateway.database, "numbers", f"{sql} FROM range(9000)")
+    with postgres_gateway.connect() as connection:
+        for call in ("sum(huge)", "avg(large)", "sum(huge) OVER ()"):
+            with pytest.raises(errors.NumericValueOutOfRange):
+                connection.execute(f"SELECT {call} FROM numbers")
+        assert fetch_value(connection, "SELECT sum(large) FROM numbers") == pytest.approx(4.04955e207)
+        (scan,) = connection.execute("EXPLAIN SELECT avg(small * 2) FROM numbers").fetchone()
+        assert "by the kernel" in scan
+
+
+def test_null_is_not_in_an_empty_subquery(postgres_gateway):
+    load_view(postgres_gateway.database, "numbers", "SELECT nullif(range, 0) AS number FROM range(9000)")
+    sql = "SELECT count(*) FROM numbers WHERE number NOT IN (SELECT number FROM numbers WHERE number < 0)"
+    with postgres_gateway.connect() as connection:
+        assert fetch_value(connection, sql) == 9000
+
+
+def test_view_that_no_scan_replaces_is_an_error(postgres_gateway):
+    load_view(postgres_gateway.database, "numbers", "FROM range(3)")
+    with pytest.raises(duckdb.Error, match="this use of a view"):
+        postgres_gateway.database.open_cursor().execute("SELECT count(*) FROM numbers").fetchall()
+
+
+def test_aggregates_that_differ_in_the_sign_of_a_zero_stay_apart(connection):
+    sql = """SELECT array_agg(order_id * float8 '0')::text, array_agg(order_id * -float8 '0')::text
+        FROM freight WHERE order_id = 1"""
+    assert connection.execute(sql).fetchone() == ("{0}", "{-0}")

@@ -32,6 +32,13 @@ def test_truncated_hour_before_a_clock_change_lasts_one_hour(gateway):
     assert fetch_rows(gateway, sql, "America/New_York") == [(1,)]
 
 
+@pytest.mark.parametrize("negative_zero", ["-0e0", "'-0.0'::DOUBLE", "-0.0::DOUBLE"])
+def test_aggregates_that_differ_in_the_sign_of_a_zero_stay_apart(gateway, negative_zero):
+    load_view(gateway.database, "items", "SELECT 1::DOUBLE AS x")
+    sql = f"SELECT first(x * 0e0)::VARCHAR, first(x * {negative_zero})::VARCHAR FROM items"
+    assert fetch_rows(gateway, sql) == [("0.0", "-0.0")]
+
+
 def test_semi_join_on_two_inequalities_keeps_nulls(gateway):
     sql = "SELECT i % 13 AS a, i % 11 AS b, nullif(i % 3, 0) AS c FROM range(60) t(i)"
     load_view(gateway.database, "items", sql)

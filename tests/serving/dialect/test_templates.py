@@ -283,8 +283,8 @@ def test_template_equals_postgres(checker, signature):
             )
             continue
         runs = [([ORDINARY_VALUES], ()), ([ORDINARY_VALUES, EXTREME_VALUES], (Verdict.REFUSED,))]
-        if signature in ("sum(float8)", "avg(float8)"):  # Whether they overflow depends on the order of rows.
-            runs[1] = ([ORDINARY_VALUES, {"float8": ["NaN", "Infinity", "-Infinity"]}], ())
+        if signature in ("sum(float8)", "avg(float8)"):
+            runs.append(([ORDINARY_VALUES, {"float8": ["NaN", "Infinity", "-Infinity"]}], ()))
         if signature.startswith("generate_series"):
             runs = [([dict.fromkeys(["int4", "int8"], ORDINARY_VALUES["int4"])], ())]
         for value_tables, allowed_verdicts in runs:

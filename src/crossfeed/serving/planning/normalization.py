@@ -14,6 +14,7 @@ from crossfeed.serving.sql.functions import CLOCK_FUNCTIONS, CLOCK_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
 
 _MODIFIER_TYPES = ("DISTINCT_MODIFIER", "ORDER_MODIFIER", "LIMIT_MODIFIER")
+_NEGATIVE_ZERO = re.compile(r"-[0.]+(?:[eE].*)?")
 
 
 class QueryNormalizer:
@@ -29,7 +30,7 @@ class QueryNormalizer:
         self._used_ctes: dict[str, Node] = {}
         self._resolved_nodes = syntax.NodeSet()
 
-    def fix_expressions(self) -> None:
+    def fix_expressions(self, aggregate_names: Collection[str]) -> None:
         nodes = list(syntax.walk_tree(self._root))
         queries = list(filter(syntax.is_query, nodes))
         self._fix_column_names(queries)
@@ -37,6 +38,13 @@ class QueryNormalizer:
         for node, key in itertools.product(reversed(nodes), ("where_clause", "condition")):
             if node.get(key):
                 node[key] = _factor_condition(node[key])
+        for node in nodes if any(map(_is_negative_zero, nodes)) else ():
+            # DuckDB would merge two aggregates that differ only in the sign of a constant zero.
+            if syntax.get_function_name(node) in aggregate_names and any(
+                map(_is_negative_zero, syntax.walk_tree(node))
+            ):
+                conditions = [*syntax.split_conjunction(node.get("filter")), syntax.parse_expression("true")]
+                node["filter"] = syntax.build_conjunction(conditions)
         for query in queries:
             _share_grouped_subqueries(query)
             _nest_repeated_modifiers(query)
@@ -131,6 +139,13 @@ def list_clock_nodes(root: Node, view_columns: Mapping[str, Sequence[Column]]) -
         if len(re.findall(rf"(?i)\b{keyword}\b", repr([root, view_columns]))) == len(uses):
             clocks += uses
     return clocks
+
+
+def _is_negative_zero(node: Node) -> bool:
+    is_negation = node.get("function_name") == "-" and len(node["arguments"]) == 1
+    operand = node["arguments"][0]["expression"] if is_negation else node
+    text = operand.get("child", operand).get("literal", {}).get("text", "")
+    return bool(_NEGATIVE_ZERO.fullmatch("-" * is_negation + text))
 
 
 def _is_rewritable(expression: Node) -> bool:

@@ -63,7 +63,7 @@ class QueryPlanner:
 
     def plan_query(self) -> Plan:
         normalizer = QueryNormalizer(self._root, self._finder, self._view_columns, self._unique_names)
-        normalizer.fix_expressions()
+        normalizer.fix_expressions(self._functions.aggregates)
         for node in list_clock_nodes(self._root, self._view_columns):
             request = EvaluationRequest("constant", f"SELECT {syntax.format_expression(node)}", 1)
             node["alias"] = node["alias"] or "".join(node.get("column_names", ()))

@@ -44,6 +44,10 @@ _CHECKED_ARITHMETIC = re.compile(
     r"\(lambda x, y: CASE +WHEN \(\(isinf\((\(x ([-+*]) y\))\) AND isfinite\(x\) AND isfinite\(y\)\)\) "
     r"THEN \(CAST\(CAST\('[^']*' AS BOOLEAN\) AS NULL\)\) ELSE \1 END\)"
 )
+_CHECKED_SUMMAND = re.compile(
+    r"\(lambda x: CASE +WHEN \(\(isfinite\(x\) AND \(\(x > (1e140|1e290)\) OR \(x < \(-\1\)\)\)\)\) "
+    r"THEN \(CAST\(CAST\('[^']*' AS BOOLEAN\) AS NULL\)\) ELSE x END\)"
+)
 _UNARY_OPERATORS: dict[str | None, Operator] = {
     "isinf": "isinf",
     "isfinite": "isfinite",
@@ -184,6 +188,9 @@ def _lower_checked_arithmetic(operands: list[Value]) -> Call | None:
                 return _build_call(
                     f"invoke({template}, {{0}}, {{1}})", [left, right], _ARITHMETIC_OPERATORS[match[2]]
                 )
+        case [_OpenCall(template), value] if type(value) is not _OpenCall:
+            if _CHECKED_SUMMAND.fullmatch(template.replace('"', "")):
+                return _build_call(f"invoke({template}, {{0}})", [value], "SUMMAND")
     return None
 
 

@@ -153,6 +153,10 @@ class Compiler:
         if found := find_word_range(call, self._evaluator):
             return Operand(Opcode.IN_RANGE, (decode_operand(self.compile_value(found.value)),), found[1:])
         if call.operator in ("IN", "OR") and (members := find_members(call, self._evaluator)):
+            if call.operator == "IN" and not len(members[1]):
+                is_empty = Call("len({0}) = 0", call.arguments[1:], time_zone=call.time_zone)
+                if self._evaluator.fetch_constants(is_empty)[0]:  # Not even NULL is in an empty list.
+                    return build_constant(0, "BOOLEAN")
             operand = (
                 decode_operand(self.compile_value(members[0])) if isinstance(members[1], np.ndarray) else None
             )

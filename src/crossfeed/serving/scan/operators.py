@@ -11,6 +11,7 @@ from crossfeed.serving.scan.operands import Operand, UnsupportedError, build_con
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 _MAX_EXACT_DOUBLE = 2**53 - 1
+_MAX_SUMMAND = 1e140
 _INFINITY_WORDS = {
     "DOUBLE": int(np.float64("inf").view(np.int64)),
     "DATE": 2**31 - 1,
@@ -32,6 +33,8 @@ def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Ope
             )
         case "epoch_us", [value] if value.sql_type.startswith("TIMESTAMP") and _is_finite(value):
             return replace(value, sql_type=sql_type)
+        case "SUMMAND", [value] if sql_type == "DOUBLE" and _get_magnitude(value) <= _MAX_SUMMAND:
+            return value
         case "NOT", [value]:
             return Operand(Opcode.IN_RANGE, (_convert_operand(value, "BOOLEAN"),), (0, 0))
         case "AND" | "OR", _:
@@ -56,6 +59,11 @@ def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Ope
 
 def _is_finite(operand: Operand) -> bool:
     return max(-operand.minimum, operand.maximum) < _INFINITY_WORDS.get(operand.sql_type, 0)
+
+
+def _get_magnitude(operand: Operand) -> float:
+    """Return a bound on the absolute value of a `DOUBLE`, which is NaN if the value can be."""
+    return float(np.int64(max(~operand.minimum, operand.maximum)).view(np.float64))
 
 
 def _get_scale(sql_type: str) -> int:
@@ -126,7 +134,7 @@ def _compute_arithmetic(operator: str, left: Operand, right: Operand, sql_type: 
     if sql_type == "DOUBLE":
         opcode = Opcode.MULTIPLY_DOUBLES if operator == "*" else Opcode.ADD_DOUBLES
         inputs = _convert_operand(left, sql_type), _convert_operand(right, sql_type)
-        x, y = (float(np.int64(max(~item.minimum, item.maximum)).view(np.float64)) for item in inputs)
+        x, y = map(_get_magnitude, inputs)
         return Operand(
             opcode, inputs, (1, sign), sql_type, *_bound_doubles(x * y if operator == "*" else x + y)
         )

@@ -8,7 +8,7 @@ from crossfeed.model.plan import InputColumn
 
 Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
-    "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us",
+    "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND",
 ]  # fmt: skip
 
 Value = Union[InputColumn, "Call"]
@@ -23,7 +23,7 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
             `IS NULL`, `CAST`, `HOURLY` and the functions have one, and the others have two.
             `HOURLY` is any function that
             depends only on the date and the hour of a timestamp, in some time zone. `IN` tests whether
-            a value is in a constant list.
+            a value is in a constant list. `SUMMAND` returns its argument, or fails if that is beyond 1e140.
         time_zone: The setting under which `template` is evaluated.
     """
 

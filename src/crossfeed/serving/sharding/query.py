@@ -32,7 +32,7 @@ _TYPES_WITH_EQUAL_VARIANTS = ("FLOAT", "DOUBLE", "INTERVAL")
 
 
 class ShardedQuery(PlanRunner):
-    """`views` are the states in the transaction's snapshot. A dry run reads the gateway's own empty tables.
+    """`views` are the states in the transaction's snapshot. A dry run reads no rows.
 
     Planning is mostly Python, so it holds an admission slot: otherwise new queries would take the
     interpreter from those that are about to finish. The slot is released while the query nodes work.
@@ -94,12 +94,18 @@ class ShardedQuery(PlanRunner):
             else build_restored_value(f"r.c{index}", sql_type)
             for index, sql_type in enumerate(types)
         ]
-        type_source = f" LEFT JOIN ({unfiltered_sql}) typed ON false" if STATE_TYPE in types else ""
+        type_source = (
+            f" LEFT JOIN (FROM ({unfiltered_sql}) LIMIT 0) typed ON false" if STATE_TYPE in types else ""
+        )
         return f"SELECT {', '.join(outputs)} FROM {table_name} r{type_source}"
 
     def _gather_fragment(self, request: ScanRequest, sql: str) -> str:
         started_at = time.monotonic()
-        rows = self._cursor.sql(sql).to_arrow_table() if self._is_dry_run else self._gather_rows(request, sql)
+        rows = (
+            self._cursor.sql(sql).limit(0).to_arrow_table()
+            if self._is_dry_run
+            else self._gather_rows(request, sql)
+        )
         table_name = self._register_table(rows)
         duration = "" if self._is_dry_run else f" ({time.monotonic() - started_at:.3f} s)"
         self.explanations.append(f"{table_name}, from every shard{duration}: {sql}")

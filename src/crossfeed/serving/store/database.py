@@ -34,6 +34,8 @@ from crossfeed.serving.store.instance import (
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.view_state import ViewState, ViewStates
 
+_UNPLANNED_READ_ERROR = "error('this use of a view is not supported')"
+
 
 def list_snapshot_ids(views: ViewStates) -> list[SnapshotId]:
     return [state.status.snapshot_id for state in views.values() if state.status.snapshot_id]
@@ -73,7 +75,7 @@ class QueryDatabase:
                 columns = (
                     f"NULL::{item.type} AS {quote_identifier(item.name)}" for item in table.view.columns
                 )
-                query = f"SELECT {', '.join(columns)} LIMIT 0"
+                query = f"SELECT {', '.join(columns)} WHERE {_UNPLANNED_READ_ERROR}"
                 self._instance.execute(f"CREATE OR REPLACE VIEW {_qualify_name(status.name)} AS {query}")
             self._views = {**self._views, status.name: ViewState(status, table)}
 

@@ -1,7 +1,6 @@
 """Converts PostgreSQL's `Query` nodes, which its parsenodes.h defines. What is not known here is refused."""
 
 import itertools
-import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -29,22 +28,18 @@ _FRAME_STARTS = {
     0x2000: "FOLLOWING",
 }
 _FRAME_EXCLUSIONS = {0x8000: "CURRENT ROW", 0x10000: "GROUP", 0x20000: "TIES"}
-CLOCK_LITERAL = re.compile(r"\b(?:now\b(?!\s*\()|today|tomorrow|yesterday)", re.IGNORECASE)
 
 
 class AnalyzedQuery(NamedTuple):
-    """`may_have_clock_literal` means a literal such as `'today'`, whose value is fixed in `root`."""
-
     root: tree.Query
     catalog: Catalog
-    may_have_clock_literal: bool
 
 
 def convert_tree(tree_text: str, query_text: str, catalog: Catalog) -> AnalyzedQuery:
     """Convert what `debug_print_parse` has printed for `query_text`."""
     with limit_nesting():
         root = _QueryConverter(query_text, catalog).convert_query(parse_node_text(tree_text))
-    return AnalyzedQuery(root, catalog, bool(CLOCK_LITERAL.search(query_text)))
+    return AnalyzedQuery(root, catalog)
 
 
 @dataclass

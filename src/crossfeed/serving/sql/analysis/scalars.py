@@ -18,6 +18,8 @@ _UNICODE_COLLATION_OIDS = ("100", "811")
 _ASCII_COLLATION_OIDS = ("950", "951", "962")
 _READS_CHARACTER_CLASSES = re.compile(r"lower|upper|initcap|casefold|icn?like|regex|substring")
 _CLOCK_FUNCTIONS = ("now()", "transaction_timestamp()")
+# The overloads with two arguments, which these call with `current_date`.
+_AGE_OIDS = {"age(timestamp)": 2058, "age(timestamptz)": 1199}
 _CLOCK_TYPES = ("date", *["timetz"] * 2, *["timestamptz"] * 2, *["time"] * 2, *["timestamp"] * 2)
 _SESSION_VALUES = (
     "current_role",
@@ -122,6 +124,10 @@ class ScalarConverter(ABC):
         pg_type = self._get_type(node["funcresulttype"])
         if function.signature in _CLOCK_FUNCTIONS:
             return tree.ClockValue(pg_type, "timestamptz")
+        if oid := _AGE_OIDS.get(function.signature):
+            [value] = self._convert_scalars(node["args"])
+            midnight = tree.ClockValue(value.type, "date")
+            return tree.FunctionCall(pg_type, (midnight, value), self._catalog.get_function(oid))
         _check_collation(node, function.name)
         # It is the planner that would reorder named arguments and add the defaults.
         arguments: dict[int, Scalar] = {

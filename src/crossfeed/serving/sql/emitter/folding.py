@@ -4,10 +4,11 @@ They need no template that way, and DuckDB can push a comparison with the result
 """
 
 from crossfeed.model.types import quote_literal
+from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis.catalog import Catalog, Volatility
-from crossfeed.serving.sql.analysis.conversion import CLOCK_LITERAL
 from crossfeed.serving.sql.emitter.context import TranslationContext
 from crossfeed.serving.sql.values.calls import Call
+from crossfeed.serving.sql.values.clock_words import CLOCK_WORD, COMPUTED_WORD_MESSAGE, accepts_clock_words
 from crossfeed.serving.sql.values.expression import Expression, get_cast_name
 from crossfeed.serving.sql.values.text_format import build_constant
 from crossfeed.serving.wire.pg_types import PgType
@@ -41,7 +42,9 @@ class ConstantFolder:
         return self.evaluate_sql(sql, call.result_type, function.volatility is Volatility.STABLE)
 
     def fold_cast(self, value: Expression, target: PgType) -> Expression:
-        return self.evaluate_sql(format_constant(value), target, _may_read_clock(value.constant, target))
+        if accepts_clock_words(target) and CLOCK_WORD.search(value.constant or ""):
+            raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
+        return self.evaluate_sql(format_constant(value), target, is_stable=False)
 
     def read_clock(self, type_sql: str, pg_type: PgType) -> Expression:
         sql = f"CAST(timestamptz {quote_literal(self._context.transaction_start)} AS {type_sql})"
@@ -66,7 +69,3 @@ def format_constant(value: Expression) -> str:
     """Return PostgreSQL's SQL for the constant `value`."""
     literal = "NULL" if value.constant is None else quote_literal(value.constant)
     return f"CAST({literal} AS {get_cast_name(value.type)})"
-
-
-def _may_read_clock(text: str | None, pg_type: PgType) -> bool:
-    return bool(text and pg_type.category != "S" and CLOCK_LITERAL.search(text))

@@ -44,5 +44,4 @@ def translate_query(query: AnalyzedQuery, context: TranslationContext) -> Transl
     with limit_nesting():
         rows = emitter.emit_query(query.root)
     sql = rows.format_select(format_text(value) if value.scale_sql else value.sql for value in rows.values)
-    lowest_volatility = Volatility.STABLE if query.may_have_clock_literal else Volatility.IMMUTABLE
-    return Translation(sql, query.root.types, max(emitter.get_volatility(), lowest_volatility))
+    return Translation(sql, query.root.types, emitter.get_volatility())

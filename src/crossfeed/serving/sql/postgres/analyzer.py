@@ -24,7 +24,6 @@ from crossfeed.config.gateway import GatewayConfig
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis.catalog import Catalog
-from crossfeed.serving.sql.analysis.conversion import CLOCK_LITERAL
 from crossfeed.serving.sql.analysis.node_text import find_table_oids
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.postgres.connection import Connection, ConnectionLostError
@@ -134,8 +133,7 @@ class Analyzer:
             return None
         if not self._is_current(declaration):
             return None
-        if not CLOCK_LITERAL.search(sql):
-            declaration.analyses.put(key, analysis, len(sql) + len(analysis.tree_text))
+        declaration.analyses.put(key, analysis, len(sql) + len(analysis.tree_text))
         return analysis
 
     def _run_analysis(

@@ -1,9 +1,22 @@
-"""Gives a query that PostgreSQL runs the start time of the client's transaction.
+"""Gives PostgreSQL the start time of the client's transaction.
 
-Each such query has a transaction of its own on a pooled connection, so the built-in `now()` would advance.
+Each statement has a transaction of its own on a pooled connection, so the built-in `now()` would advance. So
+would the words such as `today` that the input functions of dates and times accept.
 """
 
-from crossfeed.serving.sql.lexer import Token, join_tokens
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
+from crossfeed.serving.sql.analysis.catalog import RunQuery
+from crossfeed.serving.sql.analysis.datums import find_string_literal
+from crossfeed.serving.sql.analysis.node_text import RawNode, parse_node_text
+from crossfeed.serving.sql.commands import Parameters
+from crossfeed.serving.sql.lexer import Token, TokenKind, join_tokens
+from crossfeed.serving.sql.postgres.analyzer import Analysis
+from crossfeed.serving.sql.values.clock_words import CLOCK_WORD, COMPUTED_WORD_MESSAGE, accepts_clock_words
+from crossfeed.serving.wire.pg_types import PgType
+from crossfeed.serving.wire.protocol import decode_text
 
 _KEYWORD_TYPES = {
     "current_date": "date",
@@ -34,3 +47,68 @@ def replace_clock_functions(tokens: list[Token]) -> str:
             )  # Takes the precision.
             replace_token(index, f"information_schema.{keyword}(){cast}")
     return join_tokens(tokens)
+
+
+class ClockWordReplacer:
+    """Replaces each `CLOCK_WORD` by its value in the session that `run_query` belongs to."""
+
+    def __init__(self, run_query: RunQuery, get_transaction_time: Callable[[], str]) -> None:
+        self._run_query = run_query
+        self._get_transaction_time = get_transaction_time
+
+    def replace_in_literals(self, analysis: Analysis) -> str:
+        """Return the query's text, with the values in the literals that are read as dates or times."""
+        if not CLOCK_WORD.search(analysis.sql):
+            return analysis.sql
+        text = analysis.sql.encode()
+        offsets = {int(node["location"]) for node in _list_inputs(analysis) if node["node"] == "CONST"}
+        for offset in sorted(offsets, reverse=True):
+            if literal := find_string_literal(text, offset):
+                end = offset + len(literal.encode())
+                text = text[:offset] + self._replace_words(literal).encode() + text[end:]
+        return text.decode()
+
+    def replace_in_parameters(self, parameters: Parameters, types: Sequence[PgType]) -> Parameters:
+        values = list(parameters.values)
+        for index, pg_type in enumerate(types):
+            if (
+                accepts_clock_words(pg_type)
+                and (value := values[index])
+                and not parameters.binary_flags[index]
+            ):
+                values[index] = self._replace_words(decode_text(value)).encode()
+        return parameters._replace(values=tuple(values))
+
+    def _replace_words(self, text: str) -> str:
+        if not CLOCK_WORD.search(text):
+            return text
+        [row] = self._run_query(
+            "SELECT pg_catalog.to_char(now, 'YYYY-MM-DD HH24:MI:SS.USOF'), now::date - 1, now::date, "
+            f"now::date + 1 FROM (SELECT timestamptz '{self._get_transaction_time()}') clock(now)"
+        )
+        values = dict(zip(("now", "yesterday", "today", "tomorrow"), row, strict=True))
+        return CLOCK_WORD.sub(lambda match: values[match[0].lower()] or "", text)
+
+
+def refuse_computed_words(analysis: Analysis, tokens: Sequence[Token], parameters: Parameters) -> None:
+    """Raise SqlError if a `CLOCK_WORD` that remains in a string may be cast to a date or a time."""
+    texts = [token.text for token in tokens if token.kind is TokenKind.STRING]
+    texts += [value.decode(errors="replace") for value in parameters.values if value]
+    if any(map(CLOCK_WORD.search, texts)) and any(node["node"] != "CONST" for node in _list_inputs(analysis)):
+        raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
+
+
+def _list_inputs(analysis: Analysis) -> list[RawNode]:
+    """Return the nodes whose text is read by an input function that `accepts_clock_words`."""
+
+    def find_inputs(part: Any) -> Iterator[RawNode]:
+        if isinstance(part, dict):
+            oid = part["resulttype"] if part["node"] == "COERCEVIAIO" else part.get("consttype")
+            if oid and accepts_clock_words(analysis.catalog.get_type(int(oid))):
+                yield part.get("arg", part)
+            part = list(part.values())
+        for child in part if isinstance(part, list) else ():
+            yield from find_inputs(child)
+
+    with limit_nesting():
+        return list(find_inputs(parse_node_text(analysis.tree_text)))

@@ -12,8 +12,13 @@ from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.commands import Parameters, Query
+from crossfeed.serving.sql.lexer import tokenize_sql
 from crossfeed.serving.sql.postgres.analyzer import Analysis, Analyzer, Caller
-from crossfeed.serving.sql.postgres.clock import replace_clock_functions
+from crossfeed.serving.sql.postgres.clock import (
+    ClockWordReplacer,
+    refuse_computed_words,
+    replace_clock_functions,
+)
 from crossfeed.serving.sql.postgres.connection import list_rows
 from crossfeed.serving.sql.postgres.relations import Relation
 from crossfeed.serving.sql.settings import SessionSettings
@@ -49,6 +54,7 @@ class FrontEnd:
         self._cancellation = cancellation
         self._handle_request = handle_request
         self._transaction_time: str | None = None
+        self._clock_words = ClockWordReplacer(self.fetch_rows, self.begin_transaction)
 
     def begin_transaction(self) -> str:
         """Return the transaction's start time, which its first call fixes."""
@@ -59,7 +65,10 @@ class FrontEnd:
         self._transaction_time = None
 
     def analyze_query(self, relations: Sequence[Relation], sql: str, type_oids: tuple[int, ...]) -> Analysis:
-        return self._analyzer.analyze_query(self._get_caller(), relations, sql, type_oids)
+        analysis = self._analyzer.analyze_query(self._get_caller(), relations, sql, type_oids)
+        if (replaced_sql := self._clock_words.replace_in_literals(analysis)) == sql:
+            return analysis
+        return self._analyzer.analyze_query(self._get_caller(), relations, replaced_sql, type_oids)
 
     def fetch_rows(self, sql: str) -> list[list[str | None]]:
         """Run a short query with all of the session's settings."""
@@ -77,6 +86,7 @@ class FrontEnd:
         check_parameter_count(parameters, len(types))
         with suppress(ValueError):
             return tuple(map(_format_plain_value, parameters.values, types, parameters.binary_flags))
+        parameters = self._clock_words.replace_in_parameters(parameters, types)
         texts: Row = []
         for start in range(0, len(types), _MAX_COLUMN_COUNT):
             group = slice(start, start + _MAX_COLUMN_COUNT)
@@ -108,13 +118,15 @@ class FrontEnd:
         hold_slot: Callable[[], AbstractContextManager[None]],
     ) -> Generator[tuple[pa.Array, bool], None, None]:
         """Run a query that reads no view. Yield each chunk of its messages, and whether it is the last."""
-        parameters = query.parameters
-        check_parameter_count(parameters, len(analysis.parameter_types))
+        check_parameter_count(query.parameters, len(analysis.parameter_types))
+        parameters = self._clock_words.replace_in_parameters(query.parameters, analysis.parameter_types)
+        tokens = list(tokenize_sql(analysis.sql))
+        refuse_computed_words(analysis, tokens, parameters)
         flags = expand_format_flags(row_format.binary_flags, len(columns))
         settings = self._settings.get_execution_values()
         with self._analyzer.server.borrow_connection(self._user_name, settings) as connection:
             stream = connection.stream_rows(
-                f"{query.prefix} {replace_clock_functions(query.tokens)}",
+                f"{query.prefix} {replace_clock_functions(tokens)}",
                 parameters._replace(type_oids=tuple(pg_type.oid for pg_type in analysis.parameter_types)),
                 all(flags),  # libpq has one format for all columns.
                 self.begin_transaction(),

@@ -63,6 +63,10 @@ CREATE FUNCTION information_schema.localtimestamp() RETURNS timestamp STABLE RET
 CREATE FUNCTION information_schema.current_date() RETURNS date STABLE RETURN information_schema.now();
 CREATE FUNCTION information_schema.current_time() RETURNS timetz STABLE RETURN information_schema.now();
 CREATE FUNCTION information_schema.localtime() RETURNS time STABLE RETURN information_schema.now();
+CREATE OR REPLACE FUNCTION pg_catalog.age(timestamp) RETURNS interval STABLE STRICT
+    RETURN age(information_schema.current_date()::timestamp, $1);
+CREATE OR REPLACE FUNCTION pg_catalog.age(timestamptz) RETURNS interval STABLE STRICT
+    RETURN age(information_schema.current_date()::timestamptz, $1);
 
 UPDATE pg_database SET datname = 'crossfeed';
 

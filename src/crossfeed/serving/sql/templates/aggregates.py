@@ -32,6 +32,8 @@ _ORDERED_TYPES = (
 )
 _VARIANCES = ("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop")
 _NOT_FINITE_ERROR = build_error("a statistic of floats is infinite or NaN", "22003")
+# PostgreSQL fails if a running sum overflows, and for `avg` also a sum of squares. Within these, neither can.
+_SUMMAND_LIMITS = {"sum": "1e290", "avg": "1e140"}
 _MAX_SUM_SCALE = 59
 _SUM_SCALE_ERROR = build_error(f"a sum of values with over {_MAX_SUM_SCALE} decimal places is not supported")
 
@@ -49,7 +51,7 @@ def _translate_count(call: Call, *values: Expression) -> str:
 
 
 @TEMPLATES.register(
-    *("bool_and(bool)", "bool_or(bool)", "every(bool)", "sum(float8)", "avg(float4)", "avg(float8)"),
+    *("bool_and(bool)", "bool_or(bool)", "every(bool)", "avg(float4)"),
     *(f"bit_{name}({type_name})" for name in ("and", "or", "xor") for type_name in INTEGER_TYPES),
 )
 def _translate_equivalent_aggregate(call: Call, *values: Expression) -> str:
@@ -60,6 +62,16 @@ def _translate_equivalent_aggregate(call: Call, *values: Expression) -> str:
 @TEMPLATES.register("sum(int2)", "sum(int4)", "sum(float4)", "regr_count(float8,float8)")
 def _translate_wider_aggregate(call: Call, *values: Expression) -> str:
     return f"CAST({_translate_equivalent_aggregate(call, *values)} AS {get_duckdb_type(call.result_type)})"
+
+
+@TEMPLATES.register("sum(float8)", "avg(float8)")
+def _translate_double_sum(call: Call, value: Expression) -> str:
+    name = call.function.name
+    limit = _SUMMAND_LIMITS[name]
+    error = build_error(f"{name} of a value beyond {limit} could overflow", "22003")
+    is_too_large = f"isfinite(x) AND (x > {limit} OR x < -{limit})"
+    summand = f"invoke(lambda x: CASE WHEN {is_too_large} THEN {error} ELSE x END, {value.sql})"
+    return get_clauses(call).build_call(name, summand)
 
 
 def _check_finite(sql: str) -> str:

@@ -14,10 +14,12 @@ import msgspec
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.sql.analysis.catalog import EnumType, Volatility
 from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION, MAX_ROW_COUNT, FallbackRequest
+from crossfeed.serving.sql.templates.table import build_error, format_sql
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call
+from crossfeed.serving.sql.values.clock_words import CLOCK_WORDS, COMPUTED_WORD_MESSAGE, accepts_clock_words
 from crossfeed.serving.sql.values.expression import Expression, bind_once, get_cast_name, raise_unsupported
 from crossfeed.serving.sql.values.text_format import format_text, parse_text
-from crossfeed.serving.wire.pg_types import PgType
+from crossfeed.serving.wire.pg_types import TEXT, PgType
 
 # These read the session or the catalog, and the fallback's connection has neither the user nor the views.
 _SESSION_PREFIXES = (
@@ -32,6 +34,10 @@ _SESSION_PREFIXES = (
     "acl",
 )
 _PURE_FUNCTIONS = ("pg_size_pretty", "pg_size_bytes", "pg_typeof", "pg_input_is_valid")
+_CLOCK_WORD_CHECK = (
+    f"CASE WHEN regexp_matches({{0}}, '(?i){CLOCK_WORDS}') THEN {build_error(COMPUTED_WORD_MESSAGE)} "
+    "ELSE {0} END"
+)
 
 
 class _Arguments:
@@ -108,6 +114,8 @@ def build_fallback_cast(value: Expression, target: PgType, time_zone: str) -> Ex
         return f"CAST({_build_output_text(arguments.add_value(value))} AS {get_cast_name(target)})"
 
     _check_result_type(target)
+    if accepts_clock_words(target):
+        value = Expression(format_sql(_CLOCK_WORD_CHECK, format_text(value)), TEXT)
     return _build_scalar_call(f"the cast to {target.sql_name}", build_expression, target, time_zone)
 
 
