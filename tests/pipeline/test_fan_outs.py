@@ -1,6 +1,5 @@
 """Fan-outs under load and through SIGKILL, as every reader of the stored view sees them."""
 
-import psutil
 import pytest
 
 from crossfeed.cluster.verification.verifier import verify_view
@@ -14,7 +13,7 @@ from crossfeed.testbed.pipeline import Pipeline
 from tests.export.readers import READERS, count_text_rows
 from tests.export.test_pipeline import read_sample as read_exported_sample
 from tests.pipeline.checks import SampleLog
-from tests.waiting import wait_until
+from tests.waiting import wait_for_exit, wait_until
 
 # The tier is in a filter, and the rate is combined with the amount.
 VIEW_SQL = """SELECT o.order_id, s.city, t.tier, t.credit_limit, o.amount * r.rate AS cost, r.contract
@@ -55,7 +54,7 @@ def test_readers_see_exact_versions_when_roles_are_killed(query_node_count):
                     else:
                         processes = pipeline.get_role_processes()[role]
                         pipeline.kill_role(role)
-                        psutil.wait_procs(processes)
+                        wait_for_exit(processes)
                     log.read_new_versions("freight", 10)
                     wait_until(lambda: read_export_head() not in (head, None, 0))  # noqa: B023
                     exported.append(read_exported_sample(config.exports["freight"], READERS[0]))

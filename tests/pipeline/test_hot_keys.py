@@ -1,13 +1,12 @@
 """Hot keys in a running pipeline: under load, through SIGKILL, and with other numbers of workers."""
 
-import psutil
-
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.servers import PostgresServer
 from tests.pipeline.checks import SampleLog
 from tests.rebuild.support import ObservedPipeline, Shop
+from tests.waiting import wait_for_exit
 
 VIEWS = {
     # The large customer's orders are the right side of a left join.
@@ -43,7 +42,7 @@ def test_views_with_hot_keys_stay_exact_through_restarts_and_resizes():
                     sample_views()
                     processes = pipeline.get_role_processes()[role]
                     pipeline.kill_role(role)
-                    psutil.wait_procs(processes)
+                    wait_for_exit(processes)
                 sample_views()
                 pipeline.kill()
                 pipeline.worker_count += 1

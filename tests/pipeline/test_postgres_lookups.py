@@ -1,6 +1,5 @@
 """Views that look up their orders in PostgreSQL, under load and through restarts."""
 
-import psutil
 import pytest
 
 from crossfeed.config.loader import load_config
@@ -10,6 +9,7 @@ from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.pipeline import Pipeline
 from tests.pipeline.checks import SampleLog
+from tests.waiting import wait_for_exit
 
 JOIN = "FROM tms.shipments s LEFT JOIN erp.orders o ON o.order_id = s.order_id"
 VIEWS = {
@@ -36,7 +36,7 @@ def test_views_are_exact(view_names):
                     if role:
                         processes = pipeline.get_role_processes()[role]
                         pipeline.kill_role(role)
-                        psutil.wait_procs(processes)
+                        wait_for_exit(processes)
                     for name in view_names:
                         log.read_new_versions(name, 15)
                     environment.proxies["erp"][0].set_delay(1, log_only=True)

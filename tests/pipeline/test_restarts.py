@@ -15,7 +15,7 @@ from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.pipeline import Pipeline
 from tests.pipeline.checks import SampleLog
-from tests.waiting import wait_until
+from tests.waiting import wait_for_exit, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -51,7 +51,7 @@ def test_each_role_and_then_every_process_is_killed_under_load(environment):
             for role in ("capture", "worker", "coordinator", "gateway", "compactor"):
                 processes = pipeline.get_role_processes()[role]
                 pipeline.kill_role(role)
-                psutil.wait_procs(processes)
+                wait_for_exit(processes)
                 log.read_new_versions("freight", 5)
             pipeline.kill()
             pipeline.start()
