@@ -25,11 +25,20 @@ def environment():
         yield environment
 
 
+@pytest.fixture
+def large_environment():
+    """Idle capture receives up to 1 KB/s, so the backfill must be larger than minutes of that."""
+    with FreightEnvironment(FreightSize(orders=100_000, shipments=40_000)) as environment:
+        environment.write_config()
+        yield environment
+
+
 def count_egress(environment):
     return {name: proxy.get_byte_counts().from_server for name, [proxy] in environment.proxies.items()}
 
 
-def test_restart_with_another_worker_count_reads_no_rows_again(environment):
+def test_restart_with_another_worker_count_reads_no_rows_again(large_environment):
+    environment = large_environment
     with Pipeline(environment.config_path, worker_count=2) as pipeline:
         before = SampleLog(environment, pipeline).read_view("freight")
     backfill_bytes = count_egress(environment)
