@@ -22,8 +22,8 @@ def test_wide_views_run_and_a_thousand_are_read_incrementally(cluster, etcd):
     cluster.start_all_roles(
         {f"v{index}": f"SELECT * FROM east.wide WHERE id = {index}" for index in range(60)}
     )
-    for index in (0, 59):
-        cluster.wait_for_rows(f"v{index}", [(index, *[7] * 100)])
+    for index in range(60):
+        cluster.wait_for_rows(f"v{index}", [(index, *[7] * 100)] if index in (0, 59) else [])
     assert len(cluster.metadata.get(CATALOG_KEY).value) > MAX_REQUEST_SIZE
     cluster.close()
 

@@ -66,11 +66,11 @@ def test_later_layers_are_merged_during_a_long_merge_and_only_live_objects_remai
         background = asyncio.gather(
             store.compact_continuously(), store.collect_garbage_continuously(list, lambda: CONFIG)
         )
+        while len(merges) < 3:
+            await commit_layer()
+            await store.commit_finished_merge()
+        first_merge_may_end.set()
         async with asyncio.timeout(120):
-            while len(merges) < 3:
-                await commit_layer()
-                await store.commit_finished_merge()
-            first_merge_may_end.set()
             while read_committed().get_object_names() != set(objects.list_names("views")):
                 await store.commit_finished_merge()
                 await asyncio.sleep(0.2)
