@@ -1,3 +1,7 @@
+import re
+from contextlib import suppress
+
+import pytest
 from hypothesis import HealthCheck, settings
 
 from crossfeed.testbed.servers import MongoServer, PostgresServer, ValkeyServer
@@ -10,6 +14,8 @@ settings.load_profile("crossfeed")
 
 # Their files run for minutes, so one that started last would leave the other workers idle.
 SLOW_DIRECTORIES = ["faults", "pipeline", "source_faults", "rebuild", "testbed", "export", "cli"]
+LOGGED_ERROR_PATTERN = re.compile(r"^\S+ [\d:,]+ (?:ERROR|CRITICAL) .{0,300}", re.MULTILINE)
+REPORTED_ERROR_COUNT = 20
 
 
 def pytest_addoption(parser):
@@ -35,3 +41,15 @@ def pytest_configure(config):
 def pytest_collection_modifyitems(items):
     ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORIES)}
     items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    """Add the last errors in the nodes' logs to a failure's report, because CI keeps no files."""
+    report = yield
+    if report.failed and (directory := item.funcargs.get("tmp_path")):
+        with suppress(OSError):  # An exception in a hook would end the whole run.
+            logs = (path.read_text(errors="replace") for path in directory.rglob("*.log"))
+            if errors := sorted({line for log in logs for line in LOGGED_ERROR_PATTERN.findall(log)}):
+                report.sections.append(("Logged errors", "\n".join(errors[-REPORTED_ERROR_COUNT:])))
+    return report

@@ -82,7 +82,8 @@ def test_compaction_and_garbage_collection_remove_old_objects(environment):
             log.read_new_versions("freight", 3)
             old_names = list_changing_objects()
             assert old_names
-            wait_until(lambda: old_names.isdisjoint(list_changing_objects()))
+            # A full merge needs 10,000 dead rows, and a busy machine does not achieve the load's rate.
+            wait_until(lambda: old_names.isdisjoint(list_changing_objects()), timeout=400)
         log.check_all()
     [record] = read_view_snapshot(storage.metadata).records.values()
     assert read_manifest(storage.objects, record.manifest).get_object_names() <= list_changing_objects()
