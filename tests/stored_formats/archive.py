@@ -49,22 +49,32 @@ def append_rows(directory, table_name, start, stop, partition_by=None):
     return rows
 
 
-def read_tables(directory):
-    return {
-        name: DeltaTable(directory / "lake" / name).to_pyarrow_table(engine="datafusion") for name in ROW_SQL
-    }
+def extract_archive(name, directory):
+    with tarfile.open(ARCHIVE_DIRECTORY / f"{name}.tar.xz") as archive:
+        archive.extractall(directory, filter="data")
 
 
-def wait_until_exact(pipeline, tables):
-    view_sql = load_config(pipeline.config_path).view_sql
+def read_tables(directory, **versions):
+    """Return each table at its entry in `versions`, by default at the latest."""
+    tables = {name: DeltaTable(directory / "lake" / name, versions.get(name)) for name in ROW_SQL}
+    return {name: table.to_pyarrow_table(engine="datafusion") for name, table in tables.items()}
+
+
+def compute_views(config_path, tables):
+    """Return the expected rows by view name."""
+    view_sql = load_config(config_path).view_sql
     with duckdb.connect() as database:
         for name, rows in tables.items():
             database.register(name, rows)
         for name, sql in view_sql.items():
             database.execute(f"CREATE VIEW {name} AS {sql.replace('lake.', '').replace('cards.', '')}")
-        expected = [Counter(database.execute(f"FROM {name}").fetchall()) for name in view_sql]
+        return {name: Counter(database.execute(f"FROM {name}").fetchall()) for name in view_sql}
+
+
+def wait_until_exact(pipeline, tables):
+    expected = compute_views(pipeline.config_path, tables)
     pipeline.wait_for(
-        lambda: [Counter(pipeline.query(f"SELECT * FROM {name}")) for name in view_sql] == expected
+        lambda: {name: Counter(pipeline.query(f"SELECT * FROM {name}")) for name in expected} == expected
     )
 
 

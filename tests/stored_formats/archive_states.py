@@ -31,6 +31,13 @@ def read_records(pipeline):
     return {record.name: record for record in pipeline.read_views().records.values()}
 
 
+def check_piece_kinds(pipeline, expected_names):
+    objects = open_storage(load_config(pipeline.config_path)).objects
+    for record in read_records(pipeline).values():
+        layers = read_manifest(objects, record.manifest).layers
+        assert expected_names <= {piece.kind.name for layer in layers for piece in layer}
+
+
 def stop_in_staged_fan_out(directory):
     """The paused gateway applies no slice, so the fan-out waits after its first one."""
     views = {"priced": PRICED_SQL}
@@ -47,6 +54,21 @@ def stop_in_staged_fan_out(directory):
     write_config(directory, views)
 
 
+def stop_after_staged_fan_out(directory):
+    """The paused compactor leaves the replaced rows, and the patch that deletes them."""
+    views = {"priced": PRICED_SQL}
+    with write_config(directory, views, cluster_section="[cluster]\nfan_out_slice_rows = 20\n") as pipeline:
+        wait_until_exact(pipeline, read_tables(directory))
+        with pipeline.pause_role("compactor"):
+            for index in range(2):
+                DeltaTable(directory / "lake/rates").update({"carrier_id": "carrier_id + 1"})
+                DeltaTable(directory / "lake/orders").delete(f"order_id % 50 = {index}")
+                wait_until_exact(pipeline, read_tables(directory))
+            pipeline.kill()
+    check_piece_kinds(pipeline, {"TEMPORARY", "PATCHES"})
+    write_config(directory, views)
+
+
 def stop_with_pending_overlays(directory):
     views = {
         "rated": "SELECT o.*, r.rate FROM lake.orders o LEFT JOIN cards.rates r USING (carrier_id)",
@@ -57,10 +79,7 @@ def stop_with_pending_overlays(directory):
         wait_until_exact(pipeline, read_tables(directory))
         DeltaTable(directory / "lake/rates").update({"rate": "rate + 1"})
         wait_until_exact(pipeline, read_tables(directory))
-    objects = open_storage(load_config(pipeline.config_path)).objects
-    for record in read_records(pipeline).values():
-        layers = read_manifest(objects, record.manifest).layers
-        assert any(piece.kind.name == "PATCHES" for layer in layers for piece in layer)
+    check_piece_kinds(pipeline, {"PATCHES"})
     write_config(directory, views)
 
 
@@ -88,6 +107,7 @@ def stop_with_hot_keys(directory):
 
 STATES = {
     "staged-fan-out": stop_in_staged_fan_out,
+    "finished-fan-out": stop_after_staged_fan_out,
     "pending-overlays": stop_with_pending_overlays,
     "partial-mirrors": stop_with_partial_mirrors,
     "hot-keys": stop_with_hot_keys,

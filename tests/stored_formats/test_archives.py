@@ -1,13 +1,11 @@
 """What any release has stored still opens. An archive is never rewritten: a released format adds one."""
 
-import tarfile
-
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable
 
 from tests.rebuild.support import ObservedPipeline
-from tests.stored_formats.archive import ARCHIVE_DIRECTORY, append_rows, read_tables, wait_until_exact
+from tests.stored_formats.archive import append_rows, extract_archive, read_tables, wait_until_exact
 from tests.stored_formats.archive_states import STATES
 
 
@@ -20,8 +18,7 @@ def test_archived_pipeline_resumes_without_a_reload(tmp_path, name):
             tables[table_name] = pa.concat_tables([old_rows, new_rows.cast(old_rows.schema)])
             wait_until_exact(pipeline, tables)
 
-    with tarfile.open(ARCHIVE_DIRECTORY / f"{name}.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive(name, tmp_path)
     tables = read_tables(tmp_path)
     paths = (tmp_path / "lake").rglob("*.parquet")
     data_files = {path: path.read_bytes() for path in paths if "_change_data" not in path.parts}

@@ -1,6 +1,5 @@
 """The order of the migration's steps, through crashes and concurrent starts."""
 
-import tarfile
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -10,13 +9,12 @@ from crossfeed.migration.runner import open_migrated_storage
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.storage.metadata_store import ABSENT
 from crossfeed.storage.pipeline_storage import open_storage
-from tests.stored_formats.archive import ARCHIVE_DIRECTORY
+from tests.stored_formats.archive import extract_archive
 
 
 @pytest.fixture
 def config(tmp_path):
-    with tarfile.open(ARCHIVE_DIRECTORY / "format-1.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive("format-1", tmp_path)
     return load_config(tmp_path / "crossfeed.toml")
 
 
@@ -47,7 +45,7 @@ def test_concurrent_starts_return_only_after_the_last_step(config):
 
 def test_paused_process_cannot_write_after_its_step_has_ended(config):
     def write_after_pause(_, storage):
-        storage.metadata.delete("leases/migration")  # The lease expires during the pause.
+        storage.metadata.delete("leases/migration-0")  # The lease expires during the pause.
         open_migrated_storage(config, [lambda *_: None])
         storage.metadata.compare_and_swap("stale", ABSENT, b"")
 

@@ -1,16 +1,15 @@
 """A pipeline of format 1 whose columns had lost their PostgreSQL meaning."""
 
 import re
-import tarfile
 
 from crossfeed.testbed.servers import PostgresServer
 from tests.rebuild.support import Shop
-from tests.stored_formats.archive_postgres import ARCHIVE_PATH, VIEWS
+from tests.stored_formats.archive import extract_archive
+from tests.stored_formats.archive_postgres import VIEWS
 
 
 def test_only_plain_numeric_columns_are_read_again(tmp_path):
-    with tarfile.open(ARCHIVE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive("format-1-postgres", tmp_path)
     with PostgresServer(tmp_path / "postgres", {"log_statement": "all"}) as server:
         shop = Shop(server.url, tmp_path)
         shop.views = VIEWS

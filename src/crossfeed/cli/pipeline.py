@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from crossfeed.cluster.node import Node
     from crossfeed.cluster.reload import ConfigWatcher
     from crossfeed.config.pipeline import Config
+    from crossfeed.storage.pipeline_storage import PipelineStorage
 
 _logger = logging.getLogger(__name__)
 
@@ -74,7 +75,7 @@ def _prepare_storage(watcher: "ConfigWatcher", address: Address) -> "SupervisorC
     with speed_up_imports():
         from crossfeed.cluster.apply import SupervisorConfig
         from crossfeed.cluster.network import describe_bind_error
-        from crossfeed.migration.runner import open_migrated_storage
+        from crossfeed.migration.runner import open_readable_storage
         from crossfeed.monitoring.server import bind_server
         from crossfeed.serving.wire.server import check_listen_address
         from crossfeed.storage.file_lock import acquire_file_lock
@@ -87,7 +88,7 @@ def _prepare_storage(watcher: "ConfigWatcher", address: Address) -> "SupervisorC
     except OSError as error:
         raise describe_bind_error(address, error) from None
     bind_server(config.monitoring).server_close()
-    changes = SupervisorConfig(watcher, open_migrated_storage(config))
+    changes = SupervisorConfig(watcher, open_readable_storage(config))
     _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
     return changes
 
@@ -123,7 +124,7 @@ def run_node(
         from crossfeed.cluster.node import Node, retry_transient_errors
         from crossfeed.cluster.reload import ConfigWatcher
         from crossfeed.columnar.arena import set_arena_directory
-        from crossfeed.migration.runner import open_migrated_storage
+        from crossfeed.migration import runner as migration
 
     watcher = ConfigWatcher(config_path)
     config = watcher.config
@@ -141,8 +142,15 @@ def run_node(
     if role is not Role.COORDINATOR:  # A coordinator also applies the file's definitions.
         watcher.follow_signals(lambda: watcher.adopt_file(watcher.load_file()))
 
+    def open_storage() -> "PipelineStorage":
+        if role is Role.WORKER:
+            return migration.open_migrated_storage(config)
+        if role in (Role.GATEWAY, Role.QUERY, Role.COORDINATOR):
+            return migration.open_readable_storage(config)
+        return migration.wait_for_migrated_storage(config)
+
     async def start_node() -> None:
-        storage = await retry_transient_errors(lambda: asyncio.to_thread(open_migrated_storage, config))
+        storage = await retry_transient_errors(lambda: asyncio.to_thread(open_storage))
         network = Network(config.cluster, storage.pipeline_id)
         await run_role(Node(config, storage, network, address, advertise))
 

@@ -1,7 +1,8 @@
 """Runs the steps of the migration in order, through crashes and concurrent starts.
 
 The pipeline's record first gets the new format number, so that the old release refuses to start, and then
-counts the completed steps. `open_storage` refuses it until the last one, so no node reads a partial result.
+counts the completed steps. Only the last step takes long, and readers do not wait for it: the earlier ones
+leave every view readable at its last version. No view commits until the last one has ended.
 
 A step must be idempotent: after a crash it runs again over its own partial result. It writes objects under
 unique names, and records only by compare-and-swap on a revision that it has read.
@@ -12,6 +13,7 @@ written.
 """
 
 import logging
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 
@@ -19,53 +21,73 @@ import msgspec
 
 from crossfeed.cluster.lease import Lease
 from crossfeed.config.pipeline import Config
+from crossfeed.migration.flat_rows import publish_flat_rows
 from crossfeed.migration.plans import upgrade_plans
 from crossfeed.migration.views import recompute_views
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.storage.fencing import FencedMetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_storage, open_unmigrated_storage
-from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
+from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineRecord, is_migration_pending
 
 MigrationStep = Callable[[Config, PipelineStorage], None]
 
-STEPS: tuple[MigrationStep, ...] = (
-    upgrade_plans,
-    recompute_views,
-)
+STEPS: tuple[MigrationStep, ...] = (upgrade_plans, publish_flat_rows, recompute_views)
 
-_LEASE_KEY = "leases/migration"
+_POLL_INTERVAL = 0.5
 _logger = logging.getLogger(__name__)
 
 
 def open_migrated_storage(config: Config, steps: Sequence[MigrationStep] = STEPS) -> PipelineStorage:
-    """Like `open_storage`, but first migrate the storage if it has format 1."""
-    if storage := open_unmigrated_storage(config):
-        _logger.info("migrating the storage to format %d", FORMAT_VERSION)
-        lease = Lease(storage.metadata, _LEASE_KEY)
-        try:
-            while _run_next_step(config, storage, steps):
-                pass
-        finally:
-            lease.abandon()
-    return open_storage(config)
+    """Like `open_storage`, but first migrate the storage if it has format 1. That needs a worker's disk."""
+    return _run_steps(config, steps, len(steps))
 
 
-def _run_next_step(config: Config, storage: PipelineStorage, steps: Sequence[MigrationStep]) -> bool:
-    """Return false if the migration has ended."""
+def open_readable_storage(config: Config) -> PipelineStorage:
+    """Like `open_migrated_storage`, but leave the last step to a worker, and return before it."""
+    return _run_steps(config, STEPS, len(STEPS) - 1)
+
+
+def wait_for_migrated_storage(config: Config) -> PipelineStorage:
+    """Like `open_migrated_storage`, but leave the last step to a worker."""
+    storage = open_readable_storage(config)
+    while is_migration_pending(storage.metadata):
+        time.sleep(_POLL_INTERVAL * config.polling_scale)
+    return storage
+
+
+def _run_steps(config: Config, steps: Sequence[MigrationStep], end_index: int) -> PipelineStorage:
+    if (storage := open_unmigrated_storage(config)) is None:
+        return open_storage(config)
+    _logger.info("migrating the storage to format %d", FORMAT_VERSION)
+    while _run_next_step(config, storage, steps, end_index):
+        pass
+    return storage
+
+
+def _run_next_step(
+    config: Config, storage: PipelineStorage, steps: Sequence[MigrationStep], end_index: int
+) -> bool:
+    """Return false if all steps before `end_index` have ended."""
     entry = storage.metadata.get(PIPELINE_KEY)
     assert entry is not None
     record = msgspec.msgpack.decode(entry.value, type=PipelineRecord)
-    if not record.needs_migration:
+    index, next_index = record.migration_step_index, 0
+    if not record.needs_migration or index == end_index:
         return False
-    next_index = 0
-    if (index := record.migration_step_index) is not None:
+    if index is not None:
         metadata = FencedMetadataStore(storage.metadata, PIPELINE_KEY, entry.revision)
+        lease = Lease(
+            storage.metadata, f"leases/migration-{index}", has_exited=lambda _: metadata.is_fenced()
+        )
         try:
-            steps[index](config, replace(storage, metadata=metadata))
+            if not metadata.is_fenced():
+                steps[index](config, replace(storage, metadata=metadata))
         except (CrossfeedError, msgspec.DecodeError):
             if metadata.is_fenced():  # The step may have read what its successors have written or deleted.
                 return True
             raise
+        finally:
+            lease.abandon()
         next_index = index + 1
     record = msgspec.structs.replace(
         record,

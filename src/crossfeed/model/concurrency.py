@@ -1,6 +1,7 @@
 """Bounded parallelism for blocking I/O."""
 
 import itertools
+import os
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -9,6 +10,11 @@ from typing import TypeVar
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
+
+
+def count_cores() -> int:
+    """Return the number of cores on which this process may run."""
+    return len(os.sched_getaffinity(0))
 
 
 def map_concurrently(function: Callable[[ItemT], ResultT], items: Collection[ItemT]) -> list[ResultT]:

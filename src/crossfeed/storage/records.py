@@ -30,6 +30,7 @@ from crossfeed.model.stored_view import StoredView
 from crossfeed.storage.definition_records import AppliedDefinitions
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
+from crossfeed.storage.owned_record import read_record
 from crossfeed.storage.segments import Stream
 
 FORMAT_VERSION = 2
@@ -435,6 +436,11 @@ class ViewSnapshot:
         if definition.is_frozen or (record and record.cursors):
             return []
         return [name for name in definition.donors if not (record and name in record.seeds)]
+
+
+def is_migration_pending(metadata: MetadataStore) -> bool:
+    record = read_record(metadata, PIPELINE_KEY, PipelineRecord)
+    return record is not None and record.needs_migration
 
 
 def read_catalog(metadata: MetadataStore) -> Catalog:

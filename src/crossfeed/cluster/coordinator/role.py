@@ -23,7 +23,7 @@ from crossfeed.cluster.lease import (
     Lease,
     is_partition_reported,
 )
-from crossfeed.cluster.messages import CaptureReport, LeaseOverdue, LookUpRows, Message, ReadViews
+from crossfeed.cluster.messages import CaptureReport, LeaseOverdue, LookUpRows, Message, ReadViews, ViewReport
 from crossfeed.cluster.node import Node
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.view_relay import ViewRelay
@@ -38,12 +38,14 @@ from crossfeed.storage.records import (
     Catalog,
     ViewDefinition,
     get_view_key,
+    is_migration_pending,
     read_view_snapshot,
 )
 
 _REPORT_INTERVAL, _REPORTS_PER_INTERVAL = 0.25, 75
 _LEASE_CHECK_INTERVAL = 0.5
 _OPEN_THREAD_COUNT = 8
+_MIGRATION_MESSAGE = "the view is being migrated from format 1, which needs a running worker"
 _DELETION_DELAY = 2.0
 """Lets gateways see that a build has left the catalog before its objects disappear."""
 _logger = logging.getLogger(__name__)
@@ -83,12 +85,13 @@ class _ActiveCoordinator:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            await self._update_maintainers(tasks)
-            tasks.create_task(self._catalog_owner.run(self._builds, lambda: self._update_maintainers(tasks)))
             serving = QueryNodeCoordinator(
                 self._membership, self._storage.metadata, self._lease.epoch, lambda: self._catalog
             )
             tasks.create_task(serving.run())
+            await self._report_until_migrated()
+            await self._update_maintainers(tasks)
+            tasks.create_task(self._catalog_owner.run(self._builds, lambda: self._update_maintainers(tasks)))
             tasks.create_task(self._repeat_reports())
             if self._may_have_standby:
                 tasks.create_task(self._fail_if_partitioned_from_workers())
@@ -101,6 +104,16 @@ class _ActiveCoordinator:
                     raise TransientError("no other node can reach this coordinator")
                 self._release_unknown_replicas()
                 await asyncio.sleep(_REPORT_INTERVAL)
+
+    async def _report_until_migrated(self) -> None:
+        """Have the stored versions served as stale, while a worker migrates the views."""
+        metadata = self._storage.metadata
+        while await asyncio.to_thread(is_migration_pending, metadata):
+            self._lease.check()
+            self._membership.refresh()
+            for record in (await asyncio.to_thread(read_view_snapshot, metadata)).records.values():
+                self._membership.publish(ViewReport(record, _MIGRATION_MESSAGE, True))
+            await asyncio.sleep(_LEASE_CHECK_INTERVAL)
 
     async def _repeat_reports(self) -> None:
         """Keep the gateways' `complete_at` times current, also for views that have no new version."""

@@ -70,10 +70,7 @@ class BuildFollower(BuildReports):
             if self._replica:
                 self._is_caught_up = self._replica.advance_to(record) <= _MAX_CAUGHT_UP_BYTES
             else:
-                self.pinned_sequence = record.manifest.sequence
-                self._replica = TableReplica(
-                    self._database.buffer_pool, self._store, record, self._partitions, self.checkpoint
-                )
+                self._load_table(record)
         except CrossfeedError as error:
             self._handle_error(error)
             return False
@@ -105,6 +102,11 @@ class BuildFollower(BuildReports):
             if (record.manifest, record.stored_view) == (self.served.manifest, self.served.stored_view):
                 self._database.set_status(self.build_status(record))
                 self.served, self.is_withdrawn = record, False
+            elif record.stored_view.fact.name != self.served.stored_view.fact.name:
+                # A migration has replaced all layers. Queries wait for this load instead of failing.
+                self.drop_table()
+                self._load_table(record)
+                self._publish_replica()
             else:
                 with self._database.query_queue.prefer_writer():
                     self._replica.advance_to(record)
@@ -117,6 +119,12 @@ class BuildFollower(BuildReports):
             self._handle_error(error)
             self._report_falling_behind(str(error))
         return self._is_exposed
+
+    def _load_table(self, record: ViewRecord) -> None:
+        self.pinned_sequence = record.manifest.sequence
+        self._replica = TableReplica(
+            self._database.buffer_pool, self._store, record, self._partitions, self.checkpoint
+        )
 
     def _publish_replica(self) -> None:
         assert self._replica is not None
