@@ -1,53 +1,119 @@
 """How long changes to dimensions take to reach a query, while orders change on a fixed schedule.
 
-python benchmarks/fan_outs.py --orders 10000000 --workers 2 [--tiers-first] [--python OTHER/bin/python]
+python benchmarks/fan_outs.py 2:orders-first 16:tiers-first 2:rewritten --orders 10000000
 
-The tiers are in two shards, and one key is in both. After each event the view's totals are compared with a
-from-scratch join in DuckDB.
+Each argument is a number of workers and a form of the view, and runs a new pipeline on the same sources. The
+tiers are in two shards, and one key is in both. An analyst repeats a query of totals that no cache answers.
+After each event its result is compared with a from-scratch join in DuckDB.
 """
 
+import functools
+import os
 import random
-import statistics
+import shutil
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import duckdb
+import numpy as np
+import psutil
 import psycopg
-import pyarrow as pa
 import typer
 
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.servers import PostgresServer
 
-CUSTOMER_COUNT, LARGE_ORDER_COUNT, WRITER_COUNT, TRANSACTION_ROW_COUNT = 1_000_000, 3_000_000, 2, 1000
-ORDERS_SQL = """
+CUSTOMER_COUNT, LARGE_ORDER_COUNT, WRITER_COUNT, TRANSACTION_ROW_COUNT = 1_000_000, 3_000_000, 4, 500
+LOADER_COUNT, ENDLESS_QUERY_COUNT, PASSWORD = 8, 8, "benchmark"
+ORDERS_SQL = f"""
     SELECT i::bigint AS order_id, (i % 200)::bigint AS carrier_id, (i % 5000)::numeric(12,2) AS amount,
-        CASE WHEN i * 7919 % {orders} < {large} THEN 0 ELSE i * 7919 % {customers} END::bigint AS customer_id,
-        0::float8 AS written_at
-    FROM generate_series(0::bigint, {orders} - 1) t(i)"""
+        CASE WHEN i * 7919 % {{total}} < {LARGE_ORDER_COUNT} THEN 0 ELSE i * 7919 % {CUSTOMER_COUNT} END
+        AS customer_id, 0::float8 AS written_at
+    FROM generate_series({{start}}::bigint, {{end}} - 1) t(i)"""
+RATES_SQL = "INSERT INTO rates SELECT i, 1 + i * 0.001 FROM generate_series(0, 199) t(i)"
+DIMENSIONS_SQL = """
+    DROP TABLE IF EXISTS tiers; DROP TABLE IF EXISTS rates;
+    CREATE TABLE tiers (customer_id bigint PRIMARY KEY, tier text, terms text, min_amount bigint);
+    CREATE TABLE rates (carrier_id bigint PRIMARY KEY, rate numeric(8,4));
+    INSERT INTO tiers SELECT i, 'tier' || i % 4, NULL, 0 FROM generate_series({}) t(i); ANALYZE"""
+CUSTOMERS_BY_SHARD = [f"0, {CUSTOMER_COUNT - 1}", "7919, 7919"]
 VIEW_SQL = """
     SELECT o.order_id, o.customer_id, o.carrier_id, o.written_at, t.tier, t.terms, r.rate,
         o.amount * r.rate AS cost, CASE t.tier WHEN 'gold' THEN 0.9 ELSE 1 END * o.amount AS net
-    FROM {tables} ON t.customer_id = o.customer_id LEFT JOIN crm.rates r ON r.carrier_id = o.carrier_id"""
-TOTALS_SQL = "SELECT tier, count(*), sum(cost), sum(net) FROM {} GROUP BY tier ORDER BY tier"
-RATES_SQL = "INSERT INTO rates SELECT i, 1 + i / 1000.0 FROM generate_series(0, 199) i"
-LONG_TEXT_SQL = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 32768) i)"
+    FROM {} t.customer_id = o.customer_id LEFT JOIN crm.rates r ON r.carrier_id = o.carrier_id"""
+VIEW_FORMS = {
+    "orders-first": "erp.orders o JOIN crm.tiers t ON",
+    "tiers-first": "crm.tiers t JOIN erp.orders o ON",
+    # This condition keeps the tiers from being bound late.
+    "rewritten": "erp.orders o LEFT JOIN crm.tiers t ON o.amount >= t.min_amount AND",
+}
+TOTALS_SQL = (
+    "SELECT tier, count(*), sum(cost), sum(net) FROM freight WHERE order_id > {} GROUP BY 1 ORDER BY 1"
+)
+ENDLESS_SQL = "SELECT count(*) FROM freight a, freight b WHERE (a.order_id + b.carrier_id) % 1000 = {}"
+LONG_TEXT_SQL = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 32768) t(i))"
 # By name: the statement, and what it makes true of order 0.
 EVENTS = {
+    "None": ("SELECT 1", "true"),
     "3M-row tier change": ("UPDATE tiers SET tier = 'gold' WHERE customer_id = 0", "tier = 'gold'"),
     "Rate card deleted": ("DELETE FROM rates", "rate IS NULL"),
     "Rate card inserted": (RATES_SQL, "rate = 1"),
     "Rate card updated": ("UPDATE rates SET rate = rate + 1", "rate = 2"),
+    "A value of 1 MiB": (f"UPDATE tiers SET terms = {LONG_TEXT_SQL} WHERE customer_id = 0", "terms > ''"),
     "All customers re-tiered": ("UPDATE tiers SET tier = 'new' || customer_id % 3", "tier = 'new0'"),
-    "A value of 1 MiB": (
-        f"UPDATE tiers SET terms = {LONG_TEXT_SQL} WHERE customer_id = 0",
-        "terms IS NOT NULL",
-    ),
 }
+
+
+def list_events(form):
+    return list(EVENTS.items())[: 2 if form == "rewritten" else None]
+
+
+@functools.cache
+def compute_expected_totals(order_count, form):
+    """Return the totals after each event."""
+    with duckdb.connect() as oracle:
+        for schema, customers in zip(["main", "second"], CUSTOMERS_BY_SHARD, strict=True):
+            oracle.execute(f"CREATE SCHEMA IF NOT EXISTS {schema}; USE {schema}")
+            oracle.execute(DIMENSIONS_SQL.format(customers))
+        oracle.execute(f"""
+            USE main; SET enable_progress_bar = false; {RATES_SQL}; CREATE SCHEMA erp; CREATE SCHEMA crm;
+            CREATE TABLE erp.orders AS {ORDERS_SQL.format(total=order_count, start=0, end=order_count)};
+            CREATE VIEW crm.tiers AS FROM main.tiers UNION ALL FROM second.tiers;
+            CREATE VIEW crm.rates AS FROM main.rates;
+            CREATE VIEW freight AS {VIEW_SQL.format(VIEW_FORMS[form])}""")
+        return [
+            oracle.execute(f"{sql}; {TOTALS_SQL.format(-1)}").fetchall() for _, (sql, _) in list_events(form)
+        ]
+
+
+def load_orders(url, order_count):
+    def insert_part(index):
+        start, end = (order_count * part // LOADER_COUNT for part in (index, index + 1))
+        with psycopg.connect(url) as loader:
+            loader.execute(f"INSERT INTO orders {ORDERS_SQL.format(total=order_count, start=start, end=end)}")
+
+    with psycopg.connect(url, autocommit=True) as connection, ThreadPoolExecutor(LOADER_COUNT) as executor:
+        connection.execute(f"CREATE TABLE orders AS {ORDERS_SQL.format(total=1, start=0, end=0)}")
+        list(executor.map(insert_part, range(LOADER_COUNT)))
+        connection.execute("ALTER TABLE orders ADD PRIMARY KEY (order_id); ANALYZE")
+
+
+@contextmanager
+def run_in_background(*functions):
+    """Each of `functions` gets an event that is set when it must return."""
+    with ThreadPoolExecutor(len(functions)) as executor:
+        is_stopped = threading.Event()
+        futures = [executor.submit(function, is_stopped) for function in functions]
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        for future in futures:
+            future.result()
 
 
 def write_orders(url, order_count, change_rate, index, is_stopped):
@@ -63,6 +129,39 @@ def write_orders(url, order_count, change_rate, index, is_stopped):
             due_at += WRITER_COUNT * TRANSACTION_ROW_COUNT / change_rate
 
 
+def fetch_totals(connection):
+    return connection.execute(TOTALS_SQL.format(-random.randrange(1, 10**9))).fetchall()
+
+
+def measure_memory(pipeline):
+    """Return the private resident gigabytes of all roles."""
+    byte_count = 0
+    for process in (process for role in pipeline.get_role_processes().values() for process in role):
+        with suppress(psutil.NoSuchProcess):
+            byte_count += (memory := process.memory_info()).rss - memory.shared
+    return byte_count / 1e9
+
+
+@contextmanager
+def record_samples(pipeline):
+    """Yield the analyst's latencies and the pipeline's memory, as lists that grow."""
+
+    def repeat_query(is_stopped):
+        with pipeline.connect() as connection:
+            while not is_stopped.wait(0.1):
+                started_at = time.perf_counter()
+                fetch_totals(connection)
+                latencies.append(time.perf_counter() - started_at)
+
+    def sample_memory(is_stopped):
+        while not is_stopped.wait(0.5):
+            sizes.append(measure_memory(pipeline))
+
+    latencies, sizes = [], [measure_memory(pipeline)]
+    with run_in_background(repeat_query, sample_memory):
+        yield latencies, sizes
+
+
 def watch_order(connection, condition, min_seconds):
     """Return the time until `condition` holds, and the greatest age of order 0 until `min_seconds` later."""
     started_at, shown_after, max_age = time.time(), None, 0
@@ -72,96 +171,109 @@ def watch_order(connection, condition, min_seconds):
         max_age = max(max_age, time.time() - written_at)
         if is_shown and shown_after is None:
             shown_after = time.time() - started_at
-        time.sleep(0.02)
+        time.sleep(0.05)
     return shown_after, max_age
 
 
-def fetch_totals(connection):
-    """Return the totals, and the median time of five queries that no cached result answers."""
-    times = []
-    for _ in range(5):
-        started_at = time.perf_counter()
-        totals = connection.execute(
-            TOTALS_SQL.format(f"freight WHERE order_id > -{random.randrange(1, 10**9)}")
+def measure_events(pipeline, connection, source, events, expected_totals):
+    print("| Event | Shown after, s | Orders' lag, s | Median query, ms | Mean | Added memory, GB |")
+    print("|---" * 6 + "|")
+    for (name, (statement, condition)), expected in zip(events, expected_totals, strict=True):
+        source.execute(statement)
+        with record_samples(pipeline) as (latencies, sizes):
+            shown_after, max_age = watch_order(connection, condition, 12 if name == "None" else 4)
+        print(
+            f"| {name} | {shown_after:.2f} | {max_age:.2f} | {1e3 * np.median(latencies):.0f} "
+            f"| {1e3 * np.mean(latencies):.0f} | {max(sizes) - sizes[0]:.2f} |",
+            flush=True,
         )
-        times.append(time.perf_counter() - started_at)
-    return totals.fetchall(), statistics.median(times)
+        assert fetch_totals(connection) == expected
+        watch_order(connection, f"written_at > {time.time()}", 0)
 
 
-def compute_totals(oracle, shards):
-    for table, columns in (("tiers", ["customer_id", "tier"]), ("rates", ["carrier_id", "rate"])):
-        rows = [row for shard in shards for row in shard.execute(f"SELECT {', '.join(columns)} FROM {table}")]
-        oracle.execute(f"DELETE FROM crm.{table}")
-        if rows:
-            oracle.register("copied", pa.table(list(map(list, zip(*rows, strict=True))), columns))
-            oracle.execute(f"INSERT INTO crm.{table} BY NAME FROM copied")
-    return oracle.execute(TOTALS_SQL.format("freight")).fetchall()
+def measure_open_transaction(pipeline, connection, duration_seconds):
+    sql = "SELECT count(*), max(written_at), sum(cost) FROM freight WHERE order_id > {}"
+    with connection.transaction(), record_samples(pipeline) as (_, sizes):
+        expected = connection.execute(sql.format(-1)).fetchall()
+        for index in range(10):
+            time.sleep(duration_seconds / 10)
+            assert connection.execute(sql.format(-2 - index)).fetchall() == expected
+    _, max_age = watch_order(connection, "true", 1)
+    print(f"An open transaction: {sizes[0]:.2f} GB, at most {max(sizes):.2f}; then a lag of {max_age:.1f} s")
 
 
-def measure_memory(pipeline):
-    processes = (process for role in pipeline.get_role_processes().values() for process in role)
-    return sum(process.memory_info().rss - process.memory_info().shared for process in processes) / 1e9
+def measure_endless_queries(pipeline, connection):
+    def run_endless_query(index, is_stopped):
+        with psycopg.connect(pipeline.url, user="other", autocommit=True) as other:
+            other.pgconn.send_query(ENDLESS_SQL.format(index).encode())
+            is_stopped.wait()
+            other.pgconn.consume_input()
+            assert other.pgconn.is_busy(), other.pgconn.get_result().error_message
+            other.cancel()
+
+    for query_count in [0, ENDLESS_QUERY_COUNT] * 3:
+        clients = [functools.partial(run_endless_query, index) for index in range(query_count)]
+        with run_in_background(threading.Event.wait, *clients), record_samples(pipeline) as (latencies, _):
+            _, max_age = watch_order(connection, "true", 20)
+        p95 = 1e3 * np.percentile(latencies, 95)
+        print(f"{query_count} endless queries: p95 {p95:.0f} ms, orders' lag {max_age:.2f} s", flush=True)
+        watch_order(connection, "true", 2)
+
+
+def create_pipeline(directory, urls, form, worker_count):
+    """Reset the dimensions, and remove what an earlier pipeline has left."""
+    for url, customers in zip(urls, [None, *CUSTOMERS_BY_SHARD], strict=True):
+        with psycopg.connect(url, autocommit=True) as connection:
+            for call in ("pg_terminate_backend(active_pid, 10000)", "pg_drop_replication_slot(slot_name)"):
+                connection.execute(f"SELECT {call} FROM pg_replication_slots")
+            if customers:
+                connection.execute(f"{DIMENSIONS_SQL.format(customers)}; {RATES_SQL * (url == urls[1])}")
+    shutil.rmtree(directory / "data", ignore_errors=True)
+    (config_path := directory / "crossfeed.toml").write_text(f"""
+        storage.url = './data'
+        sources.erp = {{ type = 'postgres', urls = {urls[:1]} }}
+        sources.crm = {{ type = 'postgres', urls = {urls[1:]} }}
+        gateway.users = {{ crossfeed.password = '{PASSWORD}', other.password = '{PASSWORD}' }}
+        views.freight.sql = '''{VIEW_SQL.format(VIEW_FORMS[form])}'''""")
+    return Pipeline(config_path, worker_count)
 
 
 def main(
+    runs: list[str],
     orders: int = 10_000_000,
-    workers: int = 2,
     change_rate: int = 50_000,
-    tiers_first: bool = False,
+    events: bool = True,
     transaction_seconds: int = 0,
+    endless_queries: bool = False,
     python: str = "",
 ):
-    orders_sql = ORDERS_SQL.format(orders=orders, large=LARGE_ORDER_COUNT, customers=CUSTOMER_COUNT)
-    view_sql = VIEW_SQL.format(
-        tables=" JOIN ".join(["erp.orders o", "crm.tiers t"][:: -1 if tiers_first else 1])
-    )
-    schema_sql = """
-        CREATE TABLE {0}.tiers (customer_id bigint {1}, tier text, terms text);
-        CREATE TABLE {0}.rates (carrier_id bigint {1}, rate numeric(8,4))"""
-    oracle = duckdb.connect().execute(f"CREATE SCHEMA erp; CREATE SCHEMA crm; {schema_sql.format('crm', '')}")
-    oracle.execute(f"CREATE TABLE erp.orders AS {orders_sql}; CREATE VIEW freight AS {view_sql}")
+    os.environ["PGPASSWORD"] = PASSWORD
     with ExitStack() as resources:
-        directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
-        directory.chmod(0o755)
+        (directory := Path(resources.enter_context(tempfile.TemporaryDirectory()))).chmod(0o755)
         urls = [resources.enter_context(PostgresServer(directory / f"server-{i}")).url for i in range(3)]
-        erp, *shards = (resources.enter_context(psycopg.connect(url, autocommit=True)) for url in urls)
-        erp.execute(
-            f"CREATE TABLE orders AS {orders_sql}; ALTER TABLE orders ADD PRIMARY KEY (order_id); ANALYZE"
-        )
-        for shard, customers in zip(shards, [f"0, {CUSTOMER_COUNT - 1}", "7919, 7919"], strict=True):
-            shard.execute(schema_sql.format("public", "PRIMARY KEY"))
-            shard.execute(
-                f"INSERT INTO tiers SELECT i, 'tier' || i % 4 FROM generate_series({customers}) i; ANALYZE"
-            )
-        shards[0].execute(RATES_SQL)
-        (config_path := directory / "crossfeed.toml").write_text(
-            f"[storage]\nurl = './data'\n[sources.erp]\ntype = 'postgres'\nurls = {urls[:1]}\n"
-            f"[sources.crm]\ntype = 'postgres'\nurls = {urls[1:]}\n[views.freight]\nsql = '''{view_sql}'''\n"
-        )
-        pipeline = Pipeline(config_path, workers)
-        pipeline.python_path = python or pipeline.python_path
-        resources.enter_context(pipeline).wait_until_served("freight", timeout_seconds=3600)
-        connection, is_stopped = resources.enter_context(pipeline.connect()), threading.Event()
-        executor = resources.enter_context(ThreadPoolExecutor())
-        resources.callback(is_stopped.set)
-        for index in range(WRITER_COUNT):
-            executor.submit(write_orders, urls[0], orders, change_rate, index, is_stopped)
-        watch_order(connection, "written_at > 0", 15)
-        print("| Event | Shown after, s | Orders' lag, s | Query, s | Memory, GB |\n|---|---|---|---|---|")
-        for name, (statement, condition) in {"None": ("SELECT", "true"), **EVENTS}.items():
-            shards[0].execute(statement)
-            shown_after, max_age = watch_order(connection, condition, 4)
-            totals, query_seconds = fetch_totals(connection)
-            figures = (shown_after, max_age, query_seconds, measure_memory(pipeline))
-            print("|", name, *(f"| {figure:.2f}" for figure in figures), "|", flush=True)
-            assert totals == compute_totals(oracle, shards)
-            watch_order(connection, f"written_at > {time.time()}", 1)
-        if transaction_seconds:
-            with connection.transaction():
-                totals, memory = fetch_totals(connection)[0], measure_memory(pipeline)
-                time.sleep(transaction_seconds)
-                print(f"An open transaction: {memory:.2f} GB, then {measure_memory(pipeline):.2f}")
-                assert totals == fetch_totals(connection)[0]
+        source = resources.enter_context(psycopg.connect(urls[1], autocommit=True))
+        with run_in_background(lambda _: load_orders(urls[0], orders)):
+            for run in runs if events else ():
+                compute_expected_totals(orders, run.split(":")[1])
+        writers = [
+            functools.partial(write_orders, urls[0], orders, change_rate, i) for i in range(WRITER_COUNT)
+        ]
+        for worker_count, form in (run.split(":") for run in runs):
+            print(f"\n{orders:,} orders, {worker_count} workers, {form}", flush=True)
+            pipeline = create_pipeline(directory, urls, form, int(worker_count))
+            pipeline.python_path = python or pipeline.python_path
+            with pipeline:
+                pipeline.wait_until_served("freight", timeout_seconds=3600)
+                with pipeline.connect() as connection, run_in_background(*writers):
+                    with record_samples(pipeline):
+                        watch_order(connection, f"written_at > {time.time()}", 10)
+                    if events:
+                        expected_totals = compute_expected_totals(orders, form)
+                        measure_events(pipeline, connection, source, list_events(form), expected_totals)
+                    if endless_queries:
+                        measure_endless_queries(pipeline, connection)
+                    if transaction_seconds:
+                        measure_open_transaction(pipeline, connection, transaction_seconds)
 
 
 if __name__ == "__main__":

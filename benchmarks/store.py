@@ -1,6 +1,6 @@
 """CPU time of the serving store by itself: loading, applying versions, and scans with no SQL around them.
 
-python benchmarks/store.py --rows 100000000
+python -m benchmarks.store --rows 100000000
 """
 
 import statistics
@@ -9,12 +9,11 @@ import time
 from pathlib import Path
 
 import numpy as np
-import psutil
 import pyarrow as pa
 import pyarrow.compute as pc
 import typer
 
-from crossfeed.model.plan import InputColumn
+from crossfeed.model.plan import Expression, InputColumn, Output
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import Dimension, StoredRelation, StoredView
@@ -26,7 +25,7 @@ from crossfeed.serving.store.segments import MAX_SEGMENT_ROW_COUNT
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 from crossfeed.serving.store.words import decode_words
 
-CUSTOMER_COUNT, CARRIER_COUNT, DAY_COUNT, CHANGES_PER_VERSION = 1_000_000, 200, 2300, 12_500
+CUSTOMER_COUNT, CARRIER_COUNT, DAY_COUNT, CHANGES_PER_VERSION = 1_000_000, 2000, 2300, 12_500
 FACT_TYPES = {
     "order_id": "BIGINT",
     "customer_id": "BIGINT",
@@ -44,10 +43,14 @@ def build_view():
     def build_dimension(name, key, column):
         return Dimension(StoredRelation(name, 1, (Column(key, "BIGINT"), column)), "left", (key,), (key,))
 
-    tiers = build_dimension("tiers", "customer_id", Column("tier", "VARCHAR"))
-    rates = build_dimension("rates", "carrier_id", Column("rate", "DECIMAL(8,4)"))
+    tiers = build_dimension("tiers", "customer_id", tier := Column("tier", "VARCHAR"))
+    rates = build_dimension("rates", "carrier_id", rate := Column("rate", "DECIMAL(8,4)"))
     fact = StoredRelation("fact", 2, tuple(Column(*item) for item in FACT_TYPES.items()))
-    return StoredView(fact, (), (tiers, rates))
+    inputs = [*((0, column) for column in fact.columns), (1, tier), (2, rate)]
+    outputs = tuple(
+        Output(item, Expression("a0", (InputColumn(index, item.name),))) for index, item in inputs
+    )
+    return StoredView(fact, outputs, (tiers, rates))
 
 
 def draw_labels(prefix, label_count, row_count):
@@ -62,7 +65,7 @@ def build_delta(keys, columns, replaces_rows):
 
 
 def build_orders(ids, row_count, is_ordered, replaces_rows):
-    count = len(ids)
+    count, has_shipment = len(ids), ids * 2654435761 % 1009 < 303
     days = (ids / row_count if is_ordered else generator.random(count)) * DAY_COUNT
     columns = [
         ids,
@@ -70,11 +73,14 @@ def build_orders(ids, row_count, is_ordered, replaces_rows):
         decode_words(generator.integers(100, 5_000_000, count), pa.decimal128(12, 2)),
         draw_labels("status", 5, count),
         decode_words(((18_000 + days) * 86400e6).astype(np.int64), pa.timestamp("us", "UTC")),
+    ]
+    shipment_columns = [
         pc.utf8_lpad(pa.array(ids).cast(pa.large_string()), 24, "0"),
         generator.integers(0, CARRIER_COUNT, count),
         draw_labels("city", 500, count),
     ]
-    return {"fact": build_delta([ids, ids + row_count], columns, replaces_rows)}
+    columns += (pc.if_else(has_shipment, column, None) for column in shipment_columns)
+    return {"fact": build_delta([ids + 1, np.where(has_shipment, ids + 1, 0)], columns, replaces_rows)}
 
 
 def build_tiers(ids, replaces_rows):
@@ -137,7 +143,7 @@ def measure_cpu_seconds(function, *arguments):
 
 def main(rows: int = 10_000_000, ordered: bool = True, versions: int = 200):
     with tempfile.TemporaryDirectory() as directory:
-        table = StoredTable(pool := BufferPool(Path(directory), 2**60), build_view())
+        table = StoredTable(BufferPool(Path(directory), 2**60), build_view())
 
         def apply_version(delta):
             table.apply_delta(delta)
@@ -151,8 +157,12 @@ def main(rows: int = 10_000_000, ordered: bool = True, versions: int = 200):
         seconds = sum(
             measure_cpu_seconds(table.apply_delta, build_orders(ids, rows, ordered, False)) for ids in batches
         )
-        sizes = pool.count_resident_bytes() / rows, psutil.Process().memory_info().rss / rows
-        print(f"load: {seconds / rows * 1e9:.0f} ns a row; {sizes[0]:.0f} B in segments, {sizes[1]:.0f} RSS")
+        sizes = (
+            sum(s.byte_count for s in table.freeze_version().fact.segments) / rows,
+            table.fact.key_index.byte_count / rows,
+        )
+        print(f"load on one thread: {seconds / rows * 1e9:.0f} ns a row")
+        print("bytes a row: {:.1f} in segments, {:.1f} in the key index".format(*sizes))
         times = []
         for _ in range(versions):
             ids = np.unique(rows - 1 - (rows * generator.random(CHANGES_PER_VERSION) ** 4).astype(np.int64))

@@ -54,6 +54,27 @@ def test_deleting_most_children_of_one_parent_reclaims_their_rows(table):
     assert table.check_groups([], [CUSTOMER], TOTALS)
 
 
+def test_key_index_that_overflows_is_built_again(table, monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.store.key_index._MAX_LOAD", 2.0)
+    for start in range(0, 20_000, 1000):
+        table.change_rows("orders", f"hash(id1, {start}) % 50 = 0", select_orders(start, start + 1000))
+    table.change_rows("orders", "id1 > 10")
+    table.check_rows()
+
+
+def test_open_transaction_does_not_double_the_segments_that_it_holds(table, monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.store.fact_table._LONG_HOLD_VERSION_COUNT", 3)
+    table.change_rows("orders", insert_query=select_orders(0, 60_000))
+    held_version = table.version
+    for condition in ("false", "false", "id1 % 3 = 0"):
+        table.change_rows("orders", condition)
+    assert table.version.fact.segments == held_version.fact.segments
+    del held_version
+    for _ in range(2):
+        table.change_rows("orders")
+    assert [segment.row_count for segment in table.version.fact.segments] == [40_000]
+
+
 def test_dimension_changes_rewrite_no_fact_row(table):
     table.change_rows("orders", insert_query=select_orders(0, 50_000))
     segments = table.version.fact.segments
@@ -136,7 +157,7 @@ def spilled_table(context, tmp_path):
 def test_view_larger_than_memory_is_exact_and_leaves_no_files(spilled_table, tmp_path):
     assert spilled_table.check_groups([], [CUSTOMER], TOTALS)
     spilled_table.check_rows([build_binary(CUSTOMER, "=", "3")])
-    assert sum(path.stat().st_size for path in tmp_path.iterdir()) > 8 * 2**20
+    assert sum(path.stat().st_size for path in tmp_path.iterdir()) > 5 * 2**20
     spilled_table.change_rows("orders", "true")
     spilled_table.database.close()
     gc.collect()

@@ -61,7 +61,7 @@ def stop_after_staged_fan_out(directory):
         wait_until_exact(pipeline, read_tables(directory))
         with pipeline.pause_role("compactor"):
             for index in range(2):
-                DeltaTable(directory / "lake/rates").update({"carrier_id": "carrier_id + 1"})
+                DeltaTable(directory / "lake/rates").update({"carrier_id": "carrier_id - 1"})
                 DeltaTable(directory / "lake/orders").delete(f"order_id % 50 = {index}")
                 wait_until_exact(pipeline, read_tables(directory))
             pipeline.kill()

@@ -27,7 +27,6 @@ POSITIONS_SQL = "SELECT position::int FROM crossfeed.positions WHERE view_name =
 )
 def test_every_query_is_exact_before_during_and_after_the_migration(tmp_path, state, query_node_count):
     def start_nodes(*roles):
-        environment = os.environ | {SECRET_VARIABLE: secrets.token_hex(), "TMPDIR": str(tmp_path)}
         for arguments in list_node_arguments(config_path, config, 1, address, query_node_count, False):
             if arguments[0] in roles:
                 command = [sys.executable, "-m", "crossfeed", "node", *arguments]
@@ -54,6 +53,7 @@ def test_every_query_is_exact_before_during_and_after_the_migration(tmp_path, st
     config = load_config(config_path := tmp_path / "crossfeed.toml")
     gateway = Pipeline(config_path)
     address, positions = Address("127.0.0.1", gateway.port), dict.fromkeys(config.views, (0, 0))
+    environment = os.environ | {SECRET_VARIABLE: secrets.token_hex(), "TMPDIR": str(tmp_path)}
     with ExitStack() as processes:
         start_nodes("coordinator", "gateway", "query")
         wait_until(are_all_views_stale, timeout=180)

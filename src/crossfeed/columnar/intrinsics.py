@@ -27,6 +27,16 @@ def get_address(typing_context: Any, array: Any) -> Any:
 
 
 @intrinsic
+def as_pointer(typing_context: Any, address: Any, dtype: Any) -> Any:
+    pointer_type = types.CPointer(dtype.instance_type)
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.inttoptr(arguments[0], context.get_value_type(pointer_type))
+
+    return pointer_type(types.int64, dtype), generate
+
+
+@intrinsic
 def load_word(typing_context: Any, address: Any) -> Any:
     """Return the 8 bytes at `address`, which need not be aligned."""
 

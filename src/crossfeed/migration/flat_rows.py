@@ -11,7 +11,7 @@ A view that uses neither keeps its pieces. Any other is written again, in one pa
 
 import functools
 from collections.abc import Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -22,15 +22,15 @@ from msgspec.structs import replace
 from crossfeed.columnar.arrays import get_array
 from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.config.pipeline import Config
-from crossfeed.migration.manifests import create_name_prefix, list_stored_ranges, write_unrelated_manifest
+from crossfeed.migration.manifests import create_name_prefix, write_unrelated_manifest
 from crossfeed.model.concurrency import count_cores, map_in_threads
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
-from crossfeed.storage.encoding import Extent, read_header, read_table
-from crossfeed.storage.layers import Layer, LayerWriter, Piece, PieceKind
+from crossfeed.storage.encoding import read_header, read_table
+from crossfeed.storage.layers import Layer, LayerWriter, Piece, PieceKind, list_stored_ranges
 from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
@@ -42,14 +42,10 @@ _PATCHES_KIND = 2
 _TAG_COLUMN, _PATCH_SEQUENCE_COLUMN = "tag", "sequence"
 
 
-class _Piece(NamedTuple):
-    """A `Piece` that may have a kind which format 2 lacks."""
+class _Piece(Piece, frozen=True):
+    """May have a kind that format 2 lacks."""
 
-    relation: str
-    kind: int
-    partitions: PartitionRange
-    row_count: int
-    extent: Extent
+    kind: int  # type: ignore[assignment]
 
 
 _Layers = list[list[_Piece]]
@@ -115,14 +111,11 @@ def _convert_record(store: ObjectStore, plan: Plan, fields: dict[str, Any]) -> V
 
     layers: list[Layer] = []
     if old.fan_out or any(piece.kind not in list(PieceKind) for piece in pieces):
-        ranges = list_stored_ranges(piece.partitions for piece in pieces)
-        layers += map_in_threads(rewrite_range, ranges, count_cores())
+        layers += map_in_threads(rewrite_range, list_stored_ranges(pieces), count_cores())
     elif pieces:
         new_names[old.relation] = FLAT_RELATION
     layers += (
-        tuple(
-            Piece(new_names[p.relation], PieceKind(p.kind), *p[2:]) for p in layer if p.relation in new_names
-        )
+        tuple(replace(p, relation=new_names[p.relation]) for p in layer if p.relation in new_names)
         for layer in old_layers
     )
     record = replace(record, manifest=write_unrelated_manifest(store, record.manifest, prefix, layers))

@@ -17,13 +17,13 @@ from crossfeed.engine.local_steps import run_local_step
 from crossfeed.engine.routing import Channel
 from crossfeed.engine.step import Step
 from crossfeed.migration.flat_rows import FLAT_RELATION
-from crossfeed.migration.manifests import create_name_prefix, list_stored_ranges, write_unrelated_manifest
+from crossfeed.migration.manifests import create_name_prefix, write_unrelated_manifest
 from crossfeed.model.changes import Changes
 from crossfeed.model.hot_keys import advance_hot_keys
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.model.plan import Plan
 from crossfeed.model.row_errors import merge_errors
-from crossfeed.storage.layers import Layer, LayerFold, LayerWriter
+from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, list_stored_ranges
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.owned_record import OwnedRecord
@@ -51,7 +51,7 @@ def recompute_views(config: Config, storage: PipelineStorage) -> None:
 
 def _recompute_view(config: Config, store: ObjectStore, plan: Plan, record: ViewRecord) -> ViewRecord:
     old_layers, prefix = read_manifest(store, record.manifest).layers, create_name_prefix(record)
-    ranges = list_stored_ranges((p.partitions for layer in old_layers for p in layer), _MAX_RANGE_COUNT)
+    ranges = list_stored_ranges((p for layer in old_layers for p in layer), _MAX_RANGE_COUNT)
     dataflows = [Dataflow(plan, ranges, index) for index in range(len(ranges))]
     record = replace(record, hot_keys={})
     layers: list[Layer] = []

@@ -33,7 +33,13 @@ def prefetch_items(items: Iterable[ItemT]) -> Iterator[ItemT]:
 def map_in_threads(
     function: Callable[[ItemT], ResultT], items: Iterable[ItemT], thread_count: int, lookahead: int = 0
 ) -> Iterator[ResultT]:
-    """Yield `function(item)` in order, with at most `thread_count + lookahead` results outstanding."""
+    """Yield `function(item)` in order, with at most `thread_count + lookahead` results outstanding.
+
+    With a `thread_count` of 0, the calling thread does the work.
+    """
+    if not thread_count:
+        yield from map(function, items)
+        return
     executor = ThreadPoolExecutor(thread_count)
     futures: deque[Future[ResultT]] = deque()
     try:

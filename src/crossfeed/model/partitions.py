@@ -14,6 +14,14 @@ class PartitionRange(msgspec.Struct, frozen=True, array_like=True, gc=False):
     start: int = 0
     end: int = PARTITION_COUNT
 
+    @property
+    def width(self) -> int:
+        return self.end - self.start
+
+    def intersect(self, other: "PartitionRange") -> "PartitionRange":
+        """The ranges must overlap."""
+        return PartitionRange(max(self.start, other.start), min(self.end, other.end))
+
     def overlaps(self, other: "PartitionRange") -> bool:
         return self.start < other.end and other.start < self.end
 

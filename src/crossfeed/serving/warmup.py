@@ -11,7 +11,7 @@ from crossfeed.serving.scan import kernel
 from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.database import QueryDatabase
-from crossfeed.serving.store.packed_strings import pack_strings, unpack_strings
+from crossfeed.serving.store.packed_strings import gather_strings, pack_strings, unpack_strings
 from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 
 
@@ -20,12 +20,13 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     view = StoredView.from_flat_relation("rows", 1, [Column("number", "BIGINT"), Column("text", "VARCHAR")])
     table, numbers = StoredTable(database.buffer_pool, view), np.arange(32)
     rows = pa.table({"id0": numbers, "c0": numbers << 32, "c1": pa.array(["text"] * 32, pa.large_string())})
-    for deleted_keys in (None, rows):
-        table.apply_delta({"rows": RelationDelta(deleted_keys, [rows])})
+    for start in range(0, len(rows), 4):  # Eight segments are merged.
+        table.apply_delta({"rows": RelationDelta(None, [rows.slice(start, 4)])})
+    table.apply_delta({"rows": RelationDelta(rows, [rows])})
     number = InputColumn(0, "number")
     scan = Scan(database.scan_context, table.freeze_version(), [Call("{0} > {1}", (number, Call("0")), ">")])
     scan.aggregate_rows([number], [Aggregate("count")])
-    unpack_strings(pack_strings(pa.array(["00"], pa.large_string())))
+    unpack_strings(pack_strings(gather_strings([pa.array(["00"], pa.large_string())], numbers[:1])))
     matrix, vector = np.empty((0, 3), np.int64), np.empty(0, np.int64)
     kernel.merge_states(matrix, matrix, vector, vector, vector)
     kernel.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))

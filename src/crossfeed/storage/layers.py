@@ -4,6 +4,7 @@ A view's state is a list of layers, oldest first. A layer holds a `Delta` of eac
 step writes one layer, and compaction replaces consecutive layers by their net effect.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
 
@@ -15,7 +16,7 @@ from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.deltas import Delta
 from crossfeed.model.errors import DataError
-from crossfeed.model.partitions import PartitionRange
+from crossfeed.model.partitions import PARTITION_COUNT, PartitionRange, split_partitions
 from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.prefetch import prefetch_extents
@@ -126,6 +127,14 @@ def bundle_layers(name_prefix: str, shares: Sequence[tuple[Layer, bytes]]) -> tu
             )
         pieces += share
     return tuple(pieces), objects
+
+
+def list_stored_ranges(pieces: Iterable[Piece], max_count: int = PARTITION_COUNT) -> list[PartitionRange]:
+    """Split all partitions into up to `max_count` ranges, of the width that has most rows of `pieces`."""
+    row_counts = Counter({1: 0})
+    for piece in pieces:
+        row_counts[round(PARTITION_COUNT / piece.partitions.width)] += piece.row_count
+    return split_partitions(min(row_counts.most_common(1)[0][0], max_count))
 
 
 def prefetch_layers(

@@ -123,14 +123,14 @@ class Pipeline:
         `report_progress` gets the reason for each further wait, such as the backfill's progress.
         """
         deadline = time.monotonic() + timeout_seconds
-        while reason := self._find_wait_reason(view_name, positions or {}):
+        while reason := self.find_wait_reason(view_name, positions or {}):
             self.check_running()
             if time.monotonic() > deadline:
                 raise self._build_error(f"{view_name} was not served after {timeout_seconds} s: {reason}")
             report_progress(reason)
             time.sleep(_POLL_INTERVAL_SECONDS)
 
-    def _find_wait_reason(self, view_name: str, positions: Mapping[SourceShard, int]) -> str | None:
+    def find_wait_reason(self, view_name: str, positions: Mapping[SourceShard, int]) -> str | None:
         try:
             with self.connect() as connection:
                 connection.execute(f"SELECT * FROM {quote_identifier(view_name)} LIMIT 1").fetchall()

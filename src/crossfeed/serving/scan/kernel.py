@@ -11,11 +11,10 @@ from typing import Any
 
 import numba
 import numpy as np
-from numba import types
-from numba.extending import intrinsic
 
-from crossfeed.columnar.intrinsics import get_address, prefetch_line
+from crossfeed.columnar.intrinsics import as_pointer, get_address, prefetch_line
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE
+from crossfeed.serving.store.packed_words import unpack_block
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
@@ -68,16 +67,6 @@ class Counter(IntEnum):
     OUTPUT_ROW_COUNT = 2
 
 
-@intrinsic
-def _as_pointer(typing_context: Any, address: Any, dtype: Any) -> Any:
-    pointer_type = types.CPointer(dtype.instance_type)
-
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.inttoptr(arguments[0], context.get_value_type(pointer_type))
-
-    return pointer_type(types.int64, dtype), generate
-
-
 @numba.njit(inline="always")
 def _to_double(word: int) -> float:
     return np.int64(word ^ ((word >> 63) & MAX_WORD)).view(np.float64)
@@ -90,41 +79,12 @@ def _to_word(value: float) -> Any:
 
 
 @numba.njit
-def _unpack(
-    packed: Any, base: int, null_code: int, positions: Any, is_dense: bool, out: Any, count: int
-) -> None:
-    if is_dense:
-        for row in range(count):
-            code = np.int64(packed[row])
-            out[row] = NULL_WORD if code == null_code else code + base
-    else:
-        for row in range(count):
-            code = np.int64(packed[positions[row]])
-            out[row] = NULL_WORD if code == null_code else code + base
-
-
-@numba.njit
-def _load(descriptor: Any, start: int, positions: Any, is_dense: bool, out: Any, count: int) -> None:
-    """A `descriptor` starts with the address, the width and the base of packed words."""
-    width, base = descriptor[1], descriptor[2]
-    address = descriptor[0] + start * width
-    if width == 1:
-        _unpack(_as_pointer(address, np.uint8), base, 0, positions, is_dense, out, count)
-    elif width == 2:
-        _unpack(_as_pointer(address, np.uint16), base, 0, positions, is_dense, out, count)
-    elif width == 4:
-        _unpack(_as_pointer(address, np.uint32), base, 0, positions, is_dense, out, count)
-    else:
-        _unpack(_as_pointer(address, np.int64), base, NULL_WORD, positions, is_dense, out, count)
-
-
-@numba.njit
 def _fill_if_constant(zone: Any, table: Any, null_bucket: int, out: Any, count: int) -> bool:
     first = zone[0] // BUCKET_MICROSECONDS - null_bucket
     length = zone[1] // BUCKET_MICROSECONDS - null_bucket + 1 - first
     if first < 1 or first + length > table[3] or length > count:
         return False
-    _load(table, first, out, True, out, length)
+    unpack_block(table, first, out, True, out, length)
     word, differences = out[0], 0
     for index in range(length):
         differences |= out[index] ^ word
@@ -300,9 +260,9 @@ def run_program(
     """
     scratch, register_size = get_address(registers), registers.strides[0]
     mask_address = scratch + (len(registers) - 1) * register_size
-    mask, mask_words = _as_pointer(mask_address, np.uint8), _as_pointer(mask_address, np.int64)
-    positions = _as_pointer(mask_address - register_size, np.int64)
-    offsets = _as_pointer(mask_address - 2 * register_size, np.int64)
+    mask, mask_words = as_pointer(mask_address, np.uint8), as_pointer(mask_address, np.int64)
+    positions = as_pointer(mask_address - register_size, np.int64)
+    offsets = as_pointer(mask_address - 2 * register_size, np.int64)
     segment = 0
     for block in blocks[counters[Counter.NEXT_BLOCK.value] :]:
         group_count, output_count = (
@@ -318,20 +278,20 @@ def run_program(
             segment += 1
         start = block % BLOCKS_PER_SEGMENT * BLOCK_ROW_COUNT
         count, is_dense = min(segments[segment, 1] - start, BLOCK_ROW_COUNT), True
-        page = _as_pointer(get_address(pages) + page_table[block] * PAGE_SIZE, np.uint8)
+        page = as_pointer(get_address(pages) + page_table[block] * PAGE_SIZE, np.uint8)
         for index in range(PAGE_SIZE):
             mask_words[index] = _BYTES_BY_BITS[page[index]]
         has_masked_rows, next_index = page_table[block] != 0, 0
         while next_index < len(program) and count:
-            instruction = _as_pointer(get_address(program) + next_index * program.strides[0], np.int64)
+            instruction = as_pointer(get_address(program) + next_index * program.strides[0], np.int64)
             next_index += 1
             opcode, target, p, q = instruction[0], instruction[1], instruction[5], instruction[6]
-            out = _as_pointer(scratch + target * register_size, np.int64)
-            a = _as_pointer(scratch + instruction[2] * register_size, np.int64)
-            b = _as_pointer(scratch + instruction[3] * register_size, np.int64)
+            out = as_pointer(scratch + target * register_size, np.int64)
+            a = as_pointer(scratch + instruction[2] * register_size, np.int64)
+            b = as_pointer(scratch + instruction[3] * register_size, np.int64)
             if opcode == Opcode.LOAD:
                 address = get_address(columns) + segment * columns.strides[0] + p * columns.strides[1]
-                _load(_as_pointer(address, np.int64), start, positions, is_dense, out, count)
+                unpack_block(as_pointer(address, np.int64), start, positions, is_dense, out, count)
             elif opcode == Opcode.ADDRESS:
                 for row in range(count):
                     out[row] = block * BLOCK_ROW_COUNT + (row if is_dense else positions[row])
@@ -340,8 +300,8 @@ def run_program(
                 for row in range(count):
                     element = np.uint64(a[row]) - np.uint64(q)
                     out[row] = element if element < length else np.uint64(0)
-                _load(
-                    _as_pointer(get_address(tables) + p * tables.strides[0], np.int64),
+                unpack_block(
+                    as_pointer(get_address(tables) + p * tables.strides[0], np.int64),
                     0,
                     out,
                     False,
@@ -349,24 +309,24 @@ def run_program(
                     count,
                 )
             elif opcode == Opcode.MEMBER:
-                members = _as_pointer(tables[p, 0], np.int64)
+                members = as_pointer(tables[p, 0], np.int64)
                 for row in range(count):
                     is_member = members[_find_bucket(members, tables[p, 3], a[row])] == a[row]
                     out[row] = NULL_WORD if a[row] == NULL_WORD else np.int64(is_member)
             elif opcode <= Opcode.IF:
-                c = _as_pointer(scratch + instruction[4] * register_size, np.int64)
+                c = as_pointer(scratch + instruction[4] * register_size, np.int64)
                 _compute(opcode, out, a, b, c, p, q, count)
             elif opcode == Opcode.SKIP_INSIDE:
                 address = columns[segment, target, 3]
                 if address:
-                    zone = _as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
+                    zone = as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
                     next_index += 2 if p <= zone[0] and zone[1] <= q else 0
             elif opcode == Opcode.SKIP_CONSTANT:
                 address = columns[segment, program[next_index, 5], 3]
-                zone = _as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
-                gather = _as_pointer(get_address(program) + (next_index + 2) * program.strides[0], np.int64)
-                table = _as_pointer(get_address(tables) + gather[5] * tables.strides[0], np.int64)
-                out = _as_pointer(scratch + gather[1] * register_size, np.int64)
+                zone = as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
+                gather = as_pointer(get_address(program) + (next_index + 2) * program.strides[0], np.int64)
+                table = as_pointer(get_address(tables) + gather[5] * tables.strides[0], np.int64)
+                out = as_pointer(scratch + gather[1] * register_size, np.int64)
                 if address and _fill_if_constant(zone, table, gather[6], out, count):
                     next_index += 3
             elif opcode == Opcode.FILTER:
@@ -394,11 +354,11 @@ def run_program(
                     a, offsets, count, states, buckets, group_count
                 )
             elif opcode == Opcode.EMIT:
-                out = _as_pointer(get_address(output) + p * output.strides[0] + 8 * output_count, np.int64)
+                out = as_pointer(get_address(output) + p * output.strides[0] + 8 * output_count, np.int64)
                 for row in range(count):
                     out[row] = a[row]
             else:
-                _aggregate(opcode, _as_pointer(get_address(states) + 8 * p, np.int64), offsets, a, q, count)
+                _aggregate(opcode, as_pointer(get_address(states) + 8 * p, np.int64), offsets, a, q, count)
         counters[Counter.OUTPUT_ROW_COUNT.value] += count
 
 
@@ -460,7 +420,7 @@ def read_zones(blocks: np.ndarray, zone_addresses: np.ndarray, zones: np.ndarray
     """`zone_addresses` is indexed by segment number."""
     for index, block in enumerate(blocks):
         address = zone_addresses[block // BLOCKS_PER_SEGMENT] + 16 * (block % BLOCKS_PER_SEGMENT)
-        zone = _as_pointer(address, np.int64)
+        zone = as_pointer(address, np.int64)
         zones[0, index], zones[1, index] = zone[0], zone[1]
 
 
@@ -468,7 +428,7 @@ def read_zones(blocks: np.ndarray, zone_addresses: np.ndarray, zones: np.ndarray
 def probe_block_indexes(indexes: np.ndarray, keys: np.ndarray, is_found: np.ndarray) -> None:
     """Set `is_found[block]` for `keys`. Each of `indexes` is a segment number, an address and a length."""
     for number, address, length in indexes:
-        entries = numba.carray(_as_pointer(address, np.uint32), length)
+        entries = numba.carray(as_pointer(address, np.uint32), length)
         for key in keys:
             index = np.searchsorted(entries, np.uint32(key))
             while index < length and entries[index] < key + BLOCKS_PER_SEGMENT:

@@ -5,9 +5,9 @@ unchecked. An array enters memory in one place, where its checksum is verified, 
 verifies nothing (journal/serving-store.md). A scan that holds an array keeps it valid through an eviction.
 """
 
-import itertools
 import secrets
 import threading
+import time
 import weakref
 from collections import deque
 from contextlib import suppress
@@ -23,6 +23,7 @@ from crossfeed.model.errors import LocalDiskError, report_corruption
 from crossfeed.storage.encoding import deserialize_table, serialize_table
 
 _EVICTED_SHARE = 0.05  # Of the limit, beyond the excess, so that the next reads need no eviction.
+_USE_HALF_LIFE_SECONDS = 600.0
 
 
 def _compute_checksum(data: pa.Buffer) -> int:
@@ -30,13 +31,16 @@ def _compute_checksum(data: pa.Buffer) -> int:
 
 
 class BufferPool:
-    """Keeps the most recently used `max_bytes` of all tables' buffers in memory. Thread-safe."""
+    """Keeps the most often used `max_bytes` of all tables' unpinned buffers in memory. Thread-safe.
+
+    Ranking by the latest use would let one scan of a cold column replace the columns that all queries read.
+    """
 
     def __init__(self, directory: Path, max_bytes: int) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self.directory = directory
         self.max_bytes = max_bytes
-        self.clock = itertools.count()
+        self._decayed_at = time.monotonic()
         self._resident: weakref.WeakSet[Buffer] = weakref.WeakSet()
         self._resident_bytes = 0
         # A destructor may run in any thread, even in one that holds the lock.
@@ -53,10 +57,14 @@ class BufferPool:
     def add_resident(self, buffer: "Buffer", array: pa.Array) -> tuple[pa.Array, int]:
         with self._lock:
             if buffer.resident is None:
-                buffer.resident = (array, array.buffers()[1].address)
-                self._resident.add(buffer)
-                self._resident_bytes += buffer.size
+                buffer.resident = (array, array.buffers()[-1].address)
+                if not buffer.is_pinned:
+                    self._resident.add(buffer)
+                    self._resident_bytes += buffer.size
             return buffer.resident
+
+    def has_space(self, byte_count: int) -> bool:
+        return self.count_resident_bytes() + byte_count <= self.max_bytes * (1 - _EVICTED_SHARE)
 
     def evict_buffers(self) -> None:
         """Return to within `max_bytes`. Raises LocalDiskError."""
@@ -64,15 +72,24 @@ class BufferPool:
             return
         with self.write_lock:
             with self._lock:
-                buffers = sorted(self._resident, key=lambda buffer: buffer.used_at, reverse=True)
-            while buffers and self.count_resident_bytes() > self.max_bytes * (1 - _EVICTED_SHARE):
+                buffers = list(self._resident)
+            if half_life_count := int((time.monotonic() - self._decayed_at) / _USE_HALF_LIFE_SECONDS):
+                self._decayed_at = time.monotonic()
+                for buffer in buffers:
+                    buffer.use_count >>= half_life_count
+            buffers.sort(key=lambda buffer: (-buffer.use_count, buffer.size))
+            while buffers and not self.has_space(0):
                 self.evict_buffer(buffers.pop())
 
     def evict_buffer(self, buffer: "Buffer") -> None:
         buffer.write_file()
+        self.remove_buffer(buffer, keeps_array=False)
+
+    def remove_buffer(self, buffer: "Buffer", keeps_array: bool) -> None:
         with self._lock:
-            if buffer.resident:
-                buffer.resident = None
+            buffer.is_pinned |= keeps_array
+            if buffer in self._resident:
+                buffer.resident = buffer.resident if keeps_array else None
                 self._resident.remove(buffer)
                 self._resident_bytes -= buffer.size
 
@@ -96,11 +113,12 @@ class BufferFile(NamedTuple):
 class Buffer:
     """An unsliced array, given as such or as a file in the pool's directory. The file is deleted with it."""
 
-    __slots__ = ("__weakref__", "_file", "group", "resident", "size", "used_at")
+    __slots__ = ("__weakref__", "_file", "group", "is_pinned", "resident", "size", "use_count")
 
     def __init__(self, group: BufferGroup, contents: pa.Array | BufferFile) -> None:
         self.resident: tuple[pa.Array, int] | None = None
-        self.used_at = next(group.pool.clock)
+        self.use_count = 0
+        self.is_pinned = False
         self.group = group
         self._file = contents if isinstance(contents, BufferFile) else None
         if isinstance(contents, BufferFile):
@@ -110,7 +128,7 @@ class Buffer:
             group.pool.add_resident(self, contents)
 
     def __del__(self) -> None:
-        if self.resident:
+        if self.resident and not self.is_pinned:
             self.group.pool.freed_sizes.append(self.size)
         if self._file:
             (self.directory / self._file.name).unlink(missing_ok=True)
@@ -121,13 +139,18 @@ class Buffer:
 
     def load_array(self) -> tuple[pa.Array, int]:
         """Return the array and the address of its values. Raises CacheCorruptionError."""
-        pool = self.group.pool
-        self.used_at = next(pool.clock)
+        self.use_count += 1
         if resident := self.resident:
             return resident
+        pool = self.group.pool
         with suppress(LocalDiskError):  # The writer reports it.
             pool.evict_buffers()
         return pool.add_resident(self, self._read_file())
+
+    def pin_array(self) -> int:
+        """Keep the array in memory, outside the pool's limit. Return the address of its values."""
+        self.group.pool.remove_buffer(self, keeps_array=True)
+        return self.load_array()[1]
 
     def write_file(self) -> BufferFile:
         """Return the buffer's file, which the first call writes. Raises LocalDiskError."""

@@ -21,7 +21,8 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import get_array
-from crossfeed.model.errors import CrossfeedError, LocalDiskError
+from crossfeed.model.concurrency import map_in_threads
+from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, LocalDiskError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.serving.store.buffers import Buffer, BufferFile, BufferGroup
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE, DeletedRows
@@ -32,16 +33,20 @@ from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.records import ViewRecord
 
 # A checkpoint is a cache, so one in another format is ignored.
-_DESCRIPTION_NAME = "checkpoint-format-1"
+_DESCRIPTION_NAME = "checkpoint-format-2"
 _MIN_ROW_COUNT = 20_000_000  # Fewer rows are loaded in about the time that a process takes to start.
 _SAVE_INTERVAL = 60.0
+_PRELOAD_THREAD_COUNT = 4
 _logger = logging.getLogger(__name__)
 
 
 class _SavedChunk(msgspec.Struct, array_like=True, gc=False):
     file: BufferFile
-    zones: bytes | None
-    has_nulls: bool
+    use_count: int
+    index_file: BufferFile | None
+    zones: bytes | None = None
+    has_nulls: bool = False
+    width: int = 0
 
 
 class _SavedSegment(msgspec.Struct, array_like=True):
@@ -78,6 +83,19 @@ def _decode_array(data: bytes) -> pa.Array:
     return get_array(deserialize_table(data), "values")
 
 
+def _preload_chunks(chunks: list[Chunk]) -> None:
+    """Read as many as the pool has space for, the most used first."""
+
+    def load_buffer(buffer: Buffer | None) -> None:
+        if buffer and not buffer.group.is_damaged and buffer.group.pool.has_space(buffer.size):
+            with suppress(CacheCorruptionError):  # The writer discards a damaged table.
+                buffer.load_array()
+
+    chunks.sort(key=lambda chunk: (-chunk.buffer.use_count, chunk.buffer.size))
+    buffers = (buffer for chunk in chunks for buffer in (chunk.buffer, chunk.block_index))
+    list(map_in_threads(load_buffer, buffers, _PRELOAD_THREAD_COUNT))
+
+
 class Checkpoint:
     """The one in `directory`. `sequence` is that of its manifest, whose successors must not be collected."""
 
@@ -86,6 +104,7 @@ class Checkpoint:
         self._directory = directory
         self._thread: threading.Thread | None = None
         self._due_at = 0.0
+        self._saved_names: set[str] = set()
 
     def save_if_due(self, record: ViewRecord, version: TableVersion) -> None:
         """Save in the background, so that no version waits for the disk."""
@@ -127,9 +146,12 @@ class Checkpoint:
         (temporary_path := self._directory / "incomplete").write_bytes(encode_header(saved))
         temporary_path.replace(self._directory / _DESCRIPTION_NAME)
         self.sequence = record.manifest.sequence
-        kept_names = {_DESCRIPTION_NAME, *(chunk.file.name for item in segments for chunk in item.chunks)}
+        files = (
+            file for item in segments for chunk in item.chunks for file in (chunk.file, chunk.index_file)
+        )
+        self._saved_names = {_DESCRIPTION_NAME, *(file.name for file in files if file)}
         for path in self._directory.iterdir():
-            if path.name not in kept_names:
+            if path.name not in self._saved_names:
                 path.unlink()
 
     def read_version(self) -> SavedVersion | None:
@@ -141,7 +163,7 @@ class Checkpoint:
         return None
 
     def restore_rows(self, saved: SavedVersion, table: StoredTable) -> None:
-        """Fill the empty `table`, apart from its dimensions' rows. Only the keys are read now."""
+        """Fill the empty `table`, apart from its dimensions' rows. This waits only for the keys."""
         segments = [
             Segment(
                 item.number,
@@ -158,6 +180,8 @@ class Checkpoint:
         table.fact.restore_rows(
             segments, dictionaries, DeletedRows(np.frombuffer(saved.page_table, np.int32), pages)
         )
+        chunks = [chunk for segment in segments for chunk in segment.chunks]
+        threading.Thread(target=_preload_chunks, args=(chunks,), name="preload", daemon=True).start()
 
     def remove(self) -> None:
         if self._thread:
@@ -166,20 +190,32 @@ class Checkpoint:
 
     def _delete_files(self) -> None:
         shutil.rmtree(self._directory, ignore_errors=True)
-        self.sequence = None
+        self.sequence, self._saved_names = None, set()
 
     def _save_chunk(self, chunk: Chunk) -> _SavedChunk:
-        file = chunk.buffer.write_file()
-        with suppress(FileExistsError):
-            os.link(chunk.buffer.directory / file.name, self._directory / file.name)
+        index_file = self._save_buffer(chunk.block_index) if chunk.block_index else None
+        saved = _SavedChunk(self._save_buffer(chunk.buffer), chunk.buffer.use_count, index_file)
         if isinstance(chunk, WordChunk):
-            return _SavedChunk(file, chunk.zones.tobytes(), chunk.has_nulls)
-        return _SavedChunk(file, None, False)
+            saved.zones, saved.has_nulls, saved.width = chunk.zones.tobytes(), chunk.has_nulls, chunk.width
+        return saved
+
+    def _save_buffer(self, buffer: Buffer) -> BufferFile:
+        file = buffer.write_file()
+        if file.name not in self._saved_names:
+            with suppress(FileExistsError):
+                os.link(buffer.directory / file.name, self._directory / file.name)
+        return file
 
     def _restore_chunk(self, saved: _SavedChunk, buffers: BufferGroup) -> Chunk:
-        buffer = Buffer(buffers, saved.file)
+        chunk = Chunk(self._restore_buffer(saved.file, buffers))
+        if saved.zones is not None:
+            zones = np.frombuffer(saved.zones, np.int64).reshape(-1, 2).copy()
+            chunk = WordChunk(chunk.buffer, zones, saved.has_nulls, saved.width)
+        chunk.buffer.use_count = saved.use_count
+        chunk.block_index = saved.index_file and self._restore_buffer(saved.index_file, buffers)
+        return chunk
+
+    def _restore_buffer(self, file: BufferFile, buffers: BufferGroup) -> Buffer:
         with suppress(OSError):  # Reading the buffer reports a missing file.
-            os.link(self._directory / saved.file.name, buffer.directory / saved.file.name)
-        if saved.zones is None:
-            return Chunk(buffer)
-        return WordChunk(buffer, np.frombuffer(saved.zones, np.int64).reshape(-1, 2), saved.has_nulls)
+            os.link(self._directory / file.name, buffers.pool.directory / file.name)
+        return Buffer(buffers, file)

@@ -11,7 +11,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from crossfeed.columnar.arrays import Indexes
+from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.serving.store.dictionary import grow_array
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT, Segment
 
@@ -24,10 +24,16 @@ class DeletedRows(NamedTuple):
     page_table: NDArray[np.int32]
     pages: NDArray[np.uint8]
 
-    def find_live_positions(self, segment: Segment) -> Indexes:
+    def get_live_mask(self, segment: Segment) -> Mask:
         page_indexes = self.page_table[segment.number * BLOCKS_PER_SEGMENT :][: segment.block_count]
         bits = np.unpackbits(~self.pages[page_indexes], count=segment.row_count, bitorder="little")
-        return np.flatnonzero(bits.view(np.bool_))
+        return bits.view(np.bool_)
+
+    def find_live_positions(self, segment: Segment) -> Indexes:
+        return np.flatnonzero(self.get_live_mask(segment))
+
+    def count_live_rows(self, segment: Segment) -> int:
+        return int(np.count_nonzero(self.get_live_mask(segment)))
 
     def copy_used_pages(self, spare_count: int = 0) -> "DeletedRows":
         blocks, page_table = np.flatnonzero(self.page_table), np.zeros_like(self.page_table)

@@ -5,6 +5,7 @@ over the same memory, while the writer appends beyond that array's end.
 """
 
 import math
+import threading
 from collections.abc import Sequence
 
 import numpy as np
@@ -64,11 +65,15 @@ def _view_bits(array: pa.Array) -> pa.Array:
 
 
 class Dictionary:
-    """The distinct rows of columns with `arrow_types`, compared by their bytes."""
+    """The distinct rows of columns with `arrow_types`, compared by their bytes.
+
+    `encode_rows` is thread-safe, and locks only to add rows: a code is indexed after its value is stored.
+    """
 
     def __init__(self, arrow_types: Sequence[pa.DataType]) -> None:
         self._columns = [_AppendOnlyColumn(arrow_type) for arrow_type in arrow_types]
         self._codes = HashTable()
+        self._lock = threading.Lock()
 
     def __len__(self) -> int:
         return len(self._columns[0].array)
@@ -102,29 +107,37 @@ class Dictionary:
 
         Raises OverflowError, and adds nothing, if the new rows would exceed `max_length` or `max_bytes`.
         """
-        codes = self.find_codes(columns)
+        length, codes = self._codes.entry_count, self.find_codes(columns)
         is_new = codes == NULL_WORD
         for column in columns:
             is_new &= get_validity(column)
-        if not len(new_rows := np.flatnonzero(is_new)):
-            return codes
-        group_ids, group_count = assign_group_ids_by_hash([_view_bits(c.take(new_rows)) for c in columns])
-        representatives = np.empty(group_count, np.int64)
-        representatives[group_ids] = new_rows
-        values = [column.take(representatives) for column in columns]
-        byte_count = self.byte_count + sum(array.get_total_buffer_size() for array in values)
-        if len(self) + group_count > max_length or byte_count > max_bytes:
-            raise OverflowError("the dictionary is full")
-        codes[new_rows] = group_ids + len(self)
-        self.append_rows(values)
+        if len(new_rows := np.flatnonzero(is_new)):
+            with self._lock:
+                if len(self) > length:  # Another thread has added rows.
+                    codes[new_rows] = self.find_codes([column.take(new_rows) for column in columns])
+                    new_rows = new_rows[codes[new_rows] == NULL_WORD]
+                new_columns = [column.take(new_rows) for column in columns]
+                codes[new_rows] = self._add_distinct_rows(new_columns, max_length, max_bytes)
         return codes
+
+    def _add_distinct_rows(self, columns: Sequence[pa.Array], max_length: float, max_bytes: float) -> Words:
+        group_ids, group_count = assign_group_ids_by_hash(list(map(_view_bits, columns)))
+        representatives = np.empty(group_count, np.int64)
+        representatives[group_ids] = np.arange(len(group_ids))
+        values, first_code = [column.take(representatives) for column in columns], len(self)
+        byte_count = self.byte_count + sum(array.get_total_buffer_size() for array in values)
+        if first_code + group_count > max_length or byte_count > max_bytes:
+            raise OverflowError("the dictionary is full")
+        self.append_rows(values)
+        return group_ids + first_code
 
     def append_rows(self, columns: Sequence[pa.Array]) -> None:
         """Give the next codes to distinct new rows that have no NULL."""
         if len(columns[0]):
-            self._codes.insert_ids(hash_keys(columns), np.arange(len(self), len(self) + len(columns[0])))
+            codes = np.arange(len(self), len(self) + len(columns[0]))
             for stored, values in zip(self._columns, columns, strict=True):
                 stored.append_values(values)
+            self._codes.insert_ids(hash_keys(columns), codes)
 
     def retain_codes(self, codes: Words) -> "tuple[Dictionary, Words]":
         """Return a dictionary of only the values with `codes`, and what each of `codes` is in it."""

@@ -9,6 +9,7 @@ entry with the slot's number. Further matches, as of a key that is in two shards
 slots. A version's arrays are never changed: the writer copies those in which an element differs.
 """
 
+import threading
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
@@ -89,12 +90,15 @@ class DimensionTable:
         self._first_rows = np.empty(0, np.int64)
         self._further_rows = np.empty(0, np.int64)
         self._changed_slots: list[Indexes] = []
+        self._growth_lock = threading.Lock()
         self._version: DimensionVersion | None = None
 
     def assign_slots(self, key_columns: Sequence[pa.Array]) -> Words:
+        """Thread-safe."""
         slots = self.slots.encode_rows([normalize_key(column) for column in key_columns])
-        if len(self.slots) > len(self._first_rows):
-            self._first_rows, self._version = grow_array(self._first_rows, len(self.slots), _NO_ROW), None
+        with self._growth_lock:
+            if len(self.slots) > len(self._first_rows):
+                self._first_rows, self._version = grow_array(self._first_rows, len(self.slots), _NO_ROW), None
         return slots
 
     def insert_rows(self, table: pa.Table) -> None:

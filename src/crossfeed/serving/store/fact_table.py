@@ -9,23 +9,28 @@ as a global order, whatever the order in which rows arrive.
 """
 
 import itertools
-from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+import weakref
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, get_offsets_and_data, is_variable_width
-from crossfeed.model.concurrency import map_in_threads
+from crossfeed.columnar.arrays import Indexes, is_variable_width
+from crossfeed.model.concurrency import count_cores, map_in_threads
 from crossfeed.model.errors import DataError
 from crossfeed.serving.store.buffers import BufferGroup
 from crossfeed.serving.store.delete_bitmaps import DeleteBitmaps, DeletedRows
 from crossfeed.serving.store.dictionary import Dictionary
-from crossfeed.serving.store.hash_table import HashTable, hash_keys
+from crossfeed.serving.store.key_index import KeyIndex, hash_row_keys
 from crossfeed.serving.store.merge_policy import MAX_SEGMENT_BYTES, choose_segments_to_merge
+from crossfeed.serving.store.packed_strings import gather_strings
+from crossfeed.serving.store.packed_words import ALL_WIDTHS
 from crossfeed.serving.store.segments import (
     MAX_SEGMENT_ROW_COUNT,
+    Chunk,
     ColumnValues,
     Encoding,
     Segment,
@@ -38,6 +43,16 @@ _MAX_SEGMENT_COUNT = 2**32 // MAX_SEGMENT_ROW_COUNT
 _MAX_DICTIONARY_LENGTH = 2**17
 _MAX_DICTIONARY_BYTES = 8 << 20
 _MIN_RANGE_FILTER_COUNT = 64
+_MAX_THREAD_COUNT = 12
+_LONG_HOLD_VERSION_COUNT = 200
+
+_ColumnParts = Sequence[ColumnValues]
+"""Consecutive parts of one column, in one form."""
+
+
+def choose_thread_count(row_count: int) -> int:
+    """Return the threads for a pass over `row_count` rows, or 0 if it is too short for any."""
+    return min(row_count // (2 * MAX_SEGMENT_ROW_COUNT), count_cores(), _MAX_THREAD_COUNT)
 
 
 @dataclass
@@ -59,6 +74,14 @@ class FactVersion:
     filter_counts: FilterCounts
 
 
+class _BuiltRows(NamedTuple):
+    """The chunks of a new segment. `rows` are the indexes of its rows in the input."""
+
+    chunks: list[Chunk]
+    rows: Indexes
+    hashes: Indexes
+
+
 class FactTable:
     """Rows of `arrow_types` that have `key_count` further int64 columns. For one thread at a time."""
 
@@ -70,10 +93,11 @@ class FactTable:
         self._full_dictionaries: set[int] = set()
         self._live_counts: dict[Segment, int] = {}
         self._segments: dict[int, Segment] = {}
-        self._addresses = HashTable()
+        self.key_index = KeyIndex(key_count)
         self._bitmaps = DeleteBitmaps()
         self._filter_counts = FilterCounts()
         self._changed_count = 0
+        self._versions: deque[weakref.ref[FactVersion]] = deque()  # From the oldest that a reader holds.
         self._sort_index = next(
             (i for i, t in enumerate(arrow_types) if pa.types.is_timestamp(t) or pa.types.is_date(t)), None
         )
@@ -86,49 +110,48 @@ class FactTable:
         self, segments: Sequence[Segment], dictionaries: Mapping[int, pa.Array], deleted_rows: DeletedRows
     ) -> None:
         """Give an empty table the parts of a saved version, and build the index."""
-
-        def hash_live_keys(segment: Segment) -> tuple[Indexes, Indexes]:
-            positions = deleted_rows.find_live_positions(segment)
-            keys = [pa.array(segment.chunks[index].read_values(positions)) for index in self._key_indexes]
-            return hash_keys(keys), positions + segment.first_address
-
         self._bitmaps = DeleteBitmaps(deleted_rows.copy_used_pages())
         for index, values in dictionaries.items():
             self._dictionaries[index].append_rows([values])
             if not all(isinstance(segment.chunks[index], WordChunk) for segment in segments):
                 self._full_dictionaries.add(index)
-        self._addresses.reserve_entries(sum(segment.row_count for segment in segments))
-        for segment, entries in zip(segments, map_in_threads(hash_live_keys, segments, 4), strict=True):
-            self._addresses.insert_ids(*entries)
-            self._segments[segment.number], self._live_counts[segment] = segment, len(entries[0])
+        self._segments = {segment.number: segment for segment in segments}
+        self._live_counts = {segment: deleted_rows.count_live_rows(segment) for segment in segments}
+        self._build_index(self.row_count)
+        for segment in segments:
+            self.key_index.add_segment(segment)
 
-    def insert_rows(self, arrays: Sequence[pa.Array]) -> None:
-        """Add rows whose keys, the last of `arrays`, no live row has."""
-        columns = [self._encode_column(index, array) for index, array in enumerate(arrays)]
-        hashes = hash_keys([arrays[index] for index in self._key_indexes])
-        self._addresses.insert_ids(hashes, self._add_segments(columns))
-        self._changed_count += len(hashes)
+    def insert_rows(
+        self, tables: Iterable[pa.Table], get_columns: Callable[[pa.Table], list[pa.Array]], row_count: int
+    ) -> None:
+        """Add about `row_count` rows whose keys, the last columns, no live row has.
+
+        `get_columns` must be thread-safe.
+        """
+
+        def build_rows(table: pa.Table) -> list[_BuiltRows]:
+            columns = [[self._encode_column(index, array)] for index, array in enumerate(get_columns(table))]
+            return list(self._build_rows(columns, np.arange(len(table))))
+
+        if (total_count := self.row_count + row_count) > self.key_index.capacity:
+            self._build_index(total_count)
+        for parts in map_in_threads(build_rows, tables, choose_thread_count(row_count)):
+            for built in parts:
+                if not self.key_index.insert_rows(built.hashes, self._add_segment(built)):
+                    self._build_index(max(self.row_count, self.key_index.capacity))
+        self._changed_count += row_count
 
     def delete_keys(self, keys: Sequence[pa.Array]) -> None:
         """Delete the rows with the distinct `keys`. Raises DataError if one does not exist."""
-        hashes, key_words = hash_keys(keys), [array.to_numpy() for array in keys]
-        rows, addresses = self._addresses.find_candidates(hashes)
-        order = np.argsort(addresses)
-        rows, addresses = rows[order], addresses[order]
-        is_match = np.ones(len(rows), np.bool_)
-        positions = addresses % MAX_SEGMENT_ROW_COUNT
-        runs = list(self._split_by_segment(addresses))
-        for index, words in zip(self._key_indexes, key_words, strict=True) if runs else ():
-            stored = [segment.chunks[index].read_values(positions[run]) for segment, run in runs]
-            is_match &= np.concatenate(stored) == words[rows]
-        rows, addresses = rows[is_match], addresses[is_match]
-        if len(rows) != len(hashes):
-            raise DataError(f"a version deletes {len(hashes)} keys, which the view has {len(rows)} times")
-        self._addresses.remove_ids(hashes[rows], addresses)
+        addresses = np.sort(self.key_index.remove_keys([array.to_numpy() for array in keys]))
+        if len(addresses) != len(keys[0]):
+            raise DataError(f"a version deletes {len(keys[0])} keys, of which the view has {len(addresses)}")
         self._bitmaps.delete_rows(addresses)
-        self._changed_count += len(rows)
-        for segment, run in self._split_by_segment(addresses):
-            self._live_counts[segment] -= run.stop - run.start
+        self._changed_count += len(addresses)
+        counts = np.bincount(addresses // MAX_SEGMENT_ROW_COUNT)
+        for number, count in zip(np.flatnonzero(counts).tolist(), counts[counts > 0].tolist(), strict=True):
+            segment = self._segments[number]
+            self._live_counts[segment] -= count
             if not self._live_counts[segment]:
                 self._remove_segment(segment)
 
@@ -136,7 +159,11 @@ class FactTable:
         """Do the merges that are due, up to an amount that follows the changes since the last call."""
         self._choose_sort_index()
         row_budget, self._changed_count = 1 + 8 * self._changed_count, 0
-        while row_budget > 0 and (segments := choose_segments_to_merge(self._live_counts, self._sort_index)):
+        oldest = self._versions[0]() if len(self._versions) >= _LONG_HOLD_VERSION_COUNT else None
+        held = set(oldest.segments if oldest else ())
+        while row_budget > 0 and (
+            segments := choose_segments_to_merge(self._live_counts, self._sort_index, held)
+        ):
             row_budget -= sum(self._live_counts[segment] for segment in segments)
             self._rewrite_segments(segments)
 
@@ -154,7 +181,13 @@ class FactTable:
 
     def freeze_version(self) -> FactVersion:
         segments, deleted_rows = tuple(self._segments.values()), self._bitmaps.freeze_version()
-        return FactVersion(segments, deleted_rows, self._get_encodings(), self.row_count, self._filter_counts)
+        version = FactVersion(
+            segments, deleted_rows, self._get_encodings(), self.row_count, self._filter_counts
+        )
+        self._versions.append(weakref.ref(version))
+        while self._versions[0]() is None:
+            self._versions.popleft()
+        return version
 
     def _get_encodings(self) -> tuple[Encoding, ...]:
         return tuple(
@@ -163,6 +196,8 @@ class FactTable:
         )
 
     def _encode_column(self, index: int, array: pa.Array) -> ColumnValues:
+        if index in self._key_indexes:
+            return array.to_numpy()
         if index in self._dictionaries and index not in self._full_dictionaries:
             try:
                 dictionary = self._dictionaries[index]
@@ -171,48 +206,60 @@ class FactTable:
                 self._full_dictionaries.add(index)
         return array if (words := encode_words(array)) is None else words
 
-    def _split_by_segment(self, sorted_addresses: Indexes) -> Iterator[tuple[Segment, slice]]:
-        numbers = sorted_addresses // MAX_SEGMENT_ROW_COUNT
-        starts = np.flatnonzero(np.diff(numbers, prepend=-1))
-        bounds = itertools.pairwise([*starts.tolist(), len(numbers)])
-        for number, (start, end) in zip(numbers[starts].tolist(), bounds, strict=True):
-            yield self._segments[number], slice(start, end)
+    def _build_index(self, expected_row_count: int) -> None:
+        def insert_segment(segment: Segment) -> bool:
+            positions = self._bitmaps.current.find_live_positions(segment)
+            hashes = hash_row_keys([segment.chunks[index].read_values() for index in self._key_indexes])
+            addresses = positions + segment.first_address
+            return self.key_index.insert_rows(hashes.take(positions), addresses, thread_count > 1)
 
-    def _add_segments(self, columns: Sequence[ColumnValues]) -> Indexes:
-        """Store `columns`, and return the address of each row."""
-        order = np.arange(len(columns[0]))
-        if self._sort_index is not None and isinstance(words := columns[self._sort_index], np.ndarray):
-            order = order if (words[1:] >= words[:-1]).all() else np.argsort(words)
-        addresses = np.empty(len(order), np.int64)
-        for rows in _split_rows(columns, order):
-            number = next(number for number in itertools.count() if number not in self._segments)
-            if number >= _MAX_SEGMENT_COUNT:
-                raise DataError("the view is too large for one node", "Raise gateway.shard_count.")
-            chunks = [build_chunk(self._buffers, values.take(rows)) for values in columns]
-            segment = Segment(number, len(rows), self._sort_index, chunks)
-            self._segments[number], self._live_counts[segment] = segment, len(rows)
-            self._bitmaps.clear_segment(number)
-            addresses[rows] = np.arange(segment.first_address, segment.first_address + len(rows))
-        return addresses
+        thread_count = choose_thread_count(self.row_count)
+        self.key_index.clear_rows(expected_row_count)
+        # The list makes all threads end before the next attempt.
+        while False in list(map_in_threads(insert_segment, self._segments.values(), thread_count)):
+            self.key_index.clear_rows(self.key_index.capacity + 1)
+
+    def _build_rows(self, columns: Sequence[_ColumnParts], rows: Indexes) -> Iterator[_BuiltRows]:
+        """Sort the ascending `rows` of `columns`, and encode them."""
+        if self._sort_index is not None and isinstance(columns[self._sort_index][0], np.ndarray):
+            words = _gather_values(columns[self._sort_index], rows)
+            if (words[1:] < words[:-1]).any():
+                rows = rows.take(np.argsort(words))
+        for part in _split_rows(columns, rows):
+            keys = [_gather_values(columns[index], part) for index in self._key_indexes]
+            chunks = [
+                build_chunk(self._buffers, _gather_values(item, part)) for item in columns[: -len(keys)]
+            ]
+            chunks += (build_chunk(self._buffers, words, ALL_WIDTHS) for words in keys)
+            yield _BuiltRows(chunks, part, hash_row_keys(keys))
+
+    def _add_segment(self, built: _BuiltRows) -> Indexes:
+        """Return the address of each row."""
+        number = next(itertools.filterfalse(self._segments.__contains__, itertools.count()))
+        if number >= _MAX_SEGMENT_COUNT:
+            raise DataError("the view is too large for one node", "Raise gateway.shard_count.")
+        segment = Segment(number, len(built.rows), self._sort_index, built.chunks)
+        self._segments[number], self._live_counts[segment] = segment, segment.row_count
+        self._bitmaps.clear_segment(number)
+        self.key_index.add_segment(segment)
+        return np.arange(segment.first_address, segment.first_address + segment.row_count)
 
     def _remove_segment(self, segment: Segment) -> None:
         del self._segments[segment.number], self._live_counts[segment]
         self._bitmaps.clear_segment(segment.number)
 
-    def _rewrite_segments(self, segments: Iterable[Segment]) -> None:
-        positions = {segment: self._bitmaps.current.find_live_positions(segment) for segment in segments}
+    def _rewrite_segments(self, segments: Sequence[Segment]) -> None:
+        """Dead rows are read too, so that one gather both drops them and sorts the others."""
         encodings, columns = self._get_encodings(), []
         for index in range(self._key_indexes.stop):
-            parts = [segment.chunks[index].read_values(live) for segment, live in positions.items()]
-            if all(isinstance(part, np.ndarray) for part in parts):
-                columns.append(np.concatenate(parts))
-            else:
-                array = pa.concat_arrays([encodings[index].decode_values(part) for part in parts])
-                columns.append(self._encode_column(index, array))
-        old_addresses = np.concatenate([segment.first_address + live for segment, live in positions.items()])
-        hashes = hash_keys([pa.array(columns[index]) for index in self._key_indexes])
-        self._addresses.replace_ids(hashes, old_addresses, self._add_segments(columns))
-        for segment in positions:
+            parts = [segment.chunks[index].read_values() for segment in segments]
+            has_words = all(isinstance(part, np.ndarray) for part in parts)
+            columns.append(parts if has_words else list(map(encodings[index].decode_values, parts)))
+        addresses = np.concatenate([item.first_address + np.arange(item.row_count) for item in segments])
+        is_live = np.concatenate(list(map(self._bitmaps.current.get_live_mask, segments)))
+        for built in self._build_rows(columns, np.flatnonzero(is_live)):
+            self.key_index.move_rows(built.hashes, addresses.take(built.rows), self._add_segment(built))
+        for segment in segments:
             self._remove_segment(segment)
 
     def _choose_sort_index(self) -> None:
@@ -224,9 +271,19 @@ class FactTable:
                 self._sort_index = index
 
 
-def _split_rows(columns: Sequence[ColumnValues], order: Indexes) -> list[Indexes]:
+def _gather_values(parts: _ColumnParts, rows: Indexes) -> ColumnValues:
+    if isinstance(parts[0], np.ndarray):
+        return (np.concatenate(parts) if len(parts) > 1 else parts[0]).take(rows)
+    return (
+        gather_strings(parts, rows)
+        if is_variable_width(parts[0].type)
+        else pa.concat_arrays(parts).take(rows)
+    )
+
+
+def _split_rows(columns: Sequence[_ColumnParts], order: Indexes) -> list[Indexes]:
     """Split `order` into equal parts that respect a segment's limits, if rows are of similar size."""
-    arrays = (item for item in columns if isinstance(item, pa.Array) and is_variable_width(item.type))
-    byte_count = sum(int(np.ptp(get_offsets_and_data(array)[0][[0, -1]])) for array in arrays)
+    arrays = (item for parts in columns for item in parts if isinstance(item, pa.Array))
+    byte_count = sum(array.nbytes for array in arrays) * len(order) // sum(map(len, columns[0]))
     part_count = max(-(-len(order) // MAX_SEGMENT_ROW_COUNT), -(-byte_count // MAX_SEGMENT_BYTES))
     return np.array_split(order, min(part_count, len(order)))

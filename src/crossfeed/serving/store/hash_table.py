@@ -1,4 +1,4 @@
-"""A mutable multimap from 32-bit hashes to 32-bit ids, at 11 to 16 bytes an entry.
+"""An insert-only multimap from 32-bit hashes to 32-bit ids, at 11 to 16 bytes an entry.
 
 It stores no keys, so callers compare those of the ids that `find_candidates` returns. An entry is
 `hash << 32 | id`, and 0 is an empty bucket. Probing is linear from a bucket that rises with the hash, so
@@ -57,12 +57,10 @@ def _copy_entries(source: np.ndarray, buckets: np.ndarray) -> None:
 
 
 @numba.njit(cache=True, nogil=True)
-def _store_ids(buckets: np.ndarray, hashes: np.ndarray, old_ids: np.ndarray, ids: np.ndarray) -> None:
-    """Overwrite the entries with `old_ids`, or use empty buckets if there are no `old_ids`."""
+def _store_ids(buckets: np.ndarray, hashes: np.ndarray, ids: np.ndarray) -> None:
     for row in range(len(hashes)):
         bucket = _start_probe(buckets, hashes, row)
-        old_entry = hashes[row] << 32 | old_ids[row] if len(old_ids) else 0
-        while buckets[bucket] and buckets[bucket] != old_entry:
+        while buckets[bucket]:
             bucket = _get_next(bucket, len(buckets))
         buckets[bucket] = hashes[row] << 32 | ids[row]
 
@@ -83,31 +81,14 @@ def _find_ids(buckets: np.ndarray, hashes: np.ndarray, rows: np.ndarray, ids: np
     return match_count
 
 
-@numba.njit(cache=True, nogil=True)
-def _remove_ids(buckets: np.ndarray, hashes: np.ndarray, ids: np.ndarray) -> None:
-    """Later entries of the probe sequence move back into the emptied bucket, so there are no tombstones."""
-    for row in range(len(hashes)):
-        emptied = _start_probe(buckets, hashes, row)
-        while buckets[emptied] and buckets[emptied] != hashes[row] << 32 | ids[row]:
-            emptied = _get_next(emptied, len(buckets))
-        bucket = _get_next(emptied, len(buckets))
-        while buckets[bucket]:
-            entry = buckets[bucket]
-            home = _get_home(entry >> 32, len(buckets))
-            if (home <= emptied or home > bucket) if emptied < bucket else bucket < home <= emptied:
-                buckets[emptied], emptied = entry, bucket
-            bucket = _get_next(bucket, len(buckets))
-        buckets[emptied] = 0
-
-
 class HashTable:
-    """For use by one thread at a time. Hashes come from `hash_keys`."""
+    """One thread may insert while others search. Hashes come from `hash_keys`."""
 
     def __init__(self) -> None:
         self._buckets = np.zeros(16, np.int64)
-        self._entry_count = 0
+        self.entry_count = 0
 
-    def reserve_entries(self, entry_count: int) -> None:
+    def _reserve_entries(self, entry_count: int) -> None:
         sparse_count = min(_SPARSE_BUCKETS_PER_ENTRY * entry_count, _MAX_SPARSE_BUCKET_COUNT)
         if max(entry_count / _MAX_LOAD, sparse_count) > len(self._buckets):
             buckets = np.zeros(max(int(entry_count / _LOAD_AFTER_GROWTH), 2 * sparse_count), np.int64)
@@ -115,17 +96,9 @@ class HashTable:
             self._buckets = buckets
 
     def insert_ids(self, hashes: Indexes, ids: Indexes) -> None:
-        self._entry_count += len(ids)
-        self.reserve_entries(self._entry_count)
-        _store_ids(self._buckets, hashes, ids[:0], ids)
-
-    def replace_ids(self, hashes: Indexes, old_ids: Indexes, ids: Indexes) -> None:
-        """No id may be in both `old_ids` and `ids`."""
-        _store_ids(self._buckets, hashes, old_ids, ids)
-
-    def remove_ids(self, hashes: Indexes, ids: Indexes) -> None:
-        _remove_ids(self._buckets, hashes, ids)
-        self._entry_count -= len(ids)
+        self._reserve_entries(self.entry_count + len(ids))
+        _store_ids(self._buckets, hashes, ids)
+        self.entry_count += len(ids)
 
     def find_candidates(self, hashes: Indexes) -> tuple[Indexes, Indexes]:
         """Return the index in `hashes` and the id of every entry that has one of them."""

@@ -1,6 +1,6 @@
 """One build of a view in a node's memory: its fact rows and its dimensions (journal/serving-store.md)."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -25,7 +25,7 @@ class RelationDelta:
     """Delete the rows with `deleted_keys`, then add `inserted`. Columns are as in `model.deltas`."""
 
     deleted_keys: pa.Table | None = None
-    inserted: Iterable[pa.Table] = ()
+    inserted: Sequence[pa.Table] = ()
 
 
 TableDelta = Mapping[str, RelationDelta]
@@ -77,6 +77,20 @@ class StoredTable:
             self.buffers.is_damaged = True
             raise
 
+    def load_fact_rows(self, tables: Iterable[pa.Table], row_count: int) -> None:
+        """Add about `row_count` rows, with a number of threads that suits it."""
+
+        def get_columns(rows: pa.Table) -> list[pa.Array]:
+            arrays = get_arrays(rows, [get_data_name(index) for index in range(len(names))])
+            for dimension, table in zip(self._view.dimensions, self.dimensions, strict=True):
+                slots = table.assign_slots([arrays[names.index(name)] for name in dimension.fact_columns])
+                arrays.append(decode_words(slots, pa.int64()))
+            return [*arrays, *_get_keys(rows)]
+
+        names = [column.name for column in self._view.fact.columns]
+        self.fact.insert_rows(coalesce_tables(tables), get_columns, row_count)
+        self.fact.merge_segments()
+
     def freeze_version(self, view: StoredView | None = None) -> TableVersion:
         """`view` is the table's own by default. It may differ in the labels of enums."""
         dimensions = tuple(dimension.freeze_version() for dimension in self.dimensions)
@@ -85,14 +99,7 @@ class StoredTable:
     def _change_fact_rows(self, changes: RelationDelta) -> None:
         if changes.deleted_keys:
             self.fact.delete_keys(_get_keys(changes.deleted_keys))
-        names = [column.name for column in self._view.fact.columns]
-        for rows in coalesce_tables(changes.inserted):
-            arrays = get_arrays(rows, [get_data_name(index) for index in range(len(names))])
-            for dimension, table in zip(self._view.dimensions, self.dimensions, strict=True):
-                slots = table.assign_slots([arrays[names.index(name)] for name in dimension.fact_columns])
-                arrays.append(decode_words(slots, pa.int64()))
-            self.fact.insert_rows([*arrays, *_get_keys(rows)])
-        self.fact.merge_segments()
+        self.load_fact_rows(changes.inserted, sum(map(len, changes.inserted)))
 
     def _free_unused_slots(self) -> None:
         """Once most slots must be unused, which takes as many changes as the scan has rows."""
@@ -119,7 +126,7 @@ def coalesce_tables(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
             table = table.slice(len(pending[-1]))
             row_count, byte_count = row_count + len(pending[-1]), byte_count + len(pending[-1]) * row_size
             if row_count == MAX_SEGMENT_ROW_COUNT or byte_count >= 2 * MAX_SEGMENT_BYTES:
-                yield pa.concat_tables(pending).combine_chunks()
+                yield pa.concat_tables(pending)
                 pending, row_count, byte_count = [], 0, 0
     if pending:
-        yield pa.concat_tables(pending).combine_chunks()
+        yield pa.concat_tables(pending)
