@@ -4,6 +4,7 @@ An event changes only rows that are reserved from the load, and adds its changes
 event's orders are a partition, which takes the lowest order ids that are left.
 """
 
+import os
 import shutil
 import signal
 import time
@@ -107,6 +108,7 @@ class EventRunner(ExitStack):
         [self._server], [self._proxy] = environment.servers["erp"], environment.proxies["erp"]
         assert isinstance(self._server, PostgresServer)
         restart_with_tls(self._server)
+        os.environ["PGSSLMODE"] = "disable"  # For the load. The pipeline's URL has its own mode.
         self._proxy.set_delay(ROUND_TRIP_SECONDS)
         dataset = environment.dataset
         self._urls = {source: url for source, [url] in dataset.urls.items()}

@@ -84,7 +84,7 @@ class Writer:
         ]
         matrix = np.array(images, np.int64)
         rows = self._spec.dataset.render_rows(self._table, matrix[:, 2], matrix[:, 3:])
-        row_iterator = iter(rows.to_pylist())
+        row_iterator = iter(self._stores[0].convert_rows(rows))
         tokens, commit_times = [], []
         for transaction in transactions:
             statements = [

@@ -37,6 +37,10 @@ class StoreWriter(ABC):
     def finish_loading(self) -> None:  # noqa: B027
         """Build indexes and statistics after the last `load_rows`."""
 
+    def convert_rows(self, rows: pa.Table) -> list[Row]:
+        """Return `rows` for use in a `Statement`."""
+        return rows.to_pylist()
+
     @abstractmethod
     def commit_transaction(self, statements: Sequence[Statement]) -> int:
         """Apply `statements` atomically, and return the commit's token.

@@ -12,6 +12,7 @@ import msgspec
 import psycopg
 import pyarrow as pa
 import pyarrow.csv
+from psycopg.pq.abc import PGresult
 
 from crossfeed.model.errors import DataError
 from crossfeed.testbed.stores.base import Row, Statement, StoreWriter
@@ -23,10 +24,13 @@ CREATE TABLE orders (
     created_at timestamptz, due_date date, reference text, note text
 )
 """
-_INPUT_ROWS_SQL = "json_populate_recordset(NULL::orders, %s::json) AS input"
+_INPUT_ROWS_SQL = "json_populate_recordset(NULL::orders, $1::json) AS input"
 _CHANGE_KEY_SQL = """
 UPDATE orders SET order_id = input.new_id
-FROM json_to_recordset(%s::json) AS input (old_id bigint, new_id bigint) WHERE orders.order_id = input.old_id
+FROM json_to_recordset($1::json) AS input (old_id bigint, new_id bigint) WHERE orders.order_id = input.old_id
+"""
+_COUNT_CHANGES_SQL = """
+WITH changed AS ({} RETURNING 1) SELECT count(*), pg_current_xact_id()::xid FROM changed
 """
 _READ_COMMITS_SQL = """
 SELECT xid::text::bigint, (end_lsn - '0/0')::bigint AS end_lsn, start_lsn::text
@@ -40,7 +44,8 @@ class OrdersWriter(StoreWriter):
         super().__init__(url)
         # A cached plan must probe the primary key, whatever the table's size was when it was made.
         options = "-c enable_hashjoin=off -c enable_mergejoin=off -c enable_seqscan=off -c jit=off"
-        self._connection = psycopg.connect(url, autocommit=True, prepare_threshold=0, options=options)
+        self._connection = psycopg.connect(url, autocommit=True, options=options)
+        self._statement_names: dict[str, bytes] = {}
 
     def create_table(self) -> None:
         self._connection.execute(_CREATE_TABLE_SQL)
@@ -65,28 +70,45 @@ class OrdersWriter(StoreWriter):
         self._connection.execute("VACUUM ANALYZE orders")
         self._connection.execute("CHECKPOINT")  # Otherwise its writes would delay the first commits.
 
+    def convert_rows(self, rows: pa.Table) -> list[Row]:
+        """Text is several times cheaper to create than a `Decimal` or a `datetime`."""
+        columns = [
+            column.cast(pa.string())
+            if pa.types.is_decimal(column.type) or pa.types.is_temporal(column.type)
+            else column
+            for column in rows.columns
+        ]
+        return pa.table(columns, rows.column_names).to_pylist()
+
     def commit_transaction(self, statements: Sequence[Statement]) -> int:
         if len(statements) == 1:
             return self._execute_statement(statements[0])
-        with self._connection.transaction():
-            xids = [self._execute_statement(statement) for statement in statements]
+        pgconn = self._connection.pgconn
+        _check_result(pgconn.exec_(b"BEGIN"))
+        xids = [self._execute_statement(statement) for statement in statements]
+        _check_result(pgconn.exec_(b"COMMIT"))
         return xids[0]
 
     def close(self) -> None:
         self._connection.close()
 
     def _execute_statement(self, statement: Statement) -> int:
-        """Execute `statement` and return its transaction's xid."""
-        sql, rows = _build_statement(statement)
-        cursor = self._connection.execute(
-            f"WITH changed AS ({sql} RETURNING 1) "
-            "SELECT count(*), pg_current_xact_id()::xid::text::bigint FROM changed",
-            [msgspec.json.encode(rows).decode()],
-        )
-        [(row_count, xid)] = cursor.fetchall()
+        """Return the transaction's xid. psycopg's cursors would take a quarter of the writer's CPU time."""
+        (sql, rows), pgconn = _build_statement(statement), self._connection.pgconn
+        if not (name := self._statement_names.get(sql)):
+            name = self._statement_names[sql] = f"statement_{len(self._statement_names)}".encode()
+            _check_result(pgconn.prepare(name, _COUNT_CHANGES_SQL.format(sql).encode()))
+        result = _check_result(pgconn.exec_prepared(name, [msgspec.json.encode(rows)]))
+        row_count, xid = (int(result.get_value(0, index) or 0) for index in range(2))
         if row_count != len(rows):
             raise DataError(f"A statement changed {row_count} orders instead of {len(rows)}: {sql}")
         return xid
+
+
+def _check_result(result: PGresult) -> PGresult:
+    if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
+        raise psycopg.errors.error_from_result(result)
+    return result
 
 
 def _build_statement(statement: Statement) -> tuple[str, Sequence[Row]]:
