@@ -70,7 +70,9 @@ def measure_freight(
     workers: int = 4,
     seed: int = 1,
     cgroup: Annotated[Path | None, typer.Option(help="A control group for the workers.")] = None,
-    mongodb_directory: Annotated[Path | None, typer.Option(help="Holds MongoDB's files.")] = None,
+    synced_directory: Annotated[
+        Path | None, typer.Option(help="Holds MongoDB's files, PostgreSQL's WAL and the pipeline's storage.")
+    ] = None,
     time_limit: Annotated[float, typer.Option(help="The seconds after which no event starts.")] = math.inf,
 ) -> None:
     """Load the freight data once, backfill its view, and run the events in turn, all under load.
@@ -93,11 +95,11 @@ def measure_freight(
     with FreightEnvironment(
         FreightSize(orders, shipments),
         seed=seed,
-        mongo_directory=mongodb_directory,
+        mongo_directory=synced_directory,
         order_partition_bounds=bounds,
     ) as environment:
         with (
-            EventRunner(environment, workers, cgroup) as runner,
+            EventRunner(environment, workers, cgroup, synced_directory) as runner,
             environment.create_load(scale_peak_rates(load_factor)) as load,
         ):
             runner.start_backfill()

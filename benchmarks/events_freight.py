@@ -7,6 +7,8 @@ event's orders are a partition, which takes the lowest order ids that are left.
 import os
 import shutil
 import signal
+import subprocess
+import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -99,7 +101,13 @@ class EventRunner(ExitStack):
         samples: The versions for the oracle to check.
     """
 
-    def __init__(self, environment: FreightEnvironment, worker_count: int, cgroup: Path | None) -> None:
+    def __init__(
+        self,
+        environment: FreightEnvironment,
+        worker_count: int,
+        cgroup: Path | None,
+        synced_directory: Path | None,
+    ) -> None:
         super().__init__()
         self.samples: list[ViewSample] = []
         self._environment = environment
@@ -107,6 +115,14 @@ class EventRunner(ExitStack):
         self._cgroup = cgroup
         [self._server], [self._proxy] = environment.servers["erp"], environment.proxies["erp"]
         assert isinstance(self._server, PostgresServer)
+        directory = Path(self.enter_context(tempfile.TemporaryDirectory(dir=synced_directory)))
+        directory.chmod(0o711)  # The server may run as another user.
+        self.callback(self._server.discard)
+        environment.storage_directory = directory / "storage"
+        self._server.stop()
+        wal_directory = self._server.data_directory / "pg_wal"
+        subprocess.run(["mv", wal_directory, directory], check=True)  # Unlike shutil, it keeps the owner.
+        wal_directory.symlink_to(directory / "pg_wal")
         restart_with_tls(self._server)
         os.environ["PGSSLMODE"] = "disable"  # For the load. The pipeline's URL has its own mode.
         self._proxy.set_delay(ROUND_TRIP_SECONDS)

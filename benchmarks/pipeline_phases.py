@@ -1,5 +1,6 @@
 """The phases that `pipeline.py` measures, through `crossfeed run` and a SQL client."""
 
+import functools
 import json
 import sys
 import time
@@ -89,9 +90,13 @@ class PhaseTimer:
     def sample_anonymous_memory(self) -> AbstractContextManager[Counter[str]]:
         """Yield the peak MB of each role and their `total`, without mapped files, which can be evicted."""
 
+        @functools.cache  # Listing reads every process of the machine.
+        def list_processes(second: int) -> dict[str, list[psutil.Process]]:
+            return self._pipeline.get_role_processes()
+
         def measure_memory() -> Counter[str]:
             sizes = Counter[str]()
-            for role, processes in self._pipeline.get_role_processes().items():
+            for role, processes in list_processes(int(time.monotonic())).items():
                 with suppress(psutil.NoSuchProcess):
                     usages = [process.memory_info() for process in processes]
                     sizes[role] = sum(usage.rss - usage.shared for usage in usages) // 10**6

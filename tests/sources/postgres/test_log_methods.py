@@ -115,10 +115,14 @@ def test_polling_waits_for_synchronized_standbys(orders):
 
 
 def test_backlog_is_decoded_by_several_copies_and_then_streamed_again(orders):
-    with orders.replicate("orders") as replica, orders.connect() as long_transaction:
+    orders.execute("ALTER TABLE orders ALTER note SET STORAGE EXTERNAL")
+    table = orders.describe("orders").select_columns(["amount"])
+    with orders.replicate(table) as replica, orders.connect() as long_transaction:
         replica.session.close()
+        for _ in range(70):  # More than the stream's first batch can hold.
+            orders.execute("UPDATE orders SET note = repeat('x', 1 << 20) WHERE id = 1")
         long_transaction.execute("BEGIN; INSERT INTO orders VALUES (0, 0)")
-        for key in range(101, 451):
+        for key in range(101, 501):
             orders.execute(f"INSERT INTO orders VALUES ({key}, 0); UPDATE orders SET amount = amount + 1")
             orders.execute("SELECT pg_logical_emit_message(false, 'padding', repeat('x', 1 << 20))")
         long_transaction.execute("COMMIT")

@@ -31,7 +31,7 @@ from crossfeed.sources.postgres.slot_copy import UnpollableRangeError
 from crossfeed.sources.postgres.stream_reader import StreamReader
 from crossfeed.sources.postgres.transactions import fetch_flush_lsn
 
-_CATCH_UP_START_BYTES, _CATCH_UP_END_BYTES = 256 << 20, 64 << 20
+_CATCH_UP_START_BYTES = 256 << 20
 _CHECK_INTERVAL = 1.0
 _RETRY_DELAY = 60.0
 _MAX_RANGE_SECONDS = 20.0
@@ -110,12 +110,11 @@ class LogReader:
     def _choose_reader(self) -> None:
         reader, copy_count = self._reader, self._pool.context.config.catch_up_parallelism
         if isinstance(reader, PollingReader):
-            is_current = reader.head_lsn - self._lsn < _CATCH_UP_END_BYTES and reader.range_seconds > 0
             # An old open transaction makes every call read the WAL from that transaction's start.
             is_slow = reader.range_seconds > (
-                _MAX_CURRENT_RANGE_SECONDS if is_current else _MAX_RANGE_SECONDS
+                _MAX_CURRENT_RANGE_SECONDS if reader.is_current else _MAX_RANGE_SECONDS
             )
-            if is_current and not self._prefers_polling:
+            if reader.is_slot_current and not self._prefers_polling:
                 self._start_streaming()
             elif is_slow:
                 self._postpone_polling(CrossfeedError(f"a call took {reader.range_seconds:.0f} seconds"))

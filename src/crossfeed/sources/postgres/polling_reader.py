@@ -3,6 +3,9 @@
 The log is divided into consecutive ranges of LSNs, which the copies decode concurrently, and which are
 returned in order. A transaction belongs to the range in which its commit record starts. The pipeline's own
 slot is only advanced to durable positions, so any failure can fall back to streaming from it.
+
+A copy reaches its range by reading the WAL before it, and its next call reads most of that again, because a
+call moves the restart point by only one step. So each range gets a new copy of the preceding range's copy.
 """
 
 import contextlib
@@ -29,7 +32,9 @@ MIN_RANGE_SIZE, _FIRST_RANGE_SIZE, _MAX_RANGE_SIZE = 16 << 20, 64 << 20, 256 << 
 _TARGET_RESULT_BYTES = 64 << 20
 _MAX_PART_MESSAGE_COUNT = 250_000
 _MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.25, 1.0
+_REQUEST_INTERVAL = 0.05
 _ADVANCE_INTERVAL = 5.0
+_MAX_CURRENT_BACKLOG_BYTES = 64 << 20
 _FREE_SLOTS_QUERY = (
     "SELECT current_setting('max_replication_slots')::int - count(*) FROM pg_replication_slots"
 )
@@ -40,8 +45,7 @@ class PollingReader:
     """Reads from `start_lsn` with up to `copy_count` copies, and at most half of the server's free slots.
 
     Attributes:
-        head_lsn: The end of the log when the last range was requested.
-        range_seconds: How long the last range took.
+        range_seconds: How long the server took to decode the last range.
     """
 
     def __init__(
@@ -51,7 +55,7 @@ class PollingReader:
         copy_count: int,
         build_projection: Callable[[], Projection],
     ) -> None:
-        self.head_lsn = self._requested_lsn = self._lsn = start_lsn
+        self._head_lsn = self._requested_lsn = self._lsn = start_lsn
         self.range_seconds = 0.0
         self._pool = pool
         self._build_projection = build_projection
@@ -61,14 +65,23 @@ class PollingReader:
         self._parts: Iterator[LogPart] = iter(())
         self._range_size = _FIRST_RANGE_SIZE
         self._requested_at = 0.0
-        self._durable_lsn = 0
+        self._durable_lsn = self._current_advance_count = 0
         with pool.acquire_reserved() as connection:
             self._copy_count = min(copy_count, connection.query(_FREE_SLOTS_QUERY)[0][0] // 2)
             [(self._can_log_snapshot,)] = connection.query(_SNAPSHOT_PRIVILEGE_QUERY)
         if not self._copy_count:
             raise TransientError("fewer than 2 replication slots are free")
-        self._idle_copies = deque([self._create_copy()])
+        self._last_copy = self._create_copy(None)
         self._advancer = self._executor.submit(self._advance_slot_periodically)
+
+    @property
+    def is_current(self) -> bool:
+        return self._head_lsn - self._lsn < _MAX_CURRENT_BACKLOG_BYTES and self.range_seconds > 0
+
+    @property
+    def is_slot_current(self) -> bool:
+        """Whether a stream would start promptly. A slot's restart point follows one advance behind."""
+        return self.is_current and self._current_advance_count >= 2
 
     def read_part(self, duration: float) -> LogPart | None:
         """After an error, the last part that was returned ends between transactions."""
@@ -80,10 +93,11 @@ class PollingReader:
         if not self._ranges:
             time.sleep(min(duration, _MIN_POLL_INTERVAL))
             return LogPart(Messages.from_bytes(), self._lsn)
-        if not futures.wait([self._ranges[0][1]], duration).done:
+        if not futures.wait([self._ranges[0][1]], min(duration, _REQUEST_INTERVAL)).done:
             return None
         results = self._ranges[0][1].result()
-        self._idle_copies.appendleft(self._ranges.popleft()[0])
+        if (copy := self._ranges.popleft()[0]) is not self._last_copy:
+            copy.connection.close()
         self._request_ranges()
         self._lsn = max([self._lsn, *(result.lsn or 0 for result in results)])
         self._parts = (part for result in results for part in _split_part(result))
@@ -94,8 +108,8 @@ class PollingReader:
 
     def close(self) -> None:
         self._is_closed.set()
-        for copy in self._idle_copies:
-            copy.connection.close()
+        if not self._ranges:
+            self._last_copy.connection.close()
         for copy, result in self._ranges:
             result.add_done_callback(lambda _, copy=copy: copy.connection.close())  # type: ignore[misc]
         self._executor.shutdown(wait=False)
@@ -106,27 +120,27 @@ class PollingReader:
         futures.wait([self._advancer])
 
     def _request_ranges(self) -> None:
-        if self.head_lsn - self._requested_lsn < self._range_size:
+        if self._head_lsn - self._requested_lsn < self._range_size:
             # Each call reads the WAL again from the slot's restart point, so calls should not be continuous.
             interval = min(max(4 * self.range_seconds, _MIN_POLL_INTERVAL), _MAX_POLL_INTERVAL)
             if time.monotonic() - self._requested_at < interval:
                 return
             with self._pool.acquire_reserved() as connection:
-                self.head_lsn = fetch_flush_lsn(connection)
+                self._head_lsn = fetch_flush_lsn(connection)
         while len(self._ranges) < self._copy_count:
-            size = min(self.head_lsn - self._requested_lsn, self._range_size)
-            if self._ranges and size < min(self._range_size, _FIRST_RANGE_SIZE):
-                break
-            copy = self._idle_copies.popleft() if self._idle_copies else self._create_copy()
+            size = min(self._head_lsn - self._requested_lsn, self._range_size)
+            copy = self._last_copy
+            if self._ranges:
+                if size < min(self._range_size, _FIRST_RANGE_SIZE) or not copy.has_reached_range.is_set():
+                    break
+                copy = self._last_copy = self._create_copy(copy)
             arguments = (copy, self._requested_lsn, max(size, 0), self._build_projection())
             self._ranges.append((copy, self._executor.submit(self._read_range, *arguments)))
             self._requested_lsn, self._requested_at = self._requested_lsn + max(size, 0), time.monotonic()
-        while self._idle_copies:  # They would retain WAL.
-            self._idle_copies.pop().connection.close()
 
-    def _create_copy(self) -> SlotCopy:
+    def _create_copy(self, original: SlotCopy | None) -> SlotCopy:
         with translate_errors(self._pool.context):
-            copy = SlotCopy(self._pool)
+            copy = SlotCopy(self._pool, original)
         copy.connection.cancelled = self._is_closed
         try:
             with self._pool.acquire_reserved() as connection:  # The slot may have been replaced meanwhile.
@@ -142,7 +156,8 @@ class PollingReader:
             if self._can_log_snapshot and 1 << 20 < size < self._range_size:
                 copy.connection.query("SELECT pg_log_standby_snapshot()")  # A later restart point.
             parts = copy.read_range(start_lsn, start_lsn + size, projection)
-        self.range_seconds = time.monotonic() - started_at
+            self.range_seconds = time.monotonic() - started_at
+            copy.wait_for_standbys()
         if size >= MIN_RANGE_SIZE:
             byte_count = 1 + sum(int(part.messages.ends[-1]) for part in parts if len(part.messages))
             self._range_size = min(
@@ -153,9 +168,11 @@ class PollingReader:
     def _advance_slot_periodically(self) -> None:
         name = get_object_name(self._pool.context)
         while not self._is_closed.wait(_ADVANCE_INTERVAL):
+            advance_count = self._current_advance_count + 1 if self.is_current else 0
             with self._pool.acquire() as connection, contextlib.suppress(psycopg.errors.ObjectInUse):
                 check_slot(connection, self._lsn)
                 advance_slot(connection, name, self._durable_lsn, LONG_TIMEOUT_SECONDS)
+            self._current_advance_count = advance_count
 
 
 def _split_part(part: LogPart) -> Iterator[LogPart]:

@@ -9,6 +9,7 @@ is never used after one.
 """
 
 import secrets
+import threading
 import time
 
 from crossfeed.model.errors import TransientError
@@ -59,9 +60,14 @@ def advance_slot(connection: Connection, name: str, lsn: int, timeout: float) ->
 
 
 class SlotCopy:
-    """Starts at the confirmed LSN of the pipeline's slot. One thread at a time may use it."""
+    """Starts at the confirmed LSN of `original`, or of the pipeline's slot. For one thread at a time.
 
-    def __init__(self, pool: ConnectionPool) -> None:
+    Attributes:
+        has_reached_range: Set once `read_range` has skipped to the start of its first range.
+    """
+
+    def __init__(self, pool: ConnectionPool, original: "SlotCopy | None") -> None:
+        self.has_reached_range = threading.Event()
         self._name = f"crossfeed_{pool.context.pipeline_id}_copy_{secrets.token_hex(8)}"
         self._publication = get_object_name(pool.context)
         self.connection = pool.connect()
@@ -69,7 +75,7 @@ class SlotCopy:
             self.connection.query(_SETTINGS)
             [(lsn,)] = self.connection.query(
                 "SELECT lsn::text FROM pg_copy_logical_replication_slot(%s, %s, true)",
-                [self._publication, self._name],
+                [original._name if original else self._publication, self._name],
             )
         except BaseException:
             self.connection.close()
@@ -80,6 +86,7 @@ class SlotCopy:
         """Return the transactions that commit from `start_lsn` to before `end_lsn`, and possibly one more."""
         if self.lsn < start_lsn:
             advance_slot(self.connection, self._name, start_lsn, 2 * _CALL_TIMEOUT_SECONDS)
+        self.has_reached_range.set()
         parts, byte_limit = [], _MAX_RANGE_BYTES
         while self.lsn < end_lsn:
             messages = self._fetch_messages(end_lsn, projection, byte_limit)
@@ -93,8 +100,14 @@ class SlotCopy:
                 raise UnpollableRangeError("a call made no progress", end_lsn)
             parts.append(LogPart(messages, self.lsn))
             byte_limit -= int(messages.ends[-1]) if len(messages) else 0
-        self._wait_for_standbys()
         return parts
+
+    def wait_for_standbys(self) -> None:
+        """Unlike the slot, its copy returns commits that the standbys would lose in a failover."""
+        with self.connection.context.waits.track("the standbys in synchronized_standby_slots"):
+            while self.connection.query(_LATE_STANDBYS_QUERY, [format_lsn(self.lsn)]):
+                self.connection.check_deadline(float("inf"))
+                time.sleep(0.05)
 
     def _fetch_messages(self, end_lsn: int, projection: Projection, byte_limit: int) -> Messages:
         statement = _COPY_STATEMENT.format(
@@ -118,13 +131,6 @@ class SlotCopy:
                 return _parse_rows(stream, 0)
             stream.wait_for_input(0.002, 0.05)
             self.connection.check_deadline(deadline)
-
-    def _wait_for_standbys(self) -> None:
-        """Unlike the slot, its copy returns commits that the standbys would lose in a failover."""
-        with self.connection.context.waits.track("the standbys in synchronized_standby_slots"):
-            while self.connection.query(_LATE_STANDBYS_QUERY, [format_lsn(self.lsn)]):
-                self.connection.check_deadline(float("inf"))
-                time.sleep(0.05)
 
 
 def _parse_rows(stream: CopyStream, first: int) -> Messages:
