@@ -57,6 +57,9 @@ class LagProbe(ExitStack):
 
     def summarize_lag(self, start: float, end: float, view: str = "", source: str = "") -> Latencies:
         """Wait for the commits from `start` to `end`, and return their lag. The default is all views."""
+        if end > self._polled_at:  # Only the next poll finds the last of those commits.
+            self._wait_until(lambda: self._polled_at > end)
+            end = self._polled_at
         self._wait_until(lambda: self._find_oldest_unserved_time(view, source) > end)
         selected = []
         for (_, name), lags in self._select_lags(view, source).items():
@@ -71,7 +74,7 @@ class LagProbe(ExitStack):
         return {key: lags for key, lags in self._lags.items() if key == (view or key[0], source or key[1])}
 
     def _find_oldest_unserved_time(self, view: str, source: str) -> float:
-        oldest_time = self._polled_at
+        oldest_time = self._polled_at + _POLL_INTERVAL_SECONDS
         for (_, name), lags in self._select_lags(view, source).items():
             if (served_count := len(lags)) < len(self._heads[name]):
                 oldest_time = min(oldest_time, self._heads[name][served_count].seen_at)
