@@ -24,8 +24,9 @@ _FAULTY_PASSES = frozenset(
 _JOIN_PASSES = frozenset(
     {"filter_pushdown", "join_order", "build_side_probe_side", "unused_columns", "column_lifetime"}
 )
-# This replaces the IEJoin operator, which loses the NULLs of a semi join that has a further condition.
+# This replaces the IEJoin operator, which is wrong for semi and anti joins that have a further condition.
 _NESTED_LOOP_JOIN_THRESHOLD = 1 << 62
+_DEFAULT_NESTED_LOOP_JOIN_THRESHOLD = 5
 # A table scan skips row groups by a filter's bounds, for which it also assumes that date_sub is monotonic.
 # Bounds do not propagate through text.
 _DATE_SUB_MACRO = "(part, first, last) AS system.main.date_sub(part, first, last)::VARCHAR::BIGINT"
@@ -77,6 +78,12 @@ def open_private_database(**settings: bool | int | str) -> duckdb.DuckDBPyConnec
     """Open an empty database for parsing SQL and evaluating expressions. It starts no thread."""
     # By default, every database starts four I/O threads per core (journal/end-to-end-throughput.md).
     return open_database(Optimizer.NONE, ":memory:", **{"threads": 1, "async_threads": 0, **settings})
+
+
+def set_range_joins(connection: duckdb.DuckDBPyConnection, is_enabled: bool) -> None:
+    """Let `connection` join on inequalities by sorting, which is safe without semi and anti joins."""
+    threshold = _DEFAULT_NESTED_LOOP_JOIN_THRESHOLD if is_enabled else _NESTED_LOOP_JOIN_THRESHOLD
+    connection.execute(f"SET SESSION nested_loop_join_threshold = {threshold}")
 
 
 def is_corruption_error(error: Exception) -> bool:

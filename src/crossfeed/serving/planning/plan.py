@@ -16,6 +16,9 @@ PLACEHOLDER_PREFIX = f"p{secrets.token_hex(12)}_"
 Decision = tuple[str, int]
 """An optimization, and the number of the node to which it applies."""
 
+Placement = Literal["local", "one shard", "several shards"]
+"""Where the views' rows are."""
+
 FormatValue = Callable[[Value], str]
 
 
@@ -57,6 +60,7 @@ class ScanRequest(msgspec.Struct, frozen=True):
             that compare as equal, such as -0.0 and 0.0.
         limit: Only the first rows by `order` are needed. Others may be returned too.
         has_extra_rows: The query may discard some of the rows, so an error in one is not yet the query's.
+        table_number: Identifies the rows in the earlier `JoinRequest`s, which may have removed some.
     """
 
     view_name: str
@@ -67,6 +71,7 @@ class ScanRequest(msgspec.Struct, frozen=True):
     order: tuple[SortValue, ...] = ()
     limit: int | None = None
     has_extra_rows: bool = False
+    table_number: int | None = None
 
     def format_select(self, table_sql: str, format_operand: FormatValue = format_value) -> str:
         """The columns are `c0`, `c1` and so on. There is at least one."""
@@ -110,16 +115,49 @@ class EvaluationRequest(msgspec.Struct, frozen=True):
     max_row_count: int
 
 
+class JoinedRows(msgspec.Struct, frozen=True):
+    """A superset of the rows of the query's table `number`."""
+
+    number: int
+    view_name: str
+    conditions: tuple[Value, ...]
+
+
+class KeyMatch(msgspec.Struct, frozen=True):
+    """A row of the target table has no effect unless its key equals the key of a row of the source table."""
+
+    target_number: int
+    target_key: Value
+    source_number: int
+    source_key: Value
+
+
+class JoinRequest(msgspec.Struct, frozen=True):
+    """Lets the later scans of `tables` omit rows by `matches`. A source may be from an earlier request."""
+
+    tables: tuple[JoinedRows, ...]
+    matches: tuple[KeyMatch, ...]
+    kind: Literal["join"] = "join"
+
+
+Request = ScanRequest | EvaluationRequest | JoinRequest
+
+
 class Step(NamedTuple):
     """If `request` is declined, the query is planned again without `decision`."""
 
     placeholder: str
-    request: ScanRequest | EvaluationRequest
+    request: Request
     decision: Decision
 
 
 class Plan(NamedTuple):
-    """`sql` has the query's rows and types, but not its column names. It reads no view."""
+    """`sql` has the query's rows and types, but not its column names. It reads no view.
+
+    `has_joins` and `has_semijoins` tell what DuckDB may plan. An anti join counts as a semijoin.
+    """
 
     steps: list[Step]
     sql: str
+    has_joins: bool
+    has_semijoins: bool

@@ -1,24 +1,33 @@
 """Replaces each view in a query by a scan that filters, groups or limits its rows as far as possible.
 
 Two kinds of small intermediate results are computed first, so that scans can use them as constants:
-uncorrelated subqueries in WHERE, and the keys by which a small table is joined or correlated. Planning binds
-nothing. What depends on types or on data is a decision that a step can decline when it runs.
+uncorrelated subqueries in WHERE, and the keys by which a small table is joined or correlated. Scans in one
+process exchange their keys without SQL, as a `JoinRequest` allows. Planning binds nothing. What depends on
+types or on data is a decision that a step can decline when it runs.
 """
 
 import itertools
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Literal
+
+import msgspec
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.serving.planning import syntax
+from crossfeed.serving.planning.equalities import list_correlations, list_equalities, list_key_matches
 from crossfeed.serving.planning.grouping import GroupPusher
 from crossfeed.serving.planning.normalization import QueryNormalizer, list_clock_nodes
 from crossfeed.serving.planning.plan import (
     PLACEHOLDER_PREFIX,
     Decision,
     EvaluationRequest,
+    JoinedRows,
+    JoinRequest,
+    KeyMatch,
+    Placement,
     Plan,
+    Request,
     ScanRequest,
     SortValue,
     Step,
@@ -34,23 +43,25 @@ _MAX_EVALUATED_ROW_COUNT = 100_000
 _MAX_EVALUATED_GROUP_COUNT = 2_000_000
 _MAX_OUTER_ROW_COUNT = 5_000
 _MAX_PUSHED_LIMIT = 10**9
+_NULL_TESTS = ("OPERATOR_IS_NULL", "COMPARE_NOT_DISTINCT_FROM")
 
 
 class QueryPlanner:
-    """Plans the valid query `root`, which it modifies. `sees_all_rows` is false with several shards."""
+    """Plans the valid query `root`, which it modifies."""
 
     def __init__(
         self,
         root: Node,
         view_columns: Mapping[str, Sequence[Column]],
         functions: FunctionClasses,
-        sees_all_rows: bool,
+        placement: Placement,
         declined: Collection[Decision],
     ) -> None:
         self._root = root
         self._view_columns = view_columns
         self._functions = functions
-        self._sees_all_rows = sees_all_rows
+        self._sees_all_rows = placement != "several shards"
+        self._is_local = placement == "local"
         self._declined = declined
         self._finder = SourceFinder(
             view_columns, functions, lambda table: bool(self._decide("flatten", table))
@@ -60,6 +71,7 @@ class QueryPlanner:
         self._ctes: dict[str, Node] = {}
         self._visited_nodes = syntax.NodeSet()
         self._steps: list[Step] = []
+        self._outer_sources: dict[int, list[Source]] = {}
 
     def plan_query(self) -> Plan:
         normalizer = QueryNormalizer(self._root, self._finder, self._view_columns, self._unique_names)
@@ -72,15 +84,20 @@ class QueryPlanner:
         self._numbered_nodes = {
             id(node): (number, node) for number, node in enumerate(syntax.walk_tree(self._root))
         }
+        join_types = _list_join_types([node for _, node in self._numbered_nodes.values()])
         self._visit_node(self._root)
-        return Plan(self._steps, syntax.format_query(self._root))
+        has_semijoins = not join_types.isdisjoint(("SEMI", "ANTI"))
+        return Plan(self._steps, syntax.format_query(self._root), bool(join_types), has_semijoins)
 
     def _decide(self, optimization: str, node: Node) -> Decision | None:
         """Return the decision to apply `optimization` to `node`, unless it has been declined."""
-        decision = (optimization, self._numbered_nodes.get(id(node), (-1, node))[0])
+        decision = (optimization, self._get_number(node))
         return None if decision in self._declined else decision
 
-    def _add_step(self, request: ScanRequest | EvaluationRequest, decision: Decision) -> str:
+    def _get_number(self, node: Node) -> int:
+        return self._numbered_nodes.get(id(node), (-1, node))[0]
+
+    def _add_step(self, request: Request, decision: Decision) -> str:
         for step in self._steps:
             if (step.request, step.decision) == (request, decision):
                 return step.placeholder
@@ -111,7 +128,15 @@ class QueryPlanner:
                 handled_tables.add(id(table))
             elif table["type"] == "SUBQUERY":
                 self._replace_sources(table["subquery"]["node"])
-        if has_sources := bool(handled_tables):
+        conditions = syntax.walk_tree(query.get("where_clause") if handled_tables else None, syntax.is_query)
+        later_subqueries = []
+        for node in [node for node in conditions if node.get("class") == "SUBQUERY"]:
+            if _is_correlated(list(syntax.walk_tree(node["subquery"]))):
+                later_subqueries.append(node)  # It may only read a struct's field.
+            else:
+                self._visit_node(node["subquery"]["node"])
+                self._inline_subquery(node)
+        if handled_tables:
             self._reduce_correlated_subqueries(query)
         handled_tables |= {id(table) for table in tables if table["type"] == "SUBQUERY"}
 
@@ -121,7 +146,7 @@ class QueryPlanner:
         for child in list(syntax.walk_tree(syntax.list_children(query | {"cte_map": None}), is_boundary)):
             if is_boundary(child) and id(child) not in handled_tables:
                 self._visit_node(child)
-        for node in list(syntax.walk_tree(query.get("where_clause"), syntax.is_query)) if has_sources else ():
+        for node in later_subqueries:
             self._inline_subquery(node)
 
     def _reduce_correlated_subqueries(self, select: Node) -> None:
@@ -134,23 +159,53 @@ class QueryPlanner:
         # Equal subqueries in the select list and in GROUP BY must stay equal.
         if not subqueries or any(map(syntax.is_query, syntax.walk_tree(select["group_expressions"]))):
             return
-        for source in self._finder.list_sources(select["from_table"]):
-            own_conditions = map(
-                source.converter.find_value, syntax.split_conjunction(select.get("where_clause"))
+        sources, conditions = self._list_sources(select), syntax.split_conjunction(select.get("where_clause"))
+        for source in sources:
+            source.conditions += filter(
+                None, map(source.converter.find_value, conditions * source.is_preserved)
             )
-            conditions = (*source.conditions, *filter(None, own_conditions))
-            if not (conditions and source.is_preserved) or source.alias in inner_aliases:
-                continue
-            for subquery in subqueries:
-                decision, equality = self._decide("reduce", subquery), _find_correlation(subquery, source)
-                if not (decision and equality):
-                    continue
-                column, value = equality
-                request = ScanRequest(source.view_name, conditions, (value,), limit=_MAX_OUTER_ROW_COUNT + 1)
+        correlations = [
+            (source, subquery, equality)
+            for source, subquery in itertools.product(sources, subqueries)
+            if source.alias not in inner_aliases
+            and (equality := next(list_correlations(subquery, source), None))
+        ]
+        if self._is_local and correlations and self._add_join_step(select, sources):
+            for source, subquery, _ in correlations:
+                self._outer_sources.setdefault(id(subquery), []).append(source)
+        for source, subquery, (column, value) in () if self._is_local else correlations:
+            if source.conditions and source.is_preserved and (decision := self._decide("reduce", subquery)):
+                request = ScanRequest(
+                    source.view_name, tuple(source.conditions), (value,), limit=_MAX_OUTER_ROW_COUNT + 1
+                )
                 sql = f"FROM {self._add_step(request, decision)}"
                 keys = self._add_step(EvaluationRequest("keys", sql, _MAX_OUTER_ROW_COUNT), decision)
                 test = syntax.parse_expression(f"key IN (SELECT unnest({keys}))") | {"child": dict(column)}
                 subquery["where_clause"] = syntax.build_conjunction([subquery["where_clause"], test])
+
+    def _list_sources(self, select: Node) -> list[Source]:
+        sources = list(self._finder.list_sources(select["from_table"])) if "from_table" in select else []
+        for source in sources:
+            source.is_preserved &= not select.get("sample")
+        return sources
+
+    def _add_join_step(self, select: Node, sources: Sequence[Source]) -> bool:
+        """Let the scans of `sources` reduce each other. Return whether a step has been added."""
+        tables = tuple(
+            JoinedRows(self._get_number(source.table), source.view_name, tuple(source.conditions))
+            for source in sources
+        )
+        if any(table.number < 0 for table in tables):
+            return False
+        matches = tuple(
+            KeyMatch(self._get_number(target.table), target_key, self._get_number(source.table), source_key)
+            for target in sources
+            for target_key, source, source_key in list_key_matches(
+                select, target, sources, self._outer_sources.get(id(select), ())
+            )
+        )
+        self._add_step(JoinRequest(tables, matches), ("scan", 0))
+        return True
 
     def _inline_subquery(self, node: Node) -> None:
         if node.get("subquery_type") == "SCALAR":
@@ -207,24 +262,30 @@ class QueryPlanner:
         return bool(placeholder)
 
     def _replace_sources(self, select: Node) -> None:
-        sources = list(self._finder.list_sources(select["from_table"])) if "from_table" in select else []
+        sources = self._list_sources(select)
+        large_tables = {id(source.table) for source in sources}
         for source in sources:
-            source.is_preserved &= not select.get("sample")
             self._push_conditions(select, source)
+        if self._is_local:
+            is_joined = id(select) in self._outer_sources or any(source.is_joined for source in sources)
+            for source in sources if is_joined else ():
+                self._add_key_condition(select, source, large_tables)
+            has_join_step = is_joined and bool(sources) and self._add_join_step(select, sources)
+            for source in sources:
+                self._replace_source(
+                    select, source, self._get_number(source.table) if has_join_step else None
+                )
+            return
         # A source with conditions is likely to be small, and its keys then reduce the others.
         sources.sort(key=lambda source: not source.conditions)
-        large_tables = {id(source.table) for source in sources}
         own_conditions = [(source.view_name, list(source.conditions)) for source in sources]
         for index, source in enumerate(sources):
             # In a self-join of the same rows, the keys would rarely exclude any.
             if source.is_joined and not (
                 source.conditions and own_conditions[index] in own_conditions[:index]
             ):
-                # Each set of keys costs a query, and most of the gain is in the first.
-                source.conditions += itertools.islice(
-                    self._build_key_conditions(select, source, large_tables), 1
-                )
-            self._replace_source(select, source)
+                self._add_key_condition(select, source, large_tables)
+            self._replace_source(select, source, None)
             if source.conditions:
                 large_tables.remove(id(source.table))
 
@@ -248,12 +309,13 @@ class QueryPlanner:
             default = None if owner is select else syntax.parse_expression("true")
             owner[key] = syntax.build_conjunction(residual) or default
 
-    def _build_key_conditions(
-        self, select: Node, source: Source, large_tables: Collection[int]
-    ) -> Iterator[Value]:
-        """Yield `value IN keys` for each equality of a value of `source` with a column of a small table."""
+    def _add_key_condition(self, select: Node, source: Source, large_tables: Collection[int]) -> None:
+        """Add `value IN keys` for an equality of a value of `source` with a column of a small table.
+
+        Each set of keys costs a query, and most of the gain is in the first.
+        """
         tables = {fold_case(table["alias"]): table for table in syntax.list_tables(select["from_table"])}
-        for index, (own, other) in enumerate(_list_equalities(select, source)):
+        for index, (own, other, _) in enumerate(list_equalities(select, source)):
             path = syntax.get_column_path(other) if other["class"] == "COLUMN_REF" else []
             table, value = tables.get(path[0]) if len(path) == 2 else None, source.converter.find_value(own)
             decision = self._decide(f"reduce {index}", source.table)
@@ -269,9 +331,10 @@ class QueryPlanner:
                 and not table.get("sample")
                 and (keys := self._evaluate_query("keys", query, decision))
             ):
-                yield build_key_test(value, keys)
+                source.conditions.append(build_key_test(value, keys))
+                return
 
-    def _replace_source(self, select: Node, source: Source) -> None:
+    def _replace_source(self, select: Node, source: Source, table_number: int | None) -> None:
         decision = self._decide("group", source.table) if source.is_preserved else None
         if decision and (
             groups := GroupPusher(select, source, self._unique_names).push_groups(self._sees_all_rows)
@@ -289,6 +352,7 @@ class QueryPlanner:
                 source.view_name, tuple(source.conditions), values, order=order, limit=limit
             )
             decision = self._decide("flatten", source.table) or ("scan", 0)
+        request = msgspec.structs.replace(request, table_number=table_number)
         self._replace_table(source.table, self._add_step(request, decision), names)
 
     def _find_top_rows(self, select: Node, source: Source) -> tuple[tuple[SortValue, ...], int] | None:
@@ -324,6 +388,16 @@ class QueryPlanner:
         if not table["alias"]:  # DuckDB numbers the subqueries that have no alias.
             scan = syntax.build_subquery_table(syntax.build_select(scan), {})
         syntax.replace_node(table, scan | {"sample": table.get("sample")})
+
+
+def _list_join_types(nodes: Sequence[Node]) -> set[str]:
+    """Include those into which DuckDB may turn a subquery, or an outer join with a test for NULL."""
+    join_types = {
+        node.get("join_type", "SEMI") for node in nodes if "join_type" in node or "subquery_type" in node
+    }
+    if join_types - {"INNER"} and any(node.get("type") in _NULL_TESTS for node in nodes):
+        join_types.add("ANTI")
+    return join_types
 
 
 def _build_table(name: str, alias: str, column_names: Sequence[str]) -> Node:
@@ -364,30 +438,3 @@ def _is_correlated(nodes: Sequence[Node]) -> bool:
     aliases = {fold_case(node["alias"]) for node in nodes if "column_name_alias" in node}
     paths = [node["column_names"] for node in nodes if node.get("class") == "COLUMN_REF"]
     return any(len(path) > 1 and fold_case(path[0]) not in aliases for path in paths)
-
-
-def _find_correlation(subquery: Node, outer: Source) -> tuple[Node, Value] | None:
-    """Return a column of `subquery` that its WHERE clause equates with one of `outer`, and that one."""
-    aliases = {fold_case(table["alias"]) for table in syntax.list_tables(subquery["from_table"])}
-    for condition in syntax.split_conjunction(subquery["where_clause"]):
-        operands = [condition["left"], condition["right"]] if condition["type"] == "COMPARE_EQUAL" else []
-        columns = [node for node in operands if len(node.get("column_names", ())) == 2]
-        for own, other in itertools.permutations(columns, 2):
-            own_alias, other_alias = (syntax.get_column_path(node)[0] for node in (own, other))
-            is_correlation = own_alias in aliases and other_alias == outer.alias
-            if is_correlation and (name := outer.find_column_name(other)):
-                return own, outer.columns[name][1]
-    return None
-
-
-def _list_equalities(select: Node, source: Source) -> Iterator[tuple[Node, Node]]:
-    """Yield, in both orders, the pairs that must be equal for a row of `source` to have any effect."""
-    conditions = syntax.split_conjunction(select.get("where_clause")) if source.is_preserved else []
-    for join in source.filtering_joins:
-        conditions += syntax.split_conjunction(join.get("condition"))
-        aliases = [join[side]["alias"] for side in ("left", "right")]
-        for name in join["using_columns"] if all(aliases) else ():
-            yield from itertools.permutations([syntax.build_column(alias, name) for alias in aliases], 2)
-    for condition in conditions:
-        if condition["class"] == "COMPARISON" and condition["type"] == "COMPARE_EQUAL":
-            yield from itertools.permutations([condition["left"], condition["right"]], 2)

@@ -8,13 +8,23 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
+from duckdb._sources import ArrowStreamSource
 
+from crossfeed.model.private_database import set_range_joins
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
 from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.carried_values import build_carried_value, build_restored_value, is_carried
-from crossfeed.serving.planning.plan import Decision, EvaluationRequest, Plan, ScanRequest
+from crossfeed.serving.planning.plan import (
+    Decision,
+    EvaluationRequest,
+    JoinRequest,
+    Placement,
+    Plan,
+    Request,
+    ScanRequest,
+)
 from crossfeed.serving.planning.planner import QueryPlanner
 from crossfeed.serving.planning.projection import MAX_ROW_COUNT, match_projection
 from crossfeed.serving.planning.shapes import replace_placeholders, split_literals
@@ -38,14 +48,15 @@ class PlanRunner(ABC):
         cursor: duckdb.DuckDBPyConnection,
         view_columns: Mapping[str, tuple[Column, ...]],
         functions: FunctionClasses,
-        sees_all_rows: bool,
+        placement: Placement,
         check_canceled: Callable[[], None],
     ) -> None:
         self.explanations: list[str] = []
         self._connection = cursor
-        self._planner_arguments = (tuple(view_columns.items()), functions, sees_all_rows)
+        self._planner_arguments = (tuple(view_columns.items()), functions, placement)
         self._check_canceled = check_canceled
-        self._results: dict[ScanRequest | EvaluationRequest, str | None] = {}
+        self._results: dict[Request, str | None] = {}
+        self._has_joins = False
         self._table_names: list[str] = []
         self._unregistered_tables: dict[str, Any] = {}
 
@@ -66,6 +77,9 @@ class PlanRunner(ABC):
         with limit_nesting():
             while True:
                 plan, texts = build_plan(shape, *self._planner_arguments, declined), dict(literals)
+                if plan.has_joins and not self._has_joins:
+                    self._has_joins = True
+                    set_range_joins(self._connection, is_enabled=not plan.has_semijoins)
                 for step in plan.steps:
                     if (text := self._run_request(replace_placeholders(step.request, texts))) is None:
                         break
@@ -103,7 +117,7 @@ class PlanRunner(ABC):
         while self._unregistered_tables:
             name, rows = self._unregistered_tables.popitem()
             self._table_names.append(name)
-            self._connection.register(name, _ArrowStream(rows) if isinstance(rows, pa.Table) else rows)
+            self._connection.register(name, _CountedSource(rows))
 
     def close(self) -> None:
         # An error may have aborted the transaction, and with it the tables.
@@ -119,6 +133,10 @@ class PlanRunner(ABC):
     @abstractmethod
     def _run_scan(self, request: ScanRequest) -> str | None:
         """Return a SELECT of the result, or None to decline anything but the plain columns of a view."""
+
+    def _reduce_tables(self, request: JoinRequest) -> None:
+        """Only plans for local views have such a step."""
+        raise NotImplementedError
 
     def _register_table(self, rows: object) -> str:
         name = f"scanned_rows_{len(self._table_names) + len(self._unregistered_tables)}"
@@ -136,8 +154,11 @@ class PlanRunner(ABC):
         except duckdb.BinderException:
             return None
 
-    def _run_request(self, request: ScanRequest | EvaluationRequest) -> str | None:
+    def _run_request(self, request: Request) -> str | None:
         self._check_canceled()
+        if isinstance(request, JoinRequest):
+            self._reduce_tables(request)
+            return ""
         if request not in self._results:
             text = (
                 self._run_scan(request) if isinstance(request, ScanRequest) else self._evaluate_query(request)
@@ -195,28 +216,27 @@ class PlanRunner(ABC):
         return f"SELECT {', '.join(outputs)} FROM {table_name} r"
 
 
-class _ArrowStream:
-    """DuckDB scans a table itself through a pyarrow dataset, which starts threads and evaluates filters."""
+class _CountedSource(ArrowStreamSource):
+    """DuckDB needs row counts to order joins. It has no public way to learn that of a stream."""
 
-    def __init__(self, table: pa.Table) -> None:
-        self._table = table
-
-    def __arrow_c_schema__(self) -> object:
-        return self._table.schema.__arrow_c_schema__()
+    schema_is_stable = True
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        return self._table.__arrow_c_stream__()
+        return self.obj.__arrow_c_stream__()
+
+    def rows(self) -> int:
+        return len(self.obj) if isinstance(self.obj, pa.Table) else self.obj.estimated_row_count
 
 
 def _build_plan(
     sql: str,
     view_columns: tuple[tuple[str, tuple[Column, ...]], ...],
     functions: FunctionClasses,
-    sees_all_rows: bool,
+    placement: Placement,
     declined: frozenset[Decision],
 ) -> Plan:
     return QueryPlanner(
-        syntax.parse_query(sql), dict(view_columns), functions, sees_all_rows, declined
+        syntax.parse_query(sql), dict(view_columns), functions, placement, declined
     ).plan_query()
 
 

@@ -9,15 +9,15 @@ import msgspec
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.errors import translate_query_errors
-from crossfeed.serving.planning.plan import ScanRequest
+from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, ScanRequest
 from crossfeed.serving.planning.runner import PlanRunner
+from crossfeed.serving.scan.joins import JoinReducer
 from crossfeed.serving.scan.kernel_aggregates import AggregateLowering
 from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.scan.requests import Aggregate, TopRows, Value
 from crossfeed.serving.scan.rows import RowStream
-from crossfeed.serving.scan.scan import Scan
-from crossfeed.serving.scan.values import ViewBinder
+from crossfeed.serving.scan.view_scan import ViewScan
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.store.stored_table import TableVersion
 
@@ -38,11 +38,14 @@ class LocalQuery(PlanRunner):
         check_canceled: Callable[[], None],
     ) -> None:
         view_columns = {name: versions[name].view.columns for name in sorted(versions)}
-        super().__init__(cursor, view_columns, functions, True, check_canceled)
-        self._context = context
-        self._versions = versions
-        self._time_zone = time_zone
+        super().__init__(cursor, view_columns, functions, "local", check_canceled)
+
+        def open_scan(view_name: str, conditions: tuple[Value, ...]) -> ViewScan:
+            return ViewScan(context, versions[view_name], conditions, time_zone, check_canceled)
+
+        self._open_scan = open_scan
         self._streams: list[RowStream] = []
+        self._reducer = JoinReducer(self._open_scan)
 
     def __enter__(self) -> Self:
         return self
@@ -55,27 +58,28 @@ class LocalQuery(PlanRunner):
                 with translate_query_errors():
                     raise stream.error
 
+    def _reduce_tables(self, request: JoinRequest) -> None:
+        self._reducer.reduce_tables(request)
+
     def _run_scan(self, request: ScanRequest) -> str | None:
-        version = self._versions[request.view_name]
-        binder = ViewBinder(version.view, self._time_zone)
-        conditions = _split_conjunctions(request.conditions)
-        bounds = [bound for condition in conditions for bound in binder.list_implied_bounds(condition)]
-        scan = Scan(
-            self._context, version, list(map(binder.bind_value, conditions + bounds)), self._check_canceled
-        )
-        sql = None if request.kind == "rows" else self._aggregate_rows(request, scan, binder)
+        if request.table_number is None:
+            scan = self._open_scan(request.view_name, request.conditions)
+        else:
+            scan = self._reducer.get_scan(
+                JoinedRows(request.table_number, request.view_name, request.conditions)
+            )
+        sql = None if request.kind == "rows" else self._aggregate_rows(request, scan)
         if not sql and request.kind == "partial groups":
             return None
         method = "aggregated by the kernel" if sql else "read as a stream"
         self.explanations.append(
             f"at most {scan.max_row_count} rows {method}: {request.format_select(request.view_name)}"
         )
-        residuals = tuple(conditions[index] for index in scan.residual_indexes if index < len(conditions))
-        return sql or self._read_rows(msgspec.structs.replace(request, conditions=residuals), scan, binder)
+        return sql or self._read_rows(msgspec.structs.replace(request, conditions=scan.residuals), scan)
 
-    def _aggregate_rows(self, request: ScanRequest, scan: Scan, binder: ViewBinder) -> str | None:
-        keys = list(map(binder.bind_value, request.values))
-        lowering = AggregateLowering(scan, binder, first_index=len(keys))
+    def _aggregate_rows(self, request: ScanRequest, scan: ViewScan) -> str | None:
+        keys = list(map(scan.binder.bind_value, request.values))
+        lowering = AggregateLowering(scan, scan.binder, first_index=len(keys))
         try:
             outputs = [
                 _restore_type(f"r.c{index}", scan.get_compiled_type(key)) for index, key in enumerate(keys)
@@ -93,7 +97,7 @@ class LocalQuery(PlanRunner):
         condition = f" WHERE {row_count} > 0" if request.kind == "partial groups" and not keys else ""
         return f"SELECT {', '.join(outputs or [row_count])} FROM {self._register_table(groups)} r{condition}"
 
-    def _read_rows(self, request: ScanRequest, scan: Scan, binder: ViewBinder) -> str:
+    def _read_rows(self, request: ScanRequest, scan: ViewScan) -> str:
         """`request` has only the conditions that `scan` does not apply."""
         indexes: dict[Value, int] = {}
         compiles_calls = request.limit is None and scan.max_row_count >= _MIN_COMPILED_ROW_COUNT
@@ -103,11 +107,13 @@ class LocalQuery(PlanRunner):
 
         def format_operand(value: Value) -> str:
             if isinstance(value, InputColumn):
-                return _restore_type(add_column(binder.bind_carried_column(value)), binder.get_type(value))
+                return _restore_type(
+                    add_column(scan.binder.bind_carried_column(value)), scan.binder.get_type(value)
+                )
             if (
                 compiles_calls
                 and value.arguments
-                and scan.has_flat_operand(bound := binder.bind_value(value))
+                and scan.has_flat_operand(bound := scan.binder.bind_value(value))
             ):
                 return add_column(bound)
             return value.template.format(*map(format_operand, value.arguments))
@@ -117,22 +123,13 @@ class LocalQuery(PlanRunner):
         if request.order and request.limit is not None:
             first = request.order[0]
             top = TopRows(
-                binder.bind_value(first.value), first.is_descending, first.has_nulls_first, request.limit
+                scan.binder.bind_value(first.value), first.is_descending, first.has_nulls_first, request.limit
             )
         self._streams.append(scan.read_rows(list(indexes), top))
+        if self._has_joins:
+            self._streams[-1].estimated_row_count = scan.row_count
         return request.format_select(self._register_table(self._streams[-1]), format_operand)
 
 
 def _restore_type(sql: str, sql_type: str) -> str:
     return sql if get_carried_type(sql_type) == sql_type else f"CAST({sql} AS {sql_type})"
-
-
-def _split_conjunctions(conditions: tuple[Value, ...]) -> list[Value]:
-    parts: list[Value] = []
-    for item in conditions:
-        parts += (
-            [item]
-            if isinstance(item, InputColumn) or item.operator != "AND"
-            else _split_conjunctions(item.arguments)
-        )
-    return parts

@@ -1,8 +1,12 @@
 """A scan's rows as an Arrow stream, for DuckDB."""
 
+import copy
 import itertools
+from collections import deque
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -12,34 +16,42 @@ from crossfeed.model.deltas import get_data_name
 from crossfeed.model.types import get_arrow_type
 from crossfeed.serving.scan.compiler import get_fact_index
 from crossfeed.serving.scan.evaluation import list_columns
-from crossfeed.serving.scan.kernel import Opcode
+from crossfeed.serving.scan.kernel import Counter, Opcode
 from crossfeed.serving.scan.operands import Operand
 from crossfeed.serving.scan.plan import ScanPlan
-from crossfeed.serving.scan.programs import Filter
+from crossfeed.serving.scan.programs import Filter, Task, Workspace
 from crossfeed.serving.scan.requests import Call, TopRows, Value
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, MAX_SEGMENT_ROW_COUNT
 from crossfeed.serving.store.words import MAX_WORD, Words, decode_words
 
 _MAX_BATCH_ROW_COUNT = 2**17
-_MAX_BATCH_BYTES = 16 << 20
+_MAX_BATCH_BYTES = 8 << 20
 # DuckDB's cost for a batch of dictionary codes includes the dictionary's length.
 _MAX_SHARED_DICTIONARY_LENGTH = 4096
+_MIN_PARALLEL_ROW_COUNT = 2**20
+_MAX_READ_AHEAD = 4
+_PART_BATCH_COUNT = 3
+_SAMPLE_BLOCK_COUNT = 48
 _ADDRESS = Operand(Opcode.ADDRESS)
 
 
 class RowStream:
-    """The `values` of the rows of `plan`. DuckDB may read it any number of times.
+    """The `values` of the rows of `plan` that pass `conditions`. DuckDB may read it any number of times.
 
-    `error` is what ended a read. DuckDB reports it only as text.
+    Attributes:
+        error: What ended a read. DuckDB reports it only as text.
+        estimated_row_count: An upper bound, unless the caller sets a better one.
     """
 
-    def __init__(self, plan: ScanPlan, values: Sequence[Value]) -> None:
+    def __init__(self, plan: ScanPlan, values: Sequence[Value], conditions: Sequence[Value] = ()) -> None:
         self.error: Exception | None = None
+        self.estimated_row_count = plan.max_row_count
         self._plan = plan
+        self._conditions = [*plan.residual_view_filters, *conditions]
         self._values = list(values) or [Call("true")]
         evaluated = [value for value in self._values if not plan.compiler.find_operand(value)]
         inputs = [value for value in self._values if value not in evaluated]
-        inputs += list_columns([*evaluated, *plan.residual_view_filters])
+        inputs += list_columns([*evaluated, *self._conditions])
         self._operands = {value: item for value in inputs if (item := plan.compiler.find_operand(value))}
         self._array_indexes = {
             value: index
@@ -63,10 +75,45 @@ class RowStream:
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         try:
             shape = (len(self._operands) + bool(self._array_indexes), self._choose_batch_row_count())
-            yield from map(self._build_batch, self._plan.emit_words(self._tasks, shape))
+            if self._plan.max_row_count < _MIN_PARALLEL_ROW_COUNT:
+                yield from self._read_tasks(self._tasks, shape)
+            else:
+                yield from self._read_in_parallel(shape)
         except Exception as error:
             self.error = error
             raise
+
+    def _read_tasks(self, tasks: Sequence[Task], shape: tuple[int, int]) -> Iterator[pa.RecordBatch]:
+        yield from map(self._build_batch, self._plan.emit_words(tasks, shape))
+
+    def _read_in_parallel(self, shape: tuple[int, int]) -> Iterator[pa.RecordBatch]:
+        """Let the pool's idle threads read ahead, once the reader has asked for more than the first part."""
+        context, parts = self._plan.context, self._split_tasks(shape)
+        yield from next(parts)
+        pending: deque[tuple[Iterator[pa.RecordBatch], Future[list[pa.RecordBatch]]]] = deque()
+        try:
+            while True:
+                for part in itertools.islice(
+                    parts, min(context.thread_count, _MAX_READ_AHEAD) - len(pending)
+                ):
+                    pending.append((part, context.executor.submit(partial(list, part))))
+                if not pending:
+                    return
+                part, future = pending.popleft()
+                yield from part if future.cancel() else future.result()
+        finally:
+            for _, future in pending:
+                future.cancel()
+
+    def _split_tasks(self, shape: tuple[int, int]) -> Iterator[Iterator[pa.RecordBatch]]:
+        """Yield parts of the stream. The first has at most one batch, and the others a few."""
+        block_count = batch_block_count = shape[1] // BLOCK_ROW_COUNT
+        for task in self._tasks:
+            blocks = task.selection.blocks
+            while len(blocks):
+                selection = replace(task.selection, blocks=blocks[:block_count])
+                yield self._read_tasks([task._replace(selection=selection)], shape)
+                blocks, block_count = blocks[block_count:], _PART_BATCH_COUNT * batch_block_count
 
     def _get_stream_type(self, value: Value) -> pa.DataType:
         """Return the carried type, or an equivalent that DuckDB reads faster."""
@@ -99,7 +146,7 @@ class RowStream:
             value: self._decode_words(value, words[index]) for index, value in enumerate(self._operands)
         }
         inputs |= {value: self._read_array(index, words[-1]) for value, index in self._array_indexes.items()}
-        for condition in self._plan.residual_view_filters:
+        for condition in self._conditions:
             is_true = Call("CASE WHEN {0} THEN true ELSE false END", (condition,))
             [mask] = evaluator.evaluate_values([is_true], inputs, row_count)
             inputs, row_count = (
@@ -128,6 +175,21 @@ class RowStream:
             chunk = self._segments[int(numbers[start])].chunks[column_index]
             arrays.append(encoding.decode_values(chunk.read_values(positions[start:end])))
         return arrays[0] if len(arrays) == 1 else pa.concat_arrays(arrays)
+
+
+def estimate_row_count(plan: ScanPlan) -> int:
+    """Count the rows that pass the kernel's filters in evenly spaced blocks."""
+    selection, sample = plan.passes[0].selection, copy.copy(plan)
+    stride = len(selection.blocks) // _SAMPLE_BLOCK_COUNT + 1
+    is_read = np.zeros(len(selection.blocks), np.bool_)
+    is_read[stride // 2 :: stride] = True
+    sample.passes, workspace = (
+        [replace(plan.passes[0], selection=selection.filter_blocks(is_read))],
+        Workspace(),
+    )
+    for task in sample.list_emitting_tasks([]):
+        next(task.run_blocks(workspace), None)
+    return int(workspace.counters[Counter.OUTPUT_ROW_COUNT]) * stride + stride // 2
 
 
 def restrict_to_top_rows(plan: ScanPlan, top: TopRows) -> None:

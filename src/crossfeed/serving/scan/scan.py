@@ -22,9 +22,6 @@ class Scan:
     """The flat rows of `version` that pass `conditions`, except for those at `residual_indexes`.
 
     Results have the columns `c0`, `c1`, ... in carried types.
-
-    Attributes:
-        max_row_count: The rows in the blocks that are read.
     """
 
     def __init__(
@@ -35,23 +32,27 @@ class Scan:
         check_canceled: Callable[[], None] = lambda: None,
     ) -> None:
         view_filters = [parse_view_expression(item) for item in version.view.filters]
-        self._plan = ScanPlan(context, version, view_filters, conditions, check_canceled)
-        self.residual_indexes = self._plan.residual_indexes
-        self.max_row_count = self._plan.max_row_count
-        self._has_residuals = bool(self.residual_indexes or self._plan.residual_view_filters)
+        self.plan = ScanPlan(context, version, view_filters, conditions, check_canceled)
+        self.residual_indexes = self.plan.residual_indexes
+        self._has_residuals = bool(self.residual_indexes or self.plan.residual_view_filters)
+
+    @property
+    def max_row_count(self) -> int:
+        """The rows in the blocks that are read."""
+        return self.plan.max_row_count
 
     def get_compiled_type(self, value: Value) -> str:
         """Return the type of `value`. Raises UnsupportedError unless the kernel computes it."""
-        return self._plan.compiler.compile_value(value).sql_type
+        return self.plan.compiler.compile_value(value).sql_type
 
     def has_flat_operand(self, value: Value) -> bool:
         """Return whether the kernel computes `value`, in a type that an Arrow column has."""
-        operand = self._plan.compiler.find_operand(value)
+        operand = self.plan.compiler.find_operand(value)
         return operand is not None and get_carried_type(operand.sql_type) == operand.sql_type
 
     def has_few_groups(self, keys: Sequence[Value]) -> bool:
         """Return whether the bounds of the compiled `keys` allow few groups, for the number of rows."""
-        group_count = math.prod(self._plan.compiler.compile_value(key).domain_size for key in keys)
+        group_count = math.prod(self.plan.compiler.compile_value(key).domain_size for key in keys)
         return self.max_row_count <= _SMALL_ROW_COUNT or 4 * group_count <= self.max_row_count
 
     def aggregate_rows(self, keys: Sequence[Value], aggregates: Sequence[Aggregate]) -> pa.Table | None:
@@ -59,7 +60,7 @@ class Scan:
         if self._has_residuals:
             return None
         try:
-            arrays = compute_groups(self._plan, keys, aggregates)
+            arrays = compute_groups(self.plan, keys, aggregates)
         except UnsupportedError:
             return None
         return pa.table(arrays, [get_data_name(index) for index in range(len(arrays))])
@@ -67,5 +68,5 @@ class Scan:
     def read_rows(self, values: Sequence[Value], top: TopRows | None = None) -> RowStream:
         """With `top`, this must be the scan's last use."""
         if top and not self._has_residuals:
-            restrict_to_top_rows(self._plan, top)
-        return RowStream(self._plan, values)
+            restrict_to_top_rows(self.plan, top)
+        return RowStream(self.plan, values)

@@ -19,7 +19,7 @@ from crossfeed.serving.planning.carried_values import (
     build_restored_value,
     is_carried,
 )
-from crossfeed.serving.planning.plan import ScanRequest
+from crossfeed.serving.planning.plan import Placement, ScanRequest
 from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.scan.requests import Call
@@ -50,9 +50,9 @@ class ShardedQuery(PlanRunner):
     ) -> None:
         assert context.query_nodes
         columns = {name: table.view.columns for name in sorted(view_names) if (table := views[name].table)}
-        has_one_shard = context.query_nodes.has_one_shard()
+        placement: Placement = "one shard" if context.query_nodes.has_one_shard() else "several shards"
         functions = context.database.system_catalog.functions
-        super().__init__(cursor, columns, functions, has_one_shard, cancellation.raise_if_canceled)
+        super().__init__(cursor, columns, functions, placement, cancellation.raise_if_canceled)
         self._context = context
         self._views = views
         self._time_zone = time_zone

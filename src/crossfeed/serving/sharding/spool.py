@@ -79,6 +79,12 @@ class Spool:
     def schema(self) -> pa.Schema:
         return (self._read_chunk(self.locations[0]) if self.small_table is None else self.small_table).schema
 
+    @cached_property
+    def estimated_row_count(self) -> int:
+        largest = max(self.locations, key=lambda location: location.size)
+        byte_count = sum(location.size for location in self.locations)
+        return len(self._read_chunk(largest)) * byte_count // largest.size
+
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         for table in self._read_tables():
             yield from table.to_batches()

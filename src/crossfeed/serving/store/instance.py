@@ -77,7 +77,9 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
     instance.execute(f"USE memory.{CATALOG_SCHEMA}")
     instance.execute(resources.files(__package__).joinpath("catalog.sql").read_text())
     instance.execute("""
-        SET allowed_configs = ['TimeZone', 'search_path', 'errors_as_json', 'operator_memory_limit'];
+        SET allowed_configs = [
+            'TimeZone', 'search_path', 'errors_as_json', 'operator_memory_limit', 'nested_loop_join_threshold'
+        ];
         SET enable_external_access = false;
         SET lock_configuration = true;
     """)
