@@ -17,7 +17,8 @@ from typing import Annotated, Any
 import psycopg
 import typer
 from pipeline_phases import PhaseTimer
-from pipeline_shapes import POSTGRES_SETTINGS, SHAPES, ShapeDatabase
+from pipeline_shapes import OPERATOR_SHAPE, POSTGRES_SETTINGS, SHAPES, ShapeDatabase
+from worker_workloads import OPERATOR_VIEWS
 
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL, FreightEnvironment, format_toml
 from crossfeed.testbed.freight.tables import TABLES, FreightSize
@@ -157,6 +158,33 @@ def measure_shape(
             timer.measure_backlog(lambda: database.write_changes(shape.backlog_change_count))
         timer.measure_idle(min(seconds, 5))
         timer.report_verdict(database.check_views(pipeline))
+
+
+@app.command("operators")
+def measure_operators(
+    cases: Annotated[list[str], typer.Argument(help=f"Any of: {', '.join(OPERATOR_VIEWS)}.")],
+    orders: int = 10_000_000,
+    rate: Annotated[int, typer.Option(help="Attempted changes per second. A few find no row.")] = 42_000,
+    seconds: Annotated[int, typer.Option(help="The duration of each load.")] = 30,
+    workers: int = 4,
+) -> None:
+    """Follow 30% inserts, 65% updates and 5% deletes with each view. One customer has 30% of the orders."""
+    with ExitStack() as resources:
+        directory = Path(resources.enter_context(tempfile.TemporaryDirectory(prefix="crossfeed-")))
+        url = resources.enter_context(PostgresServer(directory / "postgres", POSTGRES_SETTINGS)).url
+        database = ShapeDatabase(dataclasses.replace(OPERATOR_SHAPE, row_count=orders), url, directory)
+        sources = {"erp": {"type": "postgres", "urls": [url]}}
+        for case in cases:
+            with ExitStack() as stack:
+                stack.callback(release_postgres_log, url)
+                database.views = {"result": OPERATOR_VIEWS[case].replace("db.", "erp.")}
+                case_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=directory)))
+                config_path = write_config(case_directory, sources, database.views)
+                pipeline = start_pipeline(stack, config_path, workers, None)
+                timer = PhaseTimer(stack, case, pipeline, {"erp": url})
+                timer.measure_backfill(database.views, orders)
+                timer.measure_load("steady", lambda: database.write_changes(rate * seconds, rate))
+                timer.report_verdict(database.check_views(pipeline))
 
 
 if __name__ == "__main__":

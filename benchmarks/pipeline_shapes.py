@@ -42,12 +42,16 @@ class Table:
 
 @dataclass(frozen=True)
 class Shape:
+    """A transaction's rows are updates, apart from `insert_share` and `delete_share` of them."""
+
     tables: dict[str, Table]
     views: list[str]
     row_count: int = 2_000_000
     changes_per_second: int = 40_000
     backlog_change_count: int = 2_000_000
     transaction_row_count: int = 100
+    insert_share: float = 0
+    delete_share: float = 0
 
 
 def _build_foreign_key(row_share: float) -> str:
@@ -136,6 +140,17 @@ SHAPES = {
         transaction_row_count=1,
     ),
 }
+_SKEWED_CUSTOMER = "CASE WHEN random() < 0.3 THEN 0 ELSE random() ^ 3 * {rows} / 10 END::int8 AS customer_id"
+OPERATOR_SHAPE = Shape(
+    {
+        "orders": Table(1, 4, f"{_SKEWED_CUSTOMER}, {_AMOUNT}"),
+        "shipments": Table(0.3, 1, f"{_build_foreign_key(1)} AS order_id, {_AMOUNT}"),
+    },
+    [],
+    transaction_row_count=400,
+    insert_share=0.3,
+    delete_share=0.05,
+)
 
 
 def run_pgbench(url: str, weights: Mapping[Path, int], transaction_count: int, rate: float) -> None:
@@ -144,6 +159,25 @@ def run_pgbench(url: str, weights: Mapping[Path, int], transaction_count: int, r
     options += [f"-t{max(1, transaction_count // _CLIENT_COUNT)}", *([f"-R{rate}"] if rate else [])]
     options += [f"-f{path}@{weight}" for path, weight in weights.items()]
     subprocess.run([get_executable("pgbench"), *options, url], check=True, stdout=subprocess.DEVNULL)
+
+
+def _format_transaction(shape: Shape, name: str, row_count: int) -> str:
+    """Low numbers are updated most often. Each client has its own keys, so they do not deadlock."""
+
+    def format_condition(fraction: str, count: int) -> str:
+        number = f"1 + :client_id + {_CLIENT_COUNT} * floor({fraction} * {row_count // _CLIENT_COUNT})::int"
+        numbers = f"SELECT {number} AS n FROM generate_series(1, {count})"
+        return f"id = ANY(ARRAY(SELECT {table.key} FROM ({numbers})))"
+
+    table, size = shape.tables[name], shape.transaction_row_count
+    insert_count, delete_count = round(size * shape.insert_share), round(size * shape.delete_share)
+    condition = format_condition("random() ^ 3", size - insert_count - delete_count)
+    update = f"UPDATE {name} SET amount = random() * 1e4 WHERE {condition}"
+    if insert_count + delete_count == 0:
+        return update
+    return f"""WITH deleted AS (DELETE FROM {name} WHERE {format_condition("random()", delete_count)}),
+        inserted AS (INSERT INTO {name} SELECT {table.key}, {table.columns.format(rows=shape.row_count)}
+            FROM (SELECT nextval('{name}_numbers') AS n FROM generate_series(1, {insert_count}))) {update}"""
 
 
 class ShapeDatabase:
@@ -163,32 +197,31 @@ class ShapeDatabase:
                     f"CREATE TABLE {name} AS SELECT {table.key} AS id, {columns} "
                     f"FROM generate_series(1, {row_count}) AS n; ALTER TABLE {name} ADD PRIMARY KEY (id)"
                 )
-                # Low numbers are the busiest. Each client has its own keys, so they do not deadlock.
-                index = f"floor(random() ^ 3 * {row_count // _CLIENT_COUNT})::int"
+                connection.execute(f"CREATE SEQUENCE {name}_numbers START {row_count + 1}")
                 path = directory / f"{name}.sql"
-                path.write_text(
-                    f"UPDATE {name} SET amount = random() * 1e4 WHERE id = ANY(ARRAY(SELECT {table.key} FROM "
-                    f"(SELECT 1 + :client_id + {_CLIENT_COUNT} * {index} AS n "
-                    f"FROM generate_series(1, {shape.transaction_row_count}))))"
-                )
+                path.write_text(_format_transaction(shape, name, row_count))
                 self._script_weights[path] = table.change_weight
             connection.execute("VACUUM ANALYZE")
             connection.execute("ALTER DATABASE postgres SET plan_cache_mode = force_generic_plan")
 
     def write_changes(self, change_count: int, changes_per_second: float = 0) -> dict[str, int]:
-        """Return the number of updated rows by source. A key that a transaction draws twice counts once."""
-        size, initial_count = self._shape.transaction_row_count, self._count_updates()
-        run_pgbench(self._url, self._script_weights, change_count // size, changes_per_second / size)
-        return {"erp": self._count_updates() - initial_count}
+        """Return the number of changed rows by source. A key that a transaction draws twice counts once."""
+        size, initial_count = self._shape.transaction_row_count, self._count_changes()
+        view_sql = " ".join(self.views.values())
+        weights = {path: weight for path, weight in self._script_weights.items() if path.stem in view_sql}
+        run_pgbench(self._url, weights, change_count // size, changes_per_second / size)
+        return {"erp": self._count_changes() - initial_count}
 
-    def _count_updates(self) -> int:
+    def _count_changes(self) -> int:
         with psycopg.connect(self._url, autocommit=True) as connection:
             # A backend flushes its statistics as it exits.
             while connection.execute(
                 "SELECT FROM pg_stat_activity WHERE application_name = 'pgbench'"
             ).rowcount:
                 pass
-            [(count,)] = connection.execute("SELECT sum(n_tup_upd)::int8 FROM pg_stat_user_tables")
+            [(count,)] = connection.execute(
+                "SELECT sum(n_tup_ins + n_tup_upd + n_tup_del)::int8 FROM pg_stat_user_tables"
+            )
         return count
 
     def check_views(self, pipeline: Pipeline) -> bool:

@@ -33,8 +33,8 @@ class Table:
 
 
 _TIER = "pick(v, 1, ['basic', 'silver', 'gold', 'platinum']) AS tier"
-_ORDERS = """n AS order_id, if(uniform(n, 1, 10) < 3, 0, zipf(n, 2, {rows} / 10)) AS customer_id,
-    (uniform(v, 3, 1e6) / 100)::DECIMAL(12,2) AS amount"""
+_AMOUNT = "(uniform(v, 3, 1e6) / 100)::DECIMAL(12,2) AS amount"
+_ORDERS = "n AS order_id, if(uniform(n, 1, 10) < 3, 0, zipf(n, 2, {rows} / 10)) AS customer_id, " + _AMOUNT
 _TIERS = Table(0.1, 0, f"n AS customer_id, {_TIER}")
 _LARGE_TIERS = Table(0.5, 0, _TIERS.columns)  # Too large to replicate if there are over 4 million orders.
 _WIDE_COLUMNS = ", ".join(
@@ -151,26 +151,31 @@ DEFINITIONS: dict[str, tuple[str, dict[str, Table]]] = {
         {"orders": Table(1, 1, _ORDERS), "tiers": _TIERS},
     ),
 }
-# These read the tables of `freight`, in which one customer has 30% of the orders.
-_OPERATOR_VIEWS = {
-    "sum": "SELECT customer_id, count(*), sum(amount), avg(amount) FROM db.orders GROUP BY ALL",
-    "float-sum": "SELECT customer_id, sum(floor(amount)::DOUBLE / 4) FROM db.orders GROUP BY ALL",
-    "min-max": "SELECT customer_id, min(amount), max(order_id) FROM db.orders GROUP BY ALL",
+OPERATOR_VIEWS = {
+    "sum": "SELECT customer_id, count(*), sum(amount), count(amount) FROM db.orders GROUP BY ALL",
+    "float-sum": "SELECT customer_id, sum(floor(amount)::DOUBLE / 4) AS total FROM db.orders GROUP BY ALL",
+    "min-max": "SELECT customer_id, min(amount), max(id) FROM db.orders GROUP BY ALL",
     "count-distinct": "SELECT customer_id, count(DISTINCT amount) FROM db.orders GROUP BY ALL",
-    "first-rows": """FROM db.orders
-        QUALIFY row_number() OVER (PARTITION BY customer_id ORDER BY order_id DESC) <= 3""",
-    "not-exists": """FROM db.orders o
-        WHERE NOT EXISTS (FROM db.shipments s WHERE s.order_id = o.order_id)""",
-    "not-in": "FROM db.orders WHERE order_id NOT IN (SELECT order_id FROM db.shipments)",
-    "full-join": "SELECT order_id, amount, city FROM db.orders FULL JOIN db.shipments USING (order_id)",
-    "union": "SELECT order_id, amount FROM db.orders UNION ALL SELECT order_id, carrier_id FROM db.shipments",
-    "unnest": "SELECT order_id, unnest([amount, amount + 1, amount + 2]) AS price FROM db.orders",
+    "first-rows": "FROM db.orders QUALIFY row_number() OVER (PARTITION BY customer_id ORDER BY id DESC) <= 3",
+    "scalar-subquery": """SELECT id, amount,
+        (SELECT sum(s.amount) FROM db.shipments s WHERE s.order_id = o.id) AS cost FROM db.orders o""",
+    "not-exists": "FROM db.orders o WHERE NOT EXISTS (FROM db.shipments s WHERE s.order_id = o.id)",
+    "not-in": "FROM db.orders WHERE id NOT IN (SELECT order_id FROM db.shipments)",
+    "full-join": """SELECT o.id, o.amount, s.amount AS cost
+        FROM db.orders o FULL JOIN db.shipments s ON s.order_id = o.id""",
+    "union": "SELECT id, amount FROM db.orders UNION ALL SELECT order_id, amount FROM db.shipments",
+    "unnest": "SELECT id, unnest([amount, amount + 1, amount + 2]) AS price FROM db.orders",
+}
+_OPERATOR_TABLES = {
+    "orders": Table(1, 0.8, _ORDERS.replace("order_id", "id")),
+    "shipments": Table(0.3, 0.2, f"n AS id, n * 10 // 3 + uniform(n, 1, 6) AS order_id, {_AMOUNT}"),
+}
+_ONLY_ORDERS = {"orders": replace(_OPERATOR_TABLES["orders"], change_share=1)}
+DEFINITIONS |= {
+    name: (sql, _OPERATOR_TABLES if "shipments" in sql else _ONLY_ORDERS)
+    for name, sql in OPERATOR_VIEWS.items()
 }
 _FREIGHT_SQL, _FREIGHT_TABLES = DEFINITIONS["freight"]
-DEFINITIONS |= {
-    name: (sql, _FREIGHT_TABLES if "shipments" in sql else {"orders": Table(1, 1, _ORDERS)})
-    for name, sql in _OPERATOR_VIEWS.items()
-}
 DEFINITIONS["freight-error-columns"] = (
     _FREIGHT_SQL,
     {name: replace(table, has_error_columns=True) for name, table in _FREIGHT_TABLES.items()},
