@@ -99,3 +99,14 @@ ORDER BY a.k, n NULLS FIRST;
 SELECT k, list_transform([5, 6], lambda k: k + n + count(*)) AS sums FROM db.t0 GROUP BY k, n;
 -- not in a union all
 SELECT id, n NOT IN (SELECT k FROM db.t1 WHERE n = 1 UNION ALL SELECT d FROM db.t2 WHERE n = 1) AS x FROM db.t0;
+-- merged name in a subquery
+SELECT k FROM (SELECT k FROM db.t0) a JOIN (SELECT k FROM db.t1) b USING (k)
+WHERE 0 < (SELECT avg(z) FROM (SELECT n AS z FROM db.t2) WHERE z = k);
+-- subquery as a group key
+SELECT EXISTS (FROM db.t1 b WHERE b.n = a.n) AS e, count_if(k > 0) AS c, max_by(d, -d) AS m FROM db.t0 a GROUP BY 1;
+-- limit in a correlated subquery
+SELECT id, (SELECT n FROM db.t1 b WHERE b.k = a.k ORDER BY n DESC LIMIT 1 OFFSET 1) FROM db.t0 a;
+-- limit of groups
+SELECT k, any_value(k) AS v, count(*) AS n FROM db.t0 GROUP BY ALL ORDER BY n DESC, 1 LIMIT 2;
+-- equal sort keys with several spellings
+SELECT k, n FROM db.t0 QUALIFY row_number() OVER (PARTITION BY k ORDER BY span, f DESC, n) <= 2;

@@ -1,5 +1,6 @@
 """A random view over random tables, with its from-scratch result."""
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from crossfeed.planner.explain import format_plan
@@ -29,6 +30,8 @@ class RandomHotKeyCluster(LocalCluster):
 
 
 class RandomView:
+    """`sql` is one view, or views by name of which the last is maintained. The default is a random join."""
+
     def __init__(
         self, random, condition_probability=0.2, sql=None, extra_value_count=0, table_class=RandomTable
     ):
@@ -36,18 +39,24 @@ class RandomView:
         self._change_counts = [0, 2, 15, 30, 40] if extra_value_count else [0, 1, 2, 6, 15]
         self.tables = {name: table_class(name, random, extra_value_count) for name in ("t0", "t1", "t2")}
         generator = ViewGenerator(list(self.tables), random, condition_probability)
-        self._name, _ = generator.generate_view(random.choice([1, 2, 2, 3, 3, 3, 4, 4, 5]))
-        generator.view_sql = {self._name: sql} if sql else generator.view_sql
-        print(generator.view_sql)
-        self.plan = plan_view(
-            self._name, generator.view_sql, lambda _, parts: self.tables[parts[0]].description
-        )
+        generator.generate_view(random.choice([1, 2, 2, 3, 3, 3, 4, 4, 5]))
+        self.view_sql = {"result": sql} if isinstance(sql, str) else sql or generator.view_sql
+        self.name = list(self.view_sql)[-1]
+        print(self.view_sql)
+        self.plan = plan_view(self.name, self.view_sql, self.describe_table)
         self._reference = ReferenceDatabase()
         for table in self.tables.values():
             self._reference.store_table(table.schema, table.read_rows())
-        for name, sql in generator.view_sql.items():
+        for name, sql in self.view_sql.items():
             # DuckDB's optimizer may move a cast above its guard, which the plan must not do.
             self._reference.create_view(name, sql.replace(FALLIBLE_CAST, "TRY_CAST"))
+
+    def describe_table(self, source_name, name_parts):
+        return self.tables[name_parts[0]].description
+
+    def read_rows(self, mirror, shard):
+        rows = list(self.tables[mirror.table.name].shards[shard].values())
+        return pa.Table.from_pylist(rows, mirror.table.arrow_schema)
 
     def create_cluster(self, plan):
         print(format_plan(plan))
@@ -70,4 +79,4 @@ class RandomView:
         return changes
 
     def assert_exact(self, cluster):
-        self._reference.assert_view_equals(self._name, cluster)
+        self._reference.assert_view_equals(self.name, cluster)

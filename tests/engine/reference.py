@@ -1,7 +1,10 @@
 """The from-scratch result of view SQL in DuckDB, for comparison with the engine's."""
 
 from collections import Counter
+from types import SimpleNamespace
 
+from crossfeed.cluster.verification.database import open_scratch_database
+from crossfeed.cluster.verification.join_check import compare_with_join
 from crossfeed.model.private_database import Optimizer, open_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import get_carried_type, quote_identifier
@@ -9,7 +12,7 @@ from crossfeed.model.types import get_carried_type, quote_identifier
 
 class ReferenceDatabase:
     def __init__(self):
-        self._connection = open_database(Optimizer.JOINS, threads=1, async_threads=0)
+        self._connection = open_database(Optimizer.NONE, threads=1, async_threads=0)
 
     def store_table(self, schema, rows):
         """Replace the source table of `schema` by `rows`, which have carried types."""
@@ -33,9 +36,22 @@ class ReferenceDatabase:
         relation = self._connection.sql(f"FROM {name}")
         columns = tuple(Column(n, str(t)) for n, t in zip(relation.columns, relation.types, strict=True))
         assert cluster.errors.describe_blocking() is None
-        assert cluster.plan.columns == columns
+        assert cluster.plan.columns == columns, set(cluster.plan.columns) ^ set(columns)
         casts = ", ".join(f"CAST({quote_identifier(c.name)} AS {get_carried_type(c.type)})" for c in columns)
-        assert _count_rows(cluster.read_view()) == _count_rows(relation.project(casts).to_arrow_table())
+        actual, expected = map(_count_rows, [cluster.read_view(), relation.project(casts).to_arrow_table()])
+        assert actual == expected, f"extra rows {actual - expected}, missing rows {expected - actual}"
+
+
+def assert_verification_passes(cluster, view_sql, describe_table, read_mirror_rows, directory):
+    """Assert that `crossfeed verify` accepts the view in the `LocalCluster`: the last of `view_sql`."""
+    definition = SimpleNamespace(name=list(view_sql)[-1], plan=cluster.plan)
+    version = SimpleNamespace(
+        read_mirror_rows=lambda mirror, shard: [read_mirror_rows(mirror, shard)],
+        read_view_rows=lambda: [cluster.read_view()],
+    )
+    with open_scratch_database(directory) as database:
+        differences = compare_with_join(database, definition, version, view_sql, describe_table)
+    assert not differences, differences
 
 
 def _count_rows(table):

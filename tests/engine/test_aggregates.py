@@ -41,6 +41,14 @@ def test_deleted_double_leaves_no_trace_in_a_sum(outlier):
     assert view.apply_rows([(10, 0, outlier)], Operation.DELETE) == expected
 
 
+@pytest.mark.parametrize("zero", [0.0, -0.0])
+def test_group_key_does_not_keep_the_sign_of_a_deleted_zero(zero):
+    view = ReadingsView("SELECT DISTINCT value FROM db.readings")
+    view.apply_rows([(0, 0, -zero)])
+    view.apply_rows([(1, 0, zero)])
+    assert repr(view.apply_rows([(0, 0, -zero)], Operation.DELETE)) == repr([(zero,)])
+
+
 def test_workers_share_one_large_group():
     view = ReadingsView("SELECT sum(value), max(value), count(DISTINCT value) FROM db.readings", 4)
     view.apply_rows([(index, 0, float(index)) for index in range(4000)])

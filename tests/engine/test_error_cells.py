@@ -17,6 +17,7 @@ from crossfeed.model.changes import Changes
 from crossfeed.model.row_errors import NO_ERRORS, RowError
 from crossfeed.planner.access import add_reductions
 from tests.engine.local_cluster import LocalCluster, list_tuples
+from tests.engine.random_operators import OperatorGenerator
 from tests.engine.random_view import RandomView
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.planner.catalog import build_table, plan_sql
@@ -129,14 +130,14 @@ def test_column_that_opts_in_to_null_is_listed_and_blocks_nothing():
     assert list_tuples(cluster.read_view(), ["id", "x"]) == [(1, None)]
 
 
-@pytest.mark.parametrize("seed", range(30))
+@pytest.mark.parametrize("seed", range(35))
 def test_view_is_blocked_or_has_the_rows_that_the_correct_values_give(seed):
     def read_table(mirror, shard):
-        rows = list(view.tables[mirror.table.name].shards[shard].values())
-        return Changes.from_rows(pa.Table.from_pylist(rows, mirror.table.arrow_schema))
+        return Changes.from_rows(view.read_rows(mirror, shard))
 
     random = Random(seed)
-    view = RandomView(random, condition_probability=0.4)
+    sql = OperatorGenerator(random).generate_views(1) if seed >= 30 else None
+    view = RandomView(random, condition_probability=0.4, sql=sql)
     mirrors = tuple(
         msgspec.structs.replace(item, table=item.table.add_error_columns(item.table.arrow_schema.names))
         for item in view.plan.mirrors

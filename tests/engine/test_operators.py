@@ -6,8 +6,12 @@ from random import Random
 
 import pytest
 
+from crossfeed.model.changes import Changes
+from tests.engine.local_cluster import LocalCluster
 from tests.engine.partial_view import PartialView
+from tests.engine.random_operators import OperatorGenerator
 from tests.engine.random_view import RandomView
+from tests.engine.reference import assert_verification_passes
 from tests.engine.restartable_cluster import RestartableCluster
 
 SEED_COUNT = int(os.environ.get("CROSSFEED_TEST_SEED_COUNT", "1"))
@@ -21,34 +25,9 @@ def read_views(path):
 
 VIEWS = read_views(Path(__file__).with_name("operator_views.sql"))
 
-# Each template has the columns `a`, `b` and `c`, and so has each relation that replaces a `{}`.
-TEMPLATES = [
-    "SELECT a, count(b)::INT AS b, max(c) AS c FROM {} GROUP BY a",
-    "SELECT min(a) AS a, sum(b)::INT % 3 AS b, c FROM {} GROUP BY c HAVING count(DISTINCT a) < 4",
-    "SELECT count(*)::INT % 3 AS a, max(b) AS b, min(c) AS c FROM {}",
-    "SELECT DISTINCT b AS a, a % 2 AS b, lower(c) AS c FROM {}",
-    "FROM {} WHERE a <> b OR c IS NULL",
-    "FROM {} UNION ALL SELECT b, a, c FROM {}",
-    "FROM {} UNION FROM {}",
-    "FROM {} x WHERE EXISTS (FROM {} y WHERE y.a = x.b AND y.c <> x.c)",
-    "FROM {} x WHERE NOT EXISTS (FROM {} y WHERE y.a = x.a AND y.c = x.c)",
-    "SELECT a, (b NOT IN (SELECT a FROM {} WHERE b = 1))::INT AS b, c FROM {}",
-    "SELECT a, (SELECT count(*)::INT FROM {} y WHERE y.a = x.b) AS b, c FROM {} x",
-    "SELECT x.a, y.b, y.c FROM {} x JOIN {} y ON x.b = y.a",
-    "SELECT x.a, coalesce(y.b, 1) AS b, y.c FROM {} x LEFT JOIN {} y ON x.a = y.a",
-    "SELECT x.a, y.b, c FROM {} x RIGHT JOIN {} y USING (c)",
-    "SELECT a, x.b, y.c FROM {} x FULL JOIN {} y USING (a)",
-    "SELECT a, unnest([a, b, 1][:b]) AS b, c FROM {}",
-    "FROM {} QUALIFY row_number() OVER (PARTITION BY a ORDER BY b DESC, c) <= 2",
-    "SELECT DISTINCT ON (c) * FROM {} ORDER BY c, a, b",
-]
 
-
-def generate_query(random, depth):
-    if depth <= 0:
-        return f"SELECT k AS a, n::INT AS b, name AS c FROM db.t{random.randrange(3)}"
-    inputs = (f"({generate_query(random, depth - random.randint(1, 2))})" for _ in range(2))
-    return random.choice(TEMPLATES).format(*inputs)
+def generate_views(random, **options):
+    return OperatorGenerator(random, **options).generate_views(random.choice([0, 1, 1, 1, 2]))
 
 
 def check_through_faults(view, random, step_count):
@@ -62,6 +41,7 @@ def check_through_faults(view, random, step_count):
         view.assert_exact(cluster)
         if random.random() < 0.2:
             cluster.restart_workers(random.randint(1, 4))
+    return cluster
 
 
 @pytest.mark.parametrize("title", VIEWS)
@@ -71,15 +51,41 @@ def test_view_is_exact_through_rollbacks_and_resizes(seed, title):
     check_through_faults(RandomView(random, sql=VIEWS[title], extra_value_count=2), random, 10)
 
 
-@pytest.mark.parametrize("seed", range(25 * SEED_COUNT))
-def test_nested_operators_are_exact(seed):
+@pytest.mark.parametrize("seed", range(20 * SEED_COUNT))
+def test_nested_operators_are_exact_and_pass_verification(seed, tmp_path):
     random = Random(seed)
-    check_through_faults(RandomView(random, sql=generate_query(random, 3), extra_value_count=2), random, 7)
+    view = RandomView(random, sql=generate_views(random), extra_value_count=2)
+    cluster = check_through_faults(view, random, 7)
+    assert_verification_passes(cluster, view.view_sql, view.describe_table, view.read_rows, tmp_path)
 
 
-@pytest.mark.parametrize("seed", range(10 * SEED_COUNT))
+@pytest.mark.parametrize("title", ["merged name in a subquery", "equal keys with several spellings"])
+def test_rewritten_sql_passes_verification(title, tmp_path):
+    view = RandomView(Random(0), sql=VIEWS[title].replace("epoch(normalized_interval(span))", "span"))
+    cluster = view.create_cluster(view.plan)
+    for _ in range(3):
+        cluster.apply(view.change_tables(is_first_step=True))
+    assert_verification_passes(cluster, view.view_sql, view.describe_table, view.read_rows, tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(8 * SEED_COUNT))
 def test_operators_over_partial_mirrors_are_exact(seed):
-    partial = PartialView(seed, generate_query(Random(seed), 2))
+    partial = PartialView(seed, generate_views(Random(f"partial {seed}")))
     for run_version in [partial.load, *[partial.run_one_step_version] * 3, partial.widen_mirrors]:
         run_version()
         partial.commit_exact_version()
+
+
+@pytest.mark.parametrize("seed", range(5 * SEED_COUNT))
+def test_failed_expression_blocks_a_view_regardless_of_earlier_versions(seed):
+    random = Random(f"failure {seed}")
+    view = RandomView(random, sql=generate_views(random, failure_probability=0.08), extra_value_count=6)
+    cluster = view.create_cluster(view.plan)
+    for step in range(4):
+        cluster.apply(view.change_tables(is_first_step=step < 2))
+        shards = ((mirror, shard) for mirror in view.plan.mirrors for shard in range(mirror.shard_count))
+        reloaded = LocalCluster(view.plan, 1)
+        reloaded.apply({(m.name, shard): Changes.from_rows(view.read_rows(m, shard)) for m, shard in shards})
+        assert bool(cluster.errors.blocking.count) == bool(reloaded.errors.blocking.count)
+        if not cluster.errors.blocking.count:
+            view.assert_exact(cluster)

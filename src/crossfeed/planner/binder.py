@@ -12,8 +12,8 @@ from typing import Any
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableDescription
 from crossfeed.planner.clauses.derived import build_union, check_correlation
-from crossfeed.planner.clauses.distinct import rewrite_distinct
 from crossfeed.planner.clauses.joins import FromItem, JoinBinder, UnboundJoin
+from crossfeed.planner.clauses.modifiers import rewrite_modifiers
 from crossfeed.planner.clauses.select import EnclosingQuery, SelectBinder
 from crossfeed.planner.clauses.state import NULL_TYPE, Query, QueryState
 from crossfeed.planner.logical import Block, Scan
@@ -65,7 +65,7 @@ class Binder:
     def _bind_query(
         self, node: Node, common_tables: Mapping[str, _CommonTable], enclosing: EnclosingQuery | None = None
     ) -> Query:
-        node = rewrite_distinct(node, self._sandbox)
+        node = rewrite_modifiers(node, self._sandbox)
         for name, definition in get_common_table_expressions(node).items():
             common_tables = {**common_tables, name: _CommonTable(definition, common_tables)}
         node = node | {"cte_map": {"map": []}}
@@ -80,6 +80,7 @@ class Binder:
     ) -> Query:
         tables = self._bind_tables(select["from_table"], common_tables)
         stub, columns = select | {"from_table": tables.stub}, None
+        stub |= {"qualify": None} if select["modifiers"] else {}
         if not enclosing and not any(node.get("class") == "SUBQUERY" for node in iterate_nodes(stub)):
             columns = self._describe_stub(stub)
         outer = enclosing.scope if enclosing else None

@@ -13,6 +13,11 @@ from crossfeed.model.types import get_carried_type
 from crossfeed.planner.logical import Applied, Derived, Projection, Scan
 from crossfeed.planner.pipeline import Exchange, Pipeline, build_pipeline
 from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars
+from crossfeed.planner.syntax import build_refusal
+
+# The text form of these types cannot be cast back. It omits the type of the value, or in a list of JSON
+# writes a NULL element as text that is not JSON.
+_UNTAGGED_TEXT_PATTERN = re.compile(r"\b(UNION\(|VARIANT\b|JSON\[)")
 
 
 def emit_plan(pipeline: Pipeline, outputs: Sequence[tuple[str, Scalar]]) -> Plan:
@@ -44,6 +49,10 @@ class _Emitter:
         name: str,
     ) -> Stage:
         """Emit the inputs of `pipeline`, and return its stage."""
+        for column_name, value in outputs:
+            if _UNTAGGED_TEXT_PATTERN.search(value.type):
+                construct = f'the type {value.type} of the column "{column_name}"'
+                raise build_refusal(construct, "Cast it to another type.")
         row_filter = conjoin_scalars(pipeline.filters)
         scalars = [row_filter, *(join.condition for join in pipeline.joins), *(value for _, value in outputs)]
         used = {variable for scalar in scalars if scalar for variable in scalar.variables}

@@ -1,6 +1,5 @@
 """Plans a view: parse and check, bind and inline, rewrite the tree, emit the stages, rewrite the plan."""
 
-import re
 from collections.abc import Mapping, Sequence
 from contextlib import closing
 
@@ -20,14 +19,10 @@ from crossfeed.planner.rules.order_joins import order_joins
 from crossfeed.planner.rules.push_down_conditions import push_down_conditions
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
-from crossfeed.planner.syntax import build_refusal, name_view_in_errors
+from crossfeed.planner.syntax import name_view_in_errors
 
 _TREE_RULES = (push_down_conditions, limit_row_numbers, detach_left_dimensions, order_joins)
 _PLAN_RULES = (merge_dimensions, bind_dimensions_late)
-
-# The text form of these types cannot be cast back. It omits the type of the value, or in a list of JSON
-# writes a NULL element as text that is not JSON.
-_UNTAGGED_TEXT_PATTERN = re.compile(r"\b(UNION\(|VARIANT\b|JSON\[)")
 
 
 def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: DescribeTable) -> Plan:
@@ -47,7 +42,7 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
         queries = parse_views(view_name, view_sql, sandbox)
         query = Binder(queries, record_size, sandbox).bind_view(view_name)
     with name_view_in_errors(view_name):
-        view = LogicalView(query.block, tuple((n, _make_storable(n, value)) for n, value in query.outputs))
+        view = LogicalView(query.block, tuple((n, _cast_bare_null(value)) for n, value in query.outputs))
         for rewrite_tree in _TREE_RULES:
             view = rewrite_tree(view)
         plan = emit_plan(build_pipeline(view.root), view.outputs)
@@ -61,10 +56,6 @@ def rewrite_plan(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
     return plan
 
 
-def _make_storable(column_name: str, value: Scalar) -> Scalar:
-    if _UNTAGGED_TEXT_PATTERN.search(value.type):
-        raise build_refusal(
-            f'the type {value.type} of the column "{column_name}"', "Cast it to another type."
-        )
-    # DuckDB's CREATE TABLE AS also stores a bare NULL as an INTEGER.
+def _cast_bare_null(value: Scalar) -> Scalar:
+    """DuckDB's `CREATE TABLE AS` also stores a bare NULL as an INTEGER."""
     return cast_scalar(value, "INTEGER") if value.type == NULL_TYPE else value

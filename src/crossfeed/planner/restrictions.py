@@ -9,14 +9,17 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.syntax import Node, build_refusal, iterate_children, iterate_nodes
 
 MAX_EXPANDED_NODE_COUNT = 50_000
-SUPPORTED_AGGREGATES = {name: name for name in ("count", "sum", "avg", "min", "max")}
+SUPPORTED_AGGREGATES = {
+    name: name for name in ("count", "sum", "avg", "min", "max", "arg_min", "arg_max", "any_value")
+}
 SUPPORTED_AGGREGATES |= {"count_star": "count", "mean": "avg", "bool_and": "min", "bool_or": "max"}
+SUPPORTED_AGGREGATES |= {"min_by": "arg_min", "max_by": "arg_max", "count_if": "sum"}
 UNNEST_FUNCTIONS = ("unnest", "unlist")
 
 _QUERY_HINT = "Apply it in the queries that read the view."
 _CONSTRUCTS_BY_TYPE = {
-    "ORDER_MODIFIER": "ORDER BY",
-    "LIMIT_MODIFIER": "LIMIT or OFFSET",
+    "ORDER_MODIFIER": "ORDER BY, other than for the LIMIT or the DISTINCT ON of a plain SELECT,",
+    "LIMIT_MODIFIER": "LIMIT or OFFSET without ORDER BY",
     "RECURSIVE_CTE_NODE": "a recursive common table expression (WITH RECURSIVE)",
     "TABLE_FUNCTION": "a table function (such as range or read_csv)",
     "EXPRESSION_LIST": "VALUES",
@@ -65,11 +68,9 @@ def check_query(query: Node) -> None:
             raise build_refusal(f"the window function {name}() (OVER)", _QUERY_HINT)
         elif node.get("class") in _CONSTRUCTS_BY_CLASS:
             raise build_refusal(_CONSTRUCTS_BY_CLASS[node["class"]], _QUERY_HINT)
-    distinct_modifiers = [item["modifiers"] for item in nodes if _has_distinct_on(item)]
+    ranking_modifiers = [item for node in nodes if _selects_first_rows(node) for item in node["modifiers"]]
     for node in nodes:
-        if node["type"] == "ORDER_MODIFIER" and any(
-            node is item for group in distinct_modifiers for item in group
-        ):
+        if any(node is modifier for modifier in ranking_modifiers):
             continue
         if construct := _find_unsupported_construct(node):
             raise build_refusal(construct, "Rewrite the view without it. Queries on the view may use it.")
@@ -108,8 +109,13 @@ def _check_expanded_size(select: Node) -> None:
             alias_sizes[expression["alias"].lower()] = size
 
 
-def _has_distinct_on(node: Node) -> bool:
-    return any(modifier.get("distinct_on_targets") for modifier in node.get("modifiers", ()))
+def _selects_first_rows(node: Node) -> bool:
+    """Return whether `node` is a `SELECT` whose `ORDER BY` serves either `DISTINCT ON` or `LIMIT`."""
+    modifiers = node["modifiers"] if node["type"] == "SELECT_NODE" else []
+    types = [modifier["type"] for modifier in modifiers]
+    if types == ["DISTINCT_MODIFIER", "ORDER_MODIFIER"]:
+        return bool(modifiers[0]["distinct_on_targets"])
+    return types == ["ORDER_MODIFIER", "LIMIT_MODIFIER"]
 
 
 def _find_unsupported_construct(node: Node) -> str | None:

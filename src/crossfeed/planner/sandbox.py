@@ -20,9 +20,7 @@ class Sandbox:
     """A connection with no access to files, the network or extensions. Methods raise `ConfigError`."""
 
     def __init__(self) -> None:
-        self._connection = open_private_database(
-            enable_external_access=False, autoinstall_known_extensions=False, autoload_known_extensions=False
-        )
+        self._connection = open_private_database(enable_external_access=False)
 
     def close(self) -> None:
         self._connection.close()

@@ -80,6 +80,8 @@ class Scope:
 
     def qualify_merged_name(self, names: list[str]) -> list[str]:
         """Return a form of `names` that stays unambiguous if `ON` replaces `USING`."""
+        if self.outer and not replace(self, outer=None).resolve_name(names):
+            return self.outer.qualify_merged_name(names)
         is_merged = any(c.is_merged and c.name.lower() == names[0].lower() for c in self.columns)
         is_qualified = any(self.find_column(names[:length]) for length in range(2, len(names) + 1))
         column = self.find_column(names[:1]) if is_merged and not is_qualified else None

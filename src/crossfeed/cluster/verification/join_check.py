@@ -3,7 +3,7 @@
 The plan is not used, so this checks the planner as well as the engine. Each source table becomes a DuckDB
 view with all of the table's columns, because the SQL may name some that the result does not depend on.
 Those have no mirror, and are NULL. DuckDB lacks types such as `citext`, so SQL that operates on one is run
-with the planner's rewrite of its expressions.
+with the planner's rewrite of its expressions. So is SQL whose result in DuckDB depends on the order of rows.
 """
 
 import itertools
@@ -79,7 +79,8 @@ def _create_views(
         queries = parse_views(definition.name, view_sql, sandbox)
         binder = Binder(queries, describe_table, sandbox)
         rewritten = {definition.name: binder.bind_view(definition.name).syntax}
-        for view_name, query in (rewritten if binder.rewriter.has_source_types else queries).items():
+        is_rewritten = binder.rewriter.has_source_types or binder.rewriter.has_order_dependence
+        for view_name, query in (rewritten if is_rewritten else queries).items():
             for node in iterate_nodes(query):
                 if node["type"] != "BASE_TABLE" or len(path := get_name_path(node)) == 1:
                     continue

@@ -20,7 +20,7 @@ from crossfeed.planner.restrictions import SUPPORTED_AGGREGATES, UNNEST_FUNCTION
 from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope
 from crossfeed.planner.source_types.numerics import NUMERIC
-from crossfeed.planner.source_types.terms import list_operands
+from crossfeed.planner.source_types.terms import format_parameters, list_operands
 from crossfeed.planner.syntax import Node, build_refusal
 
 EXACT_SUM_FUNCTIONS = {"DOUBLE": "sum_doubles_exactly", "VARCHAR": "sum_texts_exactly"}
@@ -67,6 +67,7 @@ class Grouping:
         self._bind_value = bind_value
         self._keys: dict[Variable, Scalar] = {}
         self._key_values: dict[str, Bound] = {}
+        self._subquery_keys: dict[str, Bound] = {}
         self._calls: dict[Call, Variable] = {}
 
     def add_hidden_key(self, value: Scalar) -> Scalar:
@@ -82,12 +83,12 @@ class Grouping:
             self._state.build_syntax("coalesce($1)", key.syntax) if is_constant else key.syntax
         )
         result = Bound(self.add_hidden_key(key.value), key.syntax)
-        if (
-            key.value.parts != bound.value.parts
-        ):  # Equal values have several spellings. The first one is shown.
-            result = self._add_first_value(
-                bound, self._state.bind_template("CAST($1 AS VARCHAR)", bound), "min"
-            )
+        if key.value.parts != bound.value.parts:
+            result = self._add_first_spelling(bound, [], "min")
+        elif bound.value.type in ("FLOAT", "DOUBLE"):
+            result = self._restore_sign(bound, result)
+        if not is_scalar(node):
+            self._subquery_keys[self._state.sandbox.format_expression(node)] = result
         if bound.value.variables:
             self._key_values[_get_identity(bound.value)] = result
 
@@ -117,6 +118,10 @@ class Grouping:
             return node | {"expr": body}
         if is_aggregate(node):
             return self._state.create_reference(self._lower_aggregate(node))
+        if self._subquery_keys and (
+            key := self._subquery_keys.get(self._state.sandbox.format_expression(node))
+        ):
+            return self._state.create_reference(key)
         if self._key_values and is_scalar(node) and parameters.isdisjoint(_collect_names(node)):
             with suppress(ConfigError):  # A part of a lambda cannot be bound by itself.
                 if key := self._key_values.get(_get_identity(self._bind_value(node).value)):
@@ -127,22 +132,30 @@ class Grouping:
         state, name = self._state, SUPPORTED_AGGREGATES[node["function_name"].lower()]
         operands = list_operands({"arguments": normalize_call(node)["arguments"]})
         arguments = [self._bind_value(operand) for operand in operands]
-        if len(arguments) > 1:
-            raise build_refusal(f"the aggregate function {name}() with several arguments")
+        if len(arguments) > 1 + name.startswith("arg_"):
+            raise build_refusal(f"the aggregate function {name}() with {len(arguments)} arguments")
         if node["filter"]:
-            [value] = arguments or [state.bind_template("true")]
-            condition, source_type = self._bind_value(node["filter"]), value.value.source_type
-            arguments = [
-                state.bind_template("CASE WHEN $1 THEN $2 END", condition, value, source_type=source_type)
-            ]
+            condition = self._bind_value(node["filter"])
+            arguments = [self._guard_value(condition, v) for v in arguments or [state.bind_template("true")]]
+        if len(arguments) == 2:
+            condition = state.bind_template("$1 IS NOT NULL AND $2 IS NOT NULL", *arguments)
+            value, key = (self._guard_value(condition, argument) for argument in arguments)
+            return self._add_first_spelling(value, [state.bind_key(key, is_ordered=True)], name[-3:])
         if name == "count":
             keys = [
                 state.bind_key(item, is_ordered=False) if node["distinct"] else item for item in arguments
             ]
             return state.bind_template("coalesce($1, 0)", self._add_count(keys, node["distinct"]))
+        if not arguments:
+            raise ConfigError(f"the aggregate function {name}() has no argument")
         [argument] = arguments
+        if name == "any_value":
+            return self._add_first_spelling(argument, [], "min")
         if name in ("min", "max"):
-            return self._add_first_value(argument, state.bind_key(argument, is_ordered=True), name)
+            keys = [state.bind_key(argument, is_ordered=True)]
+            if argument.value.source_type or "INTERVAL" in argument.value.type:
+                return self._add_first_spelling(argument, keys, name)
+            return self._add_first_value(argument, keys, name)
         is_decimal = argument.value.type.startswith("DECIMAL")
         if summed_type := _SUMMED_TYPES.get(argument.value.type):
             argument = state.bind_template(f"CAST($1 AS {summed_type})", argument)
@@ -163,13 +176,13 @@ class Grouping:
         result = "$1" if is_decimal else "CAST($1 AS HUGEINT)"
         if name == "avg":
             # DuckDB's own result is this one only if its optimizer rewrites the call.
-            result, state.rewriter.has_source_types = "CAST($1 AS DOUBLE) / $2", True
+            result, state.rewriter.has_order_dependence = "CAST($1 AS DOUBLE) / $2", True
         return state.bind_template(f"CASE WHEN $2 > 0 THEN {result} END", total, count)
 
     def _lower_unbounded_sum(self, argument: Bound, is_distinct: bool) -> tuple[Bound, Bound]:
         """Return the sum and the count of doubles or numerics. Only finite values can be subtracted."""
         state, sql_type = self._state, argument.value.type
-        state.rewriter.has_source_types = True  # DuckDB's own sum depends on the order of the rows.
+        state.rewriter.has_order_dependence = True
         positive, negative = (
             self._add_count(
                 [state.bind_template(f"CASE WHEN $1 IN ('NaN', '{text}') THEN true END", argument)], False
@@ -184,7 +197,7 @@ class Grouping:
         if sql_type == "VARCHAR":
             scale = state.bind_template("CAST(length(split_part($1, '.', 2)) AS INTEGER)", finite)
             digits = state.bind_template(
-                "numeric_round($1, $2)", digits, self._add_first_value(scale, scale, "max")
+                "numeric_round($1, $2)", digits, self._add_first_value(scale, [scale], "max")
             )
         count = self._add_count([argument], is_distinct)
         cases = "WHEN $2 > 0 AND $3 > 0 THEN 'NaN' WHEN $2 > 0 THEN 'Infinity' WHEN $3 > 0 THEN '-Infinity'"
@@ -195,10 +208,30 @@ class Grouping:
         call = Call("count", tuple(argument.value for argument in arguments), is_distinct)
         return self._add_call(call, "BIGINT", "count({})" if arguments else "count(*)", *arguments)
 
-    def _add_first_value(self, bound: Bound, key: Bound, name: str) -> Bound:
-        order = ((key.value, f"{'ASC' if name == 'min' else 'DESC'} NULLS LAST"),)
+    def _guard_value(self, condition: Bound, bound: Bound) -> Bound:
+        source_type = bound.value.source_type
+        return self._state.bind_template(
+            "CASE WHEN $1 THEN $2 END", condition, bound, source_type=source_type
+        )
+
+    def _restore_sign(self, bound: Bound, key: Bound) -> Bound:
+        """A stored zero or NaN keeps the sign of the group's first row, which may have been deleted since."""
+        self._state.rewriter.has_order_dependence = True
+        count = self._add_count([self._state.bind_template("nullif(signbit($1), false)", bound)], False)
+        return self._state.bind_template("CASE WHEN $2 > 0 THEN -abs($1) ELSE abs($1) END", key, count)
+
+    def _add_first_spelling(self, bound: Bound, keys: Sequence[Bound], name: str) -> Bound:
+        """Like `_add_first_value`, but the text of `bound` decides between rows that have equal `keys`."""
+        self._state.rewriter.has_order_dependence = True
+        text = self._state.bind_template("CAST($1 AS VARCHAR)", bound)
+        return self._add_first_value(bound, [*keys, text], name)
+
+    def _add_first_value(self, bound: Bound, keys: Sequence[Bound], name: str) -> Bound:
+        """Return `bound` in the row whose `keys` are the `min` or the `max`. All are NULL if any is."""
+        order = tuple((key.value, f"{'ASC' if name == 'min' else 'DESC'} NULLS LAST") for key in keys)
         call = Call("value", (bound.value,), order=order)
-        value, syntax = self._add_call(call, bound.value.type, f"arg_{name}($1, $2)", bound, key)
+        template = f"arg_{name}($1, ({format_parameters(len(keys), 2)}))"
+        value, syntax = self._add_call(call, bound.value.type, template, bound, *keys)
         return Bound(replace(value, source_type=bound.value.source_type), syntax)
 
     def _add_call(self, call: Call, sql_type: str, template: str, *operands: Bound) -> Bound:

@@ -69,8 +69,9 @@ def bind_unnest(state: QueryState, call: Node, keeps_empty: bool = False) -> tup
 
 
 def _remove_distinct(select: Node) -> Node:
-    """Return `select` without `DISTINCT`. `DISTINCT ON` is kept."""
-    return select | {"modifiers": [m for m in select["modifiers"] if m.get("distinct_on_targets") != []]}
+    """Return `select` without `DISTINCT`. It is kept with `ON` or `LIMIT`."""
+    is_plain = all(modifier.get("distinct_on_targets") == [] for modifier in select["modifiers"])
+    return select | {"modifiers": [] if is_plain else select["modifiers"]}
 
 
 class SelectBinder:
@@ -89,7 +90,10 @@ class SelectBinder:
         state = self._state
         items = [item for node in select["select_list"] for item in self._expand_star(node)]
         self._add_aliases(items)
-        syntax = select | {"where_clause": self._add_conditions(select["where_clause"])}
+        syntax: Node = select | {
+            "modifiers": [],
+            "where_clause": self._add_conditions(select["where_clause"]),
+        }
         if enclosing:
             state.block, self._correlation = subqueries.decorrelate_block(state.block, enclosing.block)
         having, qualify = select["having"], select["qualify"]
@@ -248,14 +252,16 @@ class SelectBinder:
         if kind == "ANY":
             is_row = child.get("function_name") == "row"
             operands = [self._bind_value(item) for item in (list_operands(child) if is_row else [child])]
-            parameters = ", ".join(f"${number}" for number in range(1, len(operands) + 1))
-            child = state.build_syntax(f"({parameters})", *(operand.syntax for operand in operands))
         if kind == "ANY" and select["type"] != "SELECT_NODE":  # `rewrite_membership` needs a select list.
             union, select = select, state.sandbox.parse_query("SELECT * FROM (SELECT 1) AS union_rows")
             select["from_table"]["subquery"]["node"] = union
         elif kind != "SCALAR" and select["type"] == "SELECT_NODE":
             select = _remove_distinct(select)
-            if kind == "EXISTS" and all(item["class"] == "STAR" for item in select["select_list"]):
+            if (
+                kind == "EXISTS"
+                and not select["modifiers"]
+                and all(item["class"] == "STAR" for item in select["select_list"])
+            ):
                 select["select_list"] = [state.build_syntax("true")]
         query = self._bind_subquery(select)
         self.subquery_stubs[id(node["subquery"]["node"])] = query.stub

@@ -21,6 +21,7 @@ from crossfeed.planner.clauses.derived import (
 from crossfeed.planner.clauses.state import Bound, Query, QueryState
 from crossfeed.planner.logical import Block, Predicate
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
+from crossfeed.planner.source_types.terms import format_parameters
 from crossfeed.planner.syntax import Node, build_refusal
 
 KeyPairs = tuple[tuple[Scalar, Scalar], ...]
@@ -121,7 +122,7 @@ def rewrite_membership(state: QueryState, operands: Sequence[Bound], query: Quer
         _, equality = state.bind_membership_test(operand, Bound(value, item))
         lefts.append(equality["left"])
         rights.append(equality["right"])
-    row = state.build_syntax(f"({', '.join(f'${index + 1}' for index in range(len(lefts)))})", *lefts)
+    row = state.build_syntax(f"({format_parameters(len(lefts))})", *lefts)
     return row, query.syntax | {"select_list": rights}
 
 

@@ -54,7 +54,7 @@ def _set_limit(scan: Scan | Derived, predicates: list[Predicate]) -> Scan | Deri
     ]
     if not limits or min(limits) > _MAX_LIMIT:
         raise build_refusal(
-            f"a window function (OVER) whose row number no condition limits to at most {_MAX_LIMIT:,}",
+            f"a LIMIT or a window function (OVER) that does not select at most {_MAX_LIMIT:,} rows",
             "Add QUALIFY row_number() OVER (...) <= N, or number the rows in the queries that read the view.",
         )
     return replace(scan, operation=msgspec.structs.replace(scan.operation, limit=min(limits)))

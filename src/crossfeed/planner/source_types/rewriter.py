@@ -16,6 +16,7 @@ from crossfeed.planner.source_types.comparisons import BINARY_COLLATION, build_k
 from crossfeed.planner.source_types.terms import (
     Term,
     TermBuilder,
+    format_parameters,
     get_operator_name,
     list_operands,
     replace_operands,
@@ -50,12 +51,14 @@ class ExpressionRewriter:
 
     Attributes:
         has_source_types: Whether any expression so far has applied an operator to such a column.
+        has_order_dependence: Whether DuckDB's own result for the SQL so far can depend on the order of rows.
         erased_nested_types: The types of the structs and lists so far that hold such a column as plain text.
     """
 
     def __init__(self, sandbox: Sandbox) -> None:
         self._sandbox = sandbox
         self.has_source_types = False
+        self.has_order_dependence = False
         self.erased_nested_types: set[str] = set()
 
     def rewrite_expression(self, node: Node, scope: Scope, is_condition: bool = False) -> Term:
@@ -79,8 +82,7 @@ class ExpressionRewriter:
             return Term(replace_operands(node, operands))
         self.has_source_types = True
         if name == "ARRAY_CONSTRUCTOR":
-            parameters = ", ".join(f"${number}" for number in range(1, len(operands) + 1))
-            node = builder.build_term(f"[{parameters}]", *operands).node
+            node = builder.build_term(f"[{format_parameters(len(operands))}]", *operands).node
         if name in json_numbers.CONSTRUCTORS:
             operands = [
                 replace(builder.build_term("CAST($1 AS JSON)", term), reads_json=True)

@@ -81,6 +81,11 @@ class TermBuilder:
             return ""
 
 
+def format_parameters(count: int, first_number: int = 1) -> str:
+    """Return the list `$1, $2, ...` for a template."""
+    return ", ".join(f"${first_number + index}" for index in range(count))
+
+
 def map_children(node: Node, transform: Callable[[Node], Node]) -> Node:
     """Return a copy of `node` with `transform` applied to each of its operands, in written order."""
 
