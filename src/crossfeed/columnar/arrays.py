@@ -154,6 +154,11 @@ def assign_group_ids(columns: Sequence[pa.Array]) -> tuple[Indexes, int]:
     return group_ids, group_count
 
 
+def find_members(values: np.ndarray, members: np.ndarray) -> Mask:
+    """Like `np.isin`, but by hashing, which is several times faster."""
+    return pc.is_in(pa.array(values), pa.array(members)).to_numpy(zero_copy_only=False)
+
+
 def find_distinct_rows(columns: Sequence[pa.Array]) -> Indexes:
     """Return the number of one occurrence of each distinct row of `columns`."""
     group_ids, group_count = assign_group_ids(columns)

@@ -225,6 +225,18 @@ def _initialize_sections(
             _store_masked(address, empty_checksum ^ seed, _CHECKSUM_MASK)
 
 
+@numba.njit(cache=True, nogil=True, boundscheck=True)
+def _locate_records(
+    blocks: np.ndarray, slot_count: int, record_size: int, starts: np.ndarray, ends: np.ndarray
+) -> None:
+    """`starts` has slots, which this replaces by byte offsets."""
+    for row in range(len(starts)):
+        slot = max(starts[row], 0) & -slot_count
+        block = slot >> _BLOCK_BITS
+        starts[row] = blocks[block, _START] + slot % _BLOCK_SLOT_COUNT * blocks[block, _RECORD_SIZE]
+        ends[row] = starts[row] + slot_count * record_size + 16
+
+
 def _create_stamps(count: int) -> NDArray[np.uint32]:
     return np.frombuffer(os.urandom(4 * count), np.uint32).copy()
 
@@ -256,7 +268,7 @@ class RecordStore:
     def read(self, fields: Indexes, slots: Indexes) -> Words:
         """Return `fields` of the records in `slots`, with zeros for slot -1."""
         if slots is not self._prefetched_slots:  # Callers read one column after another.
-            self._arena.prefetch(slots, self._find_ranges)
+            self._arena.prefetch(slots, self.find_ranges)
             self._prefetched_slots = slots
         words = np.empty((len(fields), len(slots)), np.int64)
         self._transfer_words(fields, slots, words, is_write=False)
@@ -270,9 +282,7 @@ class RecordStore:
                 self._add_fragments(self._layout[field], bits.tobytes())
         if _has_narrow_block(self._blocks, slots, self._stored_size):
             self._widen_blocks(np.flatnonzero(np.bincount(slots >> _BLOCK_BITS)))
-        self._arena.prefetch(
-            slots, lambda keys: self._find_ranges(keys & -_GROUP_SLOT_COUNT, _GROUP_SLOT_COUNT)
-        )
+        self._arena.prefetch(slots, lambda keys: self.find_ranges(keys, _GROUP_SLOT_COUNT))
         self._transfer_words(fields, slots, words, is_write=True)
         _advance_stamps(self._arena.data, self._blocks, self._stamps, slots)
 
@@ -289,11 +299,11 @@ class RecordStore:
         if not _transfer_words(*records, fields, slots, words, self._scratch, is_write):
             raise build_corruption_error()
 
-    def _find_ranges(self, slots: Indexes, slot_count: int = 1) -> tuple[Indexes, Indexes]:
-        slots = np.maximum(slots, 0)
-        blocks = self._blocks.take(slots >> _BLOCK_BITS, axis=0)
-        starts = blocks[:, _START] + (slots % _BLOCK_SLOT_COUNT) * blocks[:, _RECORD_SIZE]
-        return starts, starts + (slot_count * self._stored_size + 16)
+    def find_ranges(self, slots: Indexes, slot_count: int = 1) -> tuple[Indexes, Indexes]:
+        """Return the byte range of the aligned `slot_count` slots around each of `slots`."""
+        starts, ends = slots.astype(np.int64), np.empty(len(slots), np.int64)
+        _locate_records(self._blocks, slot_count, self._stored_size, starts, ends)
+        return starts, ends
 
     def _find_block_ranges(self, block_indexes: Indexes) -> tuple[Indexes, Indexes]:
         blocks = self._blocks.take(block_indexes, axis=0)

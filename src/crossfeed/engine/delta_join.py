@@ -26,7 +26,7 @@ A tuple whose left key is an error is padded, even by an inner join, and so carr
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows
+from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows, find_members
 from crossfeed.engine.expressions import ExpressionEvaluator
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED
 from crossfeed.engine.tuple_evaluator import TupleEvaluator
@@ -73,9 +73,11 @@ class DeltaJoin:
                 parts.append(self._match_changed_rows(right, is_added=False, uses_conditions=False))
             if join.kind == "left" and len(self._relations[right].added):
                 matched = self._match_added_rows(right)[:-1]
-                parts.append(
-                    pad_tuples(matched) if join.condition else self._pad_unmatched(matched, BEFORE_STEP)
-                )
+                if join.condition:
+                    parts.append(pad_tuples(matched))
+                else:
+                    matched = self._drop_matched(matched, is_added=False, uses_conditions=False)
+                    parts.append(self._pad_unmatched(matched, BEFORE_STEP))
             tuples = concatenate_tuples(parts)
         return tuples
 
@@ -93,8 +95,10 @@ class DeltaJoin:
                     if deleted:
                         pairs = (item[0] << 32 | item[right] for item in (lost, deleted))
                         was_match = was_match | np.isin(next(pairs), next(pairs))
-                    lost = take_tuples(lost, was_match)
-                parts.append(self._pad_unmatched(lost[:-1], AFTER_STEP))
+                    lost = take_tuples(lost[:-1], was_match)
+                else:
+                    lost = self._drop_matched(lost[:-1], is_added=True, uses_conditions=True)
+                parts.append(self._pad_unmatched(lost, AFTER_STEP))
             tuples = concatenate_tuples(parts)
         return tuples
 
@@ -170,6 +174,14 @@ class DeltaJoin:
             return origins, matches
         is_kept = self.evaluator.test_matches(matches)
         return origins[is_kept], take_tuples(matches, is_kept)
+
+    def _drop_matched(self, tuples: Tuples, *, is_added: bool, uses_conditions: bool) -> Tuples:
+        """Drop the `tuples` of U whose key is in added(R) or deleted(R). So an update in R costs no probe."""
+        right, left = len(tuples), self._joins[len(tuples)].left_input
+        if len(self._relations[right].added) == 0 or len(self._relations[right].deleted) == 0:
+            return tuples
+        matches = self._match_changed_rows(right, is_added=is_added, uses_conditions=uses_conditions)
+        return take_tuples(tuples, ~find_members(tuples[left], matches[left]))
 
     def _pad_unmatched(self, tuples: Tuples, states: Mask) -> Tuples:
         """Pad the distinct `tuples` that match none of the next input's rows in `states`."""

@@ -8,15 +8,16 @@ from functools import cached_property
 import duckdb
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, Mask, get_arrays, get_validity
+from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays, get_validity
 from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Expression, InputColumn, Output
 from crossfeed.model.predicates import Comparison, Predicate, format_predicate, list_predicate_columns
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.row_errors import MAX_EXAMPLE_COUNT
-from crossfeed.model.types import get_arrow_type
+from crossfeed.model.types import get_arrow_type, get_carried_type
 
 ColumnReader = Callable[[InputColumn], pa.Array]
 
@@ -39,12 +40,11 @@ class ExpressionEvaluator:
 
     def __init__(self) -> None:
         self._macro_names: dict[Expression, str] = {}
+        self._constants: dict[Expression, pa.Scalar] = {}
 
     @cached_property
     def _connection(self) -> duckdb.DuckDBPyConnection:
-        return open_private_database(
-            enable_external_access=False, autoinstall_known_extensions=False, arrow_large_buffer_size=True
-        )
+        return open_private_database(enable_external_access=False, arrow_large_buffer_size=True)
 
     def evaluate_outputs(
         self, outputs: Sequence[Output], read_column: ColumnReader, row_count: int
@@ -65,9 +65,12 @@ class ExpressionEvaluator:
         """Return the value of each expression, in one DuckDB query at most. Raises `DataError`."""
         arguments = dict.fromkeys(argument for item in expressions for argument in item.arguments)
         columns = {argument: read_column(argument) for argument in arguments}
-        computed = [expression for expression in expressions if not expression.is_column]
-        results = iter(self._run_query(computed, columns, row_count) if computed else [])
-        return [columns[item.arguments[0]] if item.is_column else next(results) for item in expressions]
+        results = {item: columns[item.arguments[0]] for item in expressions if item.is_column}
+        constants = (item for item in expressions if row_count and not item.arguments)
+        results |= {item: pa.repeat(self._evaluate_constant(item), row_count) for item in constants}
+        if computed := [item for item in expressions if item not in results]:
+            results.update(zip(computed, self._run_query(computed, columns, row_count), strict=True))
+        return [results[item] for item in expressions]
 
     def evaluate_condition(self, condition: Expression, read_column: ColumnReader, row_count: int) -> Mask:
         """Return where `condition` is true. As in a WHERE clause, AND and OR skip decided rows."""
@@ -97,16 +100,18 @@ class ExpressionEvaluator:
                 messages[index] = error.message
         return results.flatten()[0], scatter_values(pa.array(messages, pa.large_string()), is_failed)
 
-    def sort_rows(self, keys: Sequence[pa.Array], order: Sequence[tuple[str, str]]) -> Indexes:
-        """Return the row numbers in the order of `keys`. `order` has the type and the direction of each."""
-        rows = pa.table(
-            {f"key{index}": key for index, key in enumerate(keys)} | {"number": np.arange(len(keys[0]))}
-        )
-        items = (
-            f"CAST(key{index} AS {sql_type}) {direction}" for index, (sql_type, direction) in enumerate(order)
-        )
-        result = self._connection.from_arrow(rows).order(", ".join(items)).project("number").to_arrow_table()
-        return result.column(0).to_numpy()
+    def compute_sort_keys(self, values: pa.Array, sql_type: str) -> pa.Array:
+        """Return `values`, or their ranks if they are the text form of `sql_type`."""
+        if get_carried_type(sql_type) == sql_type:
+            return values
+        rows = self._connection.from_arrow(pa.table({"text": values, "number": np.arange(len(values))}))
+        ranks = rows.project(f"number, dense_rank() OVER (ORDER BY CAST(text AS {sql_type})) AS rank")
+        return pc.if_else(values.is_valid(), get_array(ranks.order("number").to_arrow_table(), "rank"), None)
+
+    def _evaluate_constant(self, expression: Expression) -> pa.Scalar:
+        if expression not in self._constants:
+            self._constants[expression] = self._run_query([expression], {}, 1)[0][0]
+        return self._constants[expression]
 
     def _run_query(
         self, expressions: Sequence[Expression], columns: dict[InputColumn, pa.Array], row_count: int

@@ -27,7 +27,7 @@ from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.partitioning import assign_partitions, compute_key_digests, find_spreadable_relations
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED, Relation
 from crossfeed.engine.routing import ALL_RANGES, Delivery, Received, Router
-from crossfeed.engine.tuples import Tuples, take_tuples
+from crossfeed.engine.tuples import TupleReader, Tuples, take_tuples
 from crossfeed.model.hot_keys import NO_HOT_KEYS, HotKeyReport, HotKeys, KeyDigests
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Plan, Stage
@@ -141,7 +141,13 @@ class HotKeyJoin:
                 stack.enter_context(self._inputs[name].relation.include_copies(rows.filter(~is_own)))
             yield
 
-    def read_partitions(self, tuples: Tuples) -> pa.Array:
+    def read_keys(self, reader: TupleReader, tuples: Tuples) -> list[pa.Array]:
+        """Return the partition column and the key columns of `tuples`, visiting each row of input 0 once."""
+        keys = self._driver.read_columns([PARTITION_COLUMN, *self._driver.key_names], tuples[0])
+        keys[0] = self._read_partitions(tuples) if self._spread_right_names else keys[0]
+        return [*keys, *reader.read_row_ids(self._stage.key_inputs[1:], tuples)]
+
+    def _read_partitions(self, tuples: Tuples) -> pa.Array:
         """Return the partition of each tuple's spread row, or else that of its row in input 0."""
         partitions = self._driver.read_column(PARTITION_COLUMN, tuples[0])
         for name in self._spread_right_names:
@@ -154,7 +160,7 @@ class HotKeyJoin:
     def select_own_tuples(self, tuples: Tuples) -> Tuples:
         if not self._spread_right_names:
             return tuples
-        return take_tuples(tuples, self._is_in_range(self.read_partitions(tuples).to_numpy()))
+        return take_tuples(tuples, self._is_in_range(self._read_partitions(tuples).to_numpy()))
 
     def build_reports(
         self, hot_keys: Mapping[str, HotKeys], min_row_count: int, seed: int

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, get_array, get_arrays, get_validity
+from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays, find_members, get_arrays, get_validity
 from crossfeed.columnar.indexed_table import NO_SLOTS, IndexedTable
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.errors import DataError
@@ -133,13 +133,14 @@ class Relation(IndexedTable):
         if delta.deleted.num_rows == 0 or delta.inserted.num_rows == 0:
             return delta
         rows, slots = self.probe(self.key_names, get_arrays(delta.inserted, self.key_names), UNCHANGED)
-        for name in self.schema.names:
-            is_equal = compare_arrays(get_array(delta.inserted, name), self.read_column(name, slots), rows)
-            rows, slots = rows[is_equal], slots[is_equal]
+        names = self.schema.names
+        pairs = zip(get_arrays(delta.inserted, names), self.read_columns(names, slots), strict=True)
+        is_equal = np.logical_and.reduce([compare_arrays(new, stored, rows) for new, stored in pairs])
+        rows, slots = rows[is_equal], slots[is_equal]
         keys = get_arrays(delta.deleted, self.key_names)
         deleted_rows, deleted_slots = self.probe(self.key_names, keys, UNCHANGED)
         return Delta(
-            _drop_rows(delta.deleted, deleted_rows[np.isin(deleted_slots, slots)]),
+            _drop_rows(delta.deleted, deleted_rows[find_members(deleted_slots, slots)]),
             _drop_rows(delta.inserted, rows),
         )
 

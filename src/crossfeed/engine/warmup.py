@@ -8,6 +8,7 @@ from crossfeed.columnar.arrays import get_arrays
 from crossfeed.columnar.cancellation import DeletedKeys
 from crossfeed.columnar.collapse import collapse_changes
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
+from crossfeed.columnar.record_store import RecordStore
 from crossfeed.model.changes import Changes
 from crossfeed.storage.encoding import compress_table, decompress_table
 
@@ -23,4 +24,5 @@ def compile_kernels() -> None:
     collapse_changes(Changes(rows, np.zeros(32, np.uint8), old_keys=rows), ["text"])
     decompress_table(compress_table(rows))
     compile_paging_kernels()
+    RecordStore().find_ranges(slots)
     DeletedKeys().cancel_rows([(True, rows), (False, rows)])

@@ -60,6 +60,6 @@ class BindingCheckOperator(Operator):
             tuples, causes = join.evaluator.find_errors(self._errors.select_new_tuples(batch))
             if causes.null_count < len(causes):
                 tuples = take_tuples(tuples, get_validity(causes))
-                keys = [self._hot_keys.read_partitions(tuples), *self._reader.read_keys(tuples)]
+                keys = self._hot_keys.read_keys(self._reader, tuples)
                 self._errors.add_tuples(tuples, keys, [causes.drop_null()])
         self._bounds.record_checked_rows(len(added[0]))

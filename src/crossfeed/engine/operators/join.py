@@ -75,12 +75,12 @@ class JoinOperator(Operator):
             deleted_keys, deleted_values = self._lineage.read_deleted()
         else:
             added = join.evaluator.evaluate_tuples(select_own_tuples(join.find_added(deleted)))
-            deleted_keys = [self._hot_keys.read_partitions(deleted), *reader.read_keys(deleted)]
+            deleted_keys = self._hot_keys.read_keys(reader, deleted)
             deleted_values = [
                 reader.read_column(self._stage.outputs[index].expression.arguments[0], deleted)
                 for index in self._partition_indexes
             ]
-        added_keys = [self._hot_keys.read_partitions(added.tuples), *reader.read_keys(added.tuples)]
+        added_keys = self._hot_keys.read_keys(reader, added.tuples)
         added_values = [added.values[index] for index in self._partition_indexes]
         if self._lineage:
             self._lineage.add_tuples(added.tuples, added_keys, added_values)

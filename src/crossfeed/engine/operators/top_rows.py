@@ -11,8 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes
+from crossfeed.columnar.arrays import Indexes, find_members, get_validity, get_values, normalize_key
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.columnar.indexed_table import ANY_STATE, NO_SLOTS, IndexedTable
 from crossfeed.engine.error_causes import sample_deciding_errors
@@ -40,6 +41,19 @@ def _compute_ranks(sorted_group_ids: Indexes) -> Indexes:
     return np.arange(len(sorted_group_ids)) - np.searchsorted(sorted_group_ids, sorted_group_ids)
 
 
+def _sort_columns(arrays: Sequence[pa.Array], directions: Sequence[str]) -> Indexes:
+    """Return the row numbers in DuckDB's order of `arrays`, each of which has one of the SQL `directions`."""
+    columns, sort_keys = {}, []
+    for index, (array, direction) in enumerate(zip(arrays, directions, strict=True)):
+        if pa.types.is_floating(array.type):  # Arrow sorts NaN beside NULL, and DuckDB as the largest number.
+            bits = get_values(normalize_key(array)).view(np.int64)
+            array = pa.array(bits ^ (bits >> 63 & 2**63 - 1), mask=~get_validity(array))
+        columns[str(index)] = array
+        order = "descending" if direction.startswith("DESC") else "ascending"
+        sort_keys.append((str(index), order, "at_start" if direction.endswith("FIRST") else "at_end"))
+    return pc.sort_indices(pa.record_batch(columns), sort_keys).to_numpy().astype(np.int64)
+
+
 class TopRowsOperator(LocalOperator):
     def __init__(self, operation: TopRows, state: RangeState) -> None:
         super().__init__(operation, state)
@@ -49,8 +63,13 @@ class TopRowsOperator(LocalOperator):
         self._input, self._input_layout = state.relations[input_name], state.layouts[input_name]
         self._rank_name = state.layouts[operation.name].stored_names[operation.columns[-1].name]
         types = {column.name: column.type for column in operation.columns}
-        self._order = [(types[name], direction) for name, direction in operation.order]
         self._order_names = [name for name, _ in operation.order]
+        self._order_types = [types[name] for name in self._order_names]
+        self._directions = [
+            "ASC",
+            *(item for _, item in operation.order),
+            *["ASC"] * len(self._input.key_names),
+        ]
         self._input.create_index(_HASH_INDEX)
         self.relation.create_index(_HASH_INDEX)
         self._prefixes = IndexedTable(_PREFIX_SCHEMA)
@@ -61,9 +80,10 @@ class TopRowsOperator(LocalOperator):
 
     def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
         changed = np.concatenate([self._input.deleted, self._input.added])
-        hashes = pa.array(np.unique(self._read_hashes(changed)))
-        cached = self._rank_prefixes(changed, hashes)
-        unknown = pa.array(np.setdiff1d(hashes.to_numpy(), self._read_hashes(cached.slots)))
+        changed_hashes = self._read_hashes(changed)
+        hashes = pa.array(changed_hashes).unique()
+        cached = self._rank_prefixes(changed, changed_hashes, hashes)
+        unknown = hashes.filter(~find_members(hashes.to_numpy(), self._read_hashes(cached.slots)))
         slots, ranks, capacities = map(np.concatenate, zip(cached, self._rank_groups(unknown), strict=True))
 
         is_cached, is_kept = ranks < capacities, ranks < self._operation.limit
@@ -80,7 +100,7 @@ class TopRowsOperator(LocalOperator):
         names = [*self._operation.partition_by, *self._order_names]
         return sample_deciding_errors(self._input, self._input_layout, names)
 
-    def _rank_prefixes(self, changed: Indexes, hashes: pa.Array) -> _Ranking:
+    def _rank_prefixes(self, changed: Indexes, changed_hashes: np.ndarray, hashes: pa.Array) -> _Ranking:
         """Remove the prefixes of `hashes` from the cache. Return those that the changes leave long enough."""
         _, entries = self._prefixes.probe(_HASH_INDEX, [hashes], ANY_STATE)
         if len(entries) == 0:
@@ -89,7 +109,7 @@ class TopRowsOperator(LocalOperator):
         cached_hashes, cached_slots, capacities = (column.to_numpy() for column in columns)
         self._prefixes.remove(entries)
         # The deleted rows take part, so that a group which has lost its whole prefix is noticed.
-        changed = changed[np.isin(self._read_hashes(changed), cached_hashes)]
+        changed = changed[find_members(changed_hashes, cached_hashes)]
         slots = np.concatenate([cached_slots, changed])
         order, group_ids = self._sort_rows(slots)
         slots, capacities = slots[order], np.append(capacities, np.zeros(len(changed), np.int64))[order]
@@ -100,7 +120,7 @@ class TopRowsOperator(LocalOperator):
         is_known = is_live & (np.arange(len(slots)) <= last_rows[group_ids])
         is_short = (np.bincount(group_ids, is_known) < self._operation.limit)[group_ids]
         row_hashes = self._read_hashes(slots)
-        is_known &= ~np.isin(row_hashes, row_hashes[is_short])
+        is_known &= ~find_members(row_hashes, row_hashes[is_short])
         group_ids = group_ids[is_known]
         return _Ranking(slots[is_known], _compute_ranks(group_ids), capacities[last_rows[group_ids]])
 
@@ -117,14 +137,12 @@ class TopRowsOperator(LocalOperator):
 
     def _sort_rows(self, slots: Indexes) -> tuple[Indexes, Indexes]:
         """Return the indexes of `slots` by group and rank, and the group of each of those."""
-        key_count, layout = len(self._operation.partition_by), self._input_layout
-        names = layout.get_stored_names([*self._operation.partition_by, *self._order_names])
-        arrays = self._input.read_columns([*names, *self._input.key_names], slots)
+        names = [*self._operation.partition_by, *self._order_names]
+        stored_names = [*self._input_layout.get_stored_names(names), *self._input.key_names]
+        arrays, key_count = self._input.read_columns(stored_names, slots), len(self._operation.partition_by)
         group_ids, _ = assign_group_ids_by_hash(arrays[:key_count])
-        id_order = [("BIGINT", "ASC")]
-        order = self._evaluator.sort_rows(
-            [pa.array(group_ids), *arrays[key_count:]], id_order + self._order + id_order * layout.key_count
-        )
+        keys = map(self._evaluator.compute_sort_keys, arrays[key_count : len(names)], self._order_types)
+        order = _sort_columns([pa.array(group_ids), *keys, *arrays[len(names) :]], self._directions)
         return order, group_ids[order]
 
     def _read_hashes(self, slots: Indexes) -> np.ndarray:
