@@ -124,7 +124,7 @@ def list_scans(row_count):
         ),
         "distinct by city, 30 days": ([select_days(30)], aggregate([city], "count_distinct", customer)),
         "distinct by tier": ([], aggregate([tier], "count_distinct", customer)),
-        "median by status, 365 days": ([select_days(365)], aggregate([status], "quantile", amount)),
+        "median by status, 365 days": ([select_days(365)], aggregate([status], "quantile_disc", amount)),
         "LIKE and a computed filter": (searches, aggregate([], "max", amount)),
         "one order": ([compare(order, "=", row_count // 3)], read_rows()),
         "one shipment": ([compare(shipment, "=", f"'{row_count // 3:024}'")], read_rows()),

@@ -9,7 +9,8 @@ from crossfeed.serving.planning.projection import match_projection
 
 ROWS_SQL = f"""
     SELECT i, ['é', 'Z', '', NULL][i % 4 + 1] AS name, (nullif(i % 7, 3) / 4 - 1)::DECIMAL(12,2) AS amount,
-        ['nan', '-0', '0', '1'][i % 4 + 1]::DOUBLE AS ratio, '{"9" * 38}'::DECIMAL(38,0) AS huge
+        ['nan', '-0', '0', '1'][i % 4 + 1]::DOUBLE AS ratio, '{"9" * 38}'::DECIMAL(38,0) AS huge,
+        ['0.1', '-0', '0', NULL, '-7'][i % 5 + 1]::DOUBLE AS weight
     FROM range(50) t(i)
 """
 
@@ -38,6 +39,7 @@ def project_rows(database, sql, row_count):
         "SELECT r.name, sum(amount), max(i) FROM temp.t r GROUP BY r.name ORDER BY r.name DESC",
         "SELECT coalesce(sum(i), 0)::BIGINT, sum(amount), min(name), max(name) FROM temp.t r",
         "SELECT numeric_add(a::VARCHAR, b::VARCHAR) FROM (SELECT i, amount FROM temp.t r LIMIT 9) s(a, b)",
+        "SELECT i, weight / 3, if(NOT isfinite(weight), 5, weight) FROM temp.t r ORDER BY r.weight DESC, r.i",
     ],
 )
 def test_result_equals_duckdbs(database, sql, row_count):
@@ -58,6 +60,8 @@ def test_result_equals_duckdbs(database, sql, row_count):
         "SELECT huge::BIGINT FROM temp.t r",
         "SELECT max(ratio) FROM temp.t r",
         "SELECT i FROM temp.t r ORDER BY r.ratio",
+        "SELECT if(NOT isfinite(ratio), 5, ratio) FROM temp.t r",
+        "SELECT weight / i FROM temp.t r",
         "SELECT name AS i FROM temp.t r ORDER BY i",
         "SELECT DISTINCT name FROM temp.t r",
         "SELECT sum(DISTINCT amount) FROM temp.t r",

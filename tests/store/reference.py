@@ -115,14 +115,16 @@ class ComparedTable:
         actual = [f"c{index}::VARCHAR" for index in range(len(keys))]
         for index, item in enumerate(aggregates, len(keys)):
             argument = format_value(item.argument) if item.argument else "*"
-            if item.function == "quantile":
+            if item.function in ("quantile_lower", "quantile_upper"):
                 values = f"list_sort(list({argument}) FILTER ({argument} IS NOT NULL))"
                 position = f"(count({argument}) - 1) * {item.fraction}::DOUBLE"
-                expected += [f"{values}[1 + {name}({position})::BIGINT]" for name in ("floor", "ceil")]
-                actual += [f"c{index}.lower", f"c{index}.upper"]
+                rounding = "floor" if item.function == "quantile_lower" else "ceil"
+                expected.append(f"{values}[1 + {rounding}({position})::BIGINT]")
+            elif item.function.startswith("quantile"):
+                expected.append(f"{item.function}({argument}, {item.fraction}::DOUBLE)")
             else:
                 expected.append(f"{item.function}({argument})".replace("_distinct(", "(DISTINCT ", 1))
-                actual.append(f"c{index}")
+            actual.append(f"c{index}")
         grouping = ", ".join(map(str, range(1, len(keys) + 1))) or "()"
         query = f"SELECT {', '.join(expected)} {self.format_source(conditions)} GROUP BY {grouping}"
         rows = self.database.from_arrow(groups).project(", ".join(actual)).fetchall()

@@ -180,7 +180,9 @@ def test_scans_equal_duckdb_through_changes(context, pool, seed):
             conditions = [values.build_condition(1) for _ in range(generator.randrange(3))]
             keys = [values.build_key() for _ in range(generator.randrange(3))]
             number = values.build_number(generator.randrange(3))
-            function = generator.choice(["count", "sum", "sum", "min", "max", "count_distinct", "quantile"])
+            function = generator.choice(
+                ["count", "sum", "sum", "min", "max", "count_distinct", "quantile_lower"]
+            )
             aggregates = [
                 Aggregate("count"),
                 Aggregate(function, number, generator.choice([0, 0.5, 0.95, 1])),

@@ -195,4 +195,6 @@ def test_blocks_within_one_calendar_period_are_grouped_like_others(table, templa
 def test_quantiles_of_doubles_are_computed_by_the_kernel(table):
     table.change_rows("orders", insert_query=select_orders(0, 5000, "nullif(i % 7, 3) * (i - 2000)"))
     value = build_binary(CUSTOMER, "*", "0.37::DOUBLE")
-    assert table.check_groups([], [NOTE], [Aggregate("quantile", value, share) for share in (0, 0.5, 0.99)])
+    assert table.check_groups(
+        [], [NOTE], [Aggregate("quantile_cont", value, share) for share in (0, 0.5, 0.99)]
+    )

@@ -7,7 +7,7 @@ from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import StoredView
-from crossfeed.serving.scan import kernel
+from crossfeed.serving.scan import kernel, pruning
 from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.database import QueryDatabase
@@ -28,9 +28,6 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     scan.aggregate_rows([number], [Aggregate("count")])
     unpack_strings(pack_strings(gather_strings([pa.array(["00"], pa.large_string())], numbers[:1])))
     matrix, vector = np.empty((0, 3), np.int64), np.empty(0, np.int64)
-    kernel.merge_states(matrix, matrix, vector, vector, vector)
-    kernel.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))
+    kernel.merge_states(matrix, matrix, vector, (0, 0, 0))
+    pruning.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))
     kernel.build_word_set(vector)
-    kernel.set_flags(np.empty(0, np.bool_), vector)
-    for values in (vector, vector.astype(np.uint32)):
-        kernel.find_runs(values, vector, 1, vector, vector)

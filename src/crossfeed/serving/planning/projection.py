@@ -2,7 +2,7 @@
 
 DuckDB needs about 5 ms to register a table and run such a query (journal/query-overhead.md). Only what both
 evaluate alike is accepted: columns, casts of exact numbers that lose nothing, the functions of `model.exact`,
-and groups and sorts of types other than floating point. After any failure, DuckDB runs the query.
+groups of types other than floating point, and finite doubles. After any failure, DuckDB runs the query.
 """
 
 import functools
@@ -127,10 +127,10 @@ def match_projection(sql: str) -> Projection | None:
 
 
 def _match_select(query: Node, names: Sequence[str]) -> Projection:
-    _require(query["type"] == "SELECT_NODE" and _list_fields(query) <= _SELECT_FIELDS)
+    _require(query["type"] == "SELECT_NODE" and syntax.list_fields(query) <= _SELECT_FIELDS)
     _require(query["aggregate_handling"] == "STANDARD_HANDLING" and not query["cte_map"]["map"])
     table = query["from_table"]
-    _require(_list_fields(table) <= _TABLE_FIELDS)
+    _require(syntax.list_fields(table) <= _TABLE_FIELDS)
     if table["type"] == "SUBQUERY":
         source = _match_select(table["subquery"]["node"], table["column_name_alias"])
     else:
@@ -184,7 +184,9 @@ def _match_grouping(query: Node) -> _Grouping | None:
 def _match_aggregate(node: Node, table_alias: str) -> tuple[str, str] | None:
     if (name := syntax.get_function_name(node)) not in ("sum", "min", "max"):
         return None
-    _require(len(node["arguments"]) == 1 and not _list_fields(node) & {"distinct", "filter", "export_state"})
+    _require(
+        len(node["arguments"]) == 1 and not syntax.list_fields(node) & {"distinct", "filter", "export_state"}
+    )
     return _match_column(node["arguments"][0]["expression"], table_alias), str(name)
 
 
@@ -205,6 +207,16 @@ def _match_operand(node: Node, table_alias: str) -> _Operand:
         function, types = load_function(name), list(map(get_arrow_type, EXACT_FUNCTIONS[name][2]))
         operands = [_match_operand(item["expression"], table_alias) for item in node["arguments"]]
         return lambda columns: function(*map(_cast_values, (operand(columns) for operand in operands), types))
+    match name, [item["expression"] for item in node.get("arguments", ())]:
+        case "/", [dividend, divisor]:
+            left, right = _match_operand(dividend, table_alias), _match_operand(divisor, table_alias)
+            return lambda columns: _divide_doubles(left(columns), right(columns))
+        case "if", [{"type": "OPERATOR_NOT", "children": [test]}, _, value]:
+            _require(
+                syntax.get_function_name(test) == "isfinite" and test["arguments"][0]["expression"] == value
+            )
+            operand = _match_operand(value, table_alias)
+            return lambda columns: _require_finite_doubles(operand(columns))
     if node["class"] == "CONSTANT":
         constant = pa.scalar(_match_count(node), pa.int32())
         return lambda columns: pa.repeat(constant, len(next(iter(columns.values()))))
@@ -215,6 +227,16 @@ def _match_operand(node: Node, table_alias: str) -> _Operand:
         return lambda columns: total(columns).fill_null(0)
     aggregate = _match_aggregate(node, table_alias)
     return operator.itemgetter("_".join(aggregate) if aggregate else _match_column(node, table_alias))
+
+
+def _require_finite_doubles(values: pa.Array) -> pa.Array:
+    _require(pa.types.is_float64(values.type) and not pc.is_finite(values).false_count)
+    return values
+
+
+def _divide_doubles(dividends: pa.Array, counts: pa.Array) -> pa.Array:
+    _require(pa.types.is_integer(counts.type))
+    return _require_finite_doubles(pc.divide(_require_finite_doubles(dividends), counts.cast(pa.float64())))
 
 
 def _cast_values(values: pa.Array, arrow_type: pa.DataType) -> pa.Array:
@@ -244,7 +266,8 @@ def _sort_rows(columns: Mapping[str, pa.Array], order: Sequence[_SortKey]) -> pa
     keys = []
     for operand, is_descending, has_nulls_first in order:
         values = operand(columns)
-        _require(not pa.types.is_floating(values.type))  # Arrow sorts NaN with the NULLs.
+        if pa.types.is_floating(values.type):  # Arrow sorts NaN with the NULLs.
+            _require_finite_doubles(values)
         if has_nulls_first and values.null_count:
             keys.append((values.is_valid(), "ascending"))
         keys.append((values, "descending" if is_descending else "ascending"))
@@ -262,10 +285,6 @@ def _normalize_type(values: pa.Array) -> pa.Array:
 
 def _is_exact_number(arrow_type: pa.DataType) -> bool:
     return bool(pa.types.is_integer(arrow_type) or pa.types.is_decimal(arrow_type))
-
-
-def _list_fields(node: Node) -> set[str]:
-    return {name for name, value in node.items() if value}
 
 
 def _require(condition: bool) -> None:

@@ -28,6 +28,7 @@ from crossfeed.serving.planning.plan import (
 from crossfeed.serving.planning.planner import QueryPlanner
 from crossfeed.serving.planning.projection import MAX_ROW_COUNT, match_projection
 from crossfeed.serving.planning.shapes import replace_placeholders, split_literals
+from crossfeed.serving.planning.top_groups import MIN_GROUP_COUNT, match_top_groups
 from crossfeed.serving.sql.functions import FunctionClasses
 
 MAX_KEY_COUNT = 10_000
@@ -85,7 +86,7 @@ class PlanRunner(ABC):
                         break
                     texts[step.placeholder] = text
                 else:
-                    return replace_placeholders(plan.sql, texts)
+                    return self._drop_trailing_groups(replace_placeholders(plan.sql, texts))
                 if step.decision in declined:
                     raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "a column has an unsupported type")
                 declined |= {step.decision}
@@ -142,6 +143,15 @@ class PlanRunner(ABC):
         name = f"scanned_rows_{len(self._table_names) + len(self._unregistered_tables)}"
         self._unregistered_tables[name] = rows
         return f"temp.{name}"
+
+    def _drop_trailing_groups(self, sql: str) -> str:
+        """Shorten a table of which the final `sql` keeps only the first rows, and return `sql`."""
+        for name, rows in self._unregistered_tables.items():
+            if isinstance(rows, pa.Table) and len(rows) >= MIN_GROUP_COUNT and len(sql) <= _MAX_CACHED_LENGTH:
+                top = match_top_groups(sql, self._planner_arguments[1].not_row_wise)
+                if top and top.table_name == name:
+                    self._unregistered_tables[name] = top.filter_groups(rows)
+        return sql
 
     def _bind_query(self, sql: str) -> list[Column] | None:
         """Return the columns of `sql`, or None if it is not valid outside the query that it is part of."""

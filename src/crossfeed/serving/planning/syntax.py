@@ -146,6 +146,11 @@ def walk_tree(tree: Any, is_leaf: Callable[[Node], bool] = lambda node: False) -
         pending += reversed(children)
 
 
+def list_fields(node: Node) -> set[str]:
+    """Return the names of the fields that are set."""
+    return {name for name, value in node.items() if value}
+
+
 def is_query(node: Node) -> bool:
     return "cte_map" in node
 

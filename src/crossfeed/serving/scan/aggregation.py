@@ -1,51 +1,66 @@
-"""Groups and aggregates a scan's rows in the kernel.
+"""Computes a scan's aggregates from the states of its groups."""
 
-The words of a row's group keys are the digits of one number. If few numbers are possible, it indexes the
-group's state. Otherwise a hash table does. Each thread has states of its own, which are merged at the end.
-"""
-
-from collections.abc import Callable, Iterator, Sequence
+import functools
+from collections.abc import Callable, Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, build_array, normalize_key
-from crossfeed.columnar.hashing import assign_group_ids_by_hash
+from crossfeed.columnar.arrays import build_array, normalize_key
 from crossfeed.model.types import get_carried_type
-from crossfeed.serving.scan.kernel import Counter, Opcode, merge_states, rehash_groups
+from crossfeed.serving.scan.group_states import GroupStates
+from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.operands import (
     Operand,
     UnsupportedError,
     combine_operands,
     decode_operand,
     get_exact_limits,
+    shift_operand,
     split_combined,
 )
 from crossfeed.serving.scan.plan import ScanPlan
-from crossfeed.serving.scan.programs import Program, Task, Workspace
+from crossfeed.serving.scan.quantiles import Quantiles
 from crossfeed.serving.scan.requests import Aggregate, Value
-from crossfeed.serving.scan.sorted_values import SortedValues, WideSortedValues
-from crossfeed.serving.store.words import NULL_WORD
+from crossfeed.serving.scan.sorted_values import count_distinct_words
+from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
-_MAX_INDEXED_STATE_BYTES = 128 << 20
-_SMALL_STATE_BYTES = 256 << 10
-_STATE_SET_COUNT = 8
-_MAX_REPLICATED_STATE_BYTES = 128 << 10
-_INITIAL_GROUP_CAPACITY = 2**14
-_ROW_COUNT_OFFSET = 1  # After the key.
+_LIMB_BITS = 31
+_MAX_BITMAP_BITS_PER_ROW = 64  # With more, sorting is faster.
 
-ResultReader = Callable[[Indexes, np.ndarray], pa.Array]
-"""Returns an aggregate's values for the groups' numbers and states."""
+ResultReader = Callable[[], pa.Array]
+"""Returns an aggregate's value for each group, once the states are computed."""
 
 
 def compute_groups(plan: ScanPlan, keys: Sequence[Value], aggregates: Sequence[Aggregate]) -> list[pa.Array]:
     """Return the values of `keys`, then of `aggregates`. Raises UnsupportedError."""
     key_operands = [_check_equality(plan.compiler.compile_value(key)) for key in keys]
-    aggregation = _Aggregation(plan, combine_operands(key_operands))
-    readers = [aggregation.add_aggregate(aggregate) for aggregate in aggregates]
-    numbers, states = aggregation.compute_states(has_keys=bool(keys))
-    return [*split_combined(numbers, key_operands), *(read(numbers, states) for read in readers)]
+    states, decode_once = GroupStates(plan, combine_operands(key_operands)), functools.cache(decode_operand)
+    quantiles: dict[Operand, Quantiles] = {}
+
+    def add_aggregate(aggregate: Aggregate) -> ResultReader:
+        function, argument = aggregate.function, aggregate.argument
+        coded = states.group if argument is None else plan.compiler.compile_value(argument)
+        if function in ("min", "max"):
+            states.add_maximum(operand := decode_once(coded), sign := 1 if function == "max" else -1)
+            return lambda: operand.decode_values((states.get_maxima(operand, sign) ^ NULL_WORD) * sign)
+        if function == "count_distinct":
+            return _add_distinct_count(states, _check_equality(coded), coded in key_operands)
+        if function == "count":
+            # A sum of the same values counts them too.
+            counted = decode_once(coded) if Aggregate("sum", argument) in aggregates else coded
+            states.add_count(counted)
+            return lambda: pa.array(states.get_counts(counted))
+        if function == "sum":
+            return _add_sum(states, decode_once(coded))
+        if coded not in quantiles:
+            quantiles[coded] = Quantiles(states, decode_once(coded))
+        return quantiles[coded].add_quantile(aggregate)
+
+    readers = list(map(add_aggregate, aggregates))
+    states.compute_states(has_keys=bool(keys))
+    return [*split_combined(states.numbers, key_operands), *(read_result() for read_result in readers)]
 
 
 def _check_equality(operand: Operand) -> Operand:
@@ -59,135 +74,54 @@ def _check_equality(operand: Operand) -> Operand:
     return operand
 
 
-class _Aggregation:
-    def __init__(self, plan: ScanPlan, group: Operand) -> None:
-        self._plan = plan
-        self._group = group
-        self._offsets = {(Opcode.COUNT, group, 1): _ROW_COUNT_OFFSET}
-        self._width = _ROW_COUNT_OFFSET + 1
-        self._sorted_values: dict[tuple[Value, bool], SortedValues | WideSortedValues] = {}
-        self._decoded: dict[Operand, Operand] = {}
+def _add_distinct_count(states: GroupStates, operand: Operand, is_key: bool) -> ResultReader:
+    plan, stride = states.plan, -(-operand.domain_size // 64) * 64
+    bit_count = (states.group.maximum + 1) * stride
+    if is_key or bit_count > min(
+        _MAX_BITMAP_BITS_PER_ROW * plan.max_row_count, 8 * plan.context.max_state_bytes
+    ):
+        states.add_count(operand)
+        if is_key:
+            return lambda: pa.array(np.minimum(states.get_counts(operand), 1))
+        states.needs_order = True
+        return lambda: pa.array(count_distinct_words(states, operand))
+    inputs, parameters = (states.group, operand), (stride, operand.minimum - 1)
+    bitmap = states.add_bitmap(Operand(Opcode.COMBINE, inputs, parameters, maximum=bit_count - 1))
 
-    def add_aggregate(self, aggregate: Aggregate) -> ResultReader:
-        function, argument = aggregate.function, aggregate.argument
-        coded = self._group if argument is None else self._plan.compiler.compile_value(argument)
-        if function == "count":
-            offset = self._add_count(coded)
-            return lambda _, states: pa.array(states[:, offset])
-        assert argument is not None
-        if function == "count_distinct":
-            values = SortedValues(self._plan, self._group, _check_equality(coded), is_distinct=True)
-            self._sorted_values[argument, True] = values
-            return lambda numbers, _: values.count_values(numbers)
-        operand = self._decoded.setdefault(coded, decode_operand(coded))
-        if function == "quantile":
-            try:
-                self._sorted_values[argument, False] = SortedValues(self._plan, self._group, operand, False)
-            except UnsupportedError:
-                self._sorted_values[argument, False] = WideSortedValues(self._plan, self._group, operand)
-            return lambda numbers, _: self._sorted_values[argument, False].find_quantile(
-                numbers, aggregate.fraction
-            )
-        if function == "sum":
-            return self._add_sum(operand, self._add_count(coded))
-        sign = 1 if function == "max" else -1
-        offset = self._add_state(Opcode.MAXIMUM, operand, sign)
-        return lambda _, states: operand.decode_values((states[:, offset] ^ NULL_WORD) * sign)
+    def count_bits() -> pa.Array:
+        words = bitmap.reshape(-1, stride // 64)
+        words[states.numbers, 0] &= ~np.uint64(1)  # The bit of NULL.
+        return pa.array(np.bitwise_count(words)[states.numbers].sum(axis=1, dtype=np.uint32).astype(np.int64))
 
-    def compute_states(self, has_keys: bool) -> tuple[Indexes, np.ndarray]:
-        """Return the number and the state of each group."""
-        plan, state_count = self._plan, self._group.maximum + 2
-        byte_count = 8 * state_count * self._width
-        max_bytes = min(max(32 * plan.max_row_count, _SMALL_STATE_BYTES), _MAX_INDEXED_STATE_BYTES)
-        if byte_count > min(max_bytes, plan.context.max_state_bytes):
-            return self._compute_hashed_states()
+    return count_bits
 
-        # Successive rows use different sets of states, so that an update need not wait for the previous one.
-        set_count = _STATE_SET_COUNT if byte_count <= _MAX_REPLICATED_STATE_BYTES else 1
 
-        def run_tasks(tasks: Iterator[Task]) -> np.ndarray:
-            workspace = Workspace(np.zeros((set_count * state_count, self._width), np.int64))
-            for task in plan.watch_tasks(tasks):
-                next(task.run_blocks(workspace), None)
-            return workspace.states.reshape(set_count, state_count, -1)
+def _add_sum(states: GroupStates, operand: Operand) -> ResultReader:
+    """A sum is exact if it fits 63 bits. Otherwise, the sum of its words' high bits determines the rest."""
+    states.add_count(operand)
+    if operand.sql_type in ("FLOAT", "DOUBLE"):
+        states.add_double_sum(operand)
+        return lambda: build_array(
+            pa.float64(), [states.get_double_sums(operand)], states.get_counts(operand) > 0
+        )
+    if (limits := get_exact_limits(operand.sql_type)) is None:
+        raise UnsupportedError
+    limbs = [operand]
+    while max(-limbs[-1].minimum, limbs[-1].maximum) * states.plan.max_row_count >= 2**62:
+        limbs.append(shift_operand(limbs[-1], _LIMB_BITS))
+    for limb in limbs:
+        states.add_sum(limb)
 
-        max_thread_count = min(plan.max_row_count, plan.context.max_state_bytes) // byte_count
-        tasks = self._list_tasks(Opcode.INDEX_GROUPS, (state_count, set_count - 1))
-        results = plan.share_tasks(tasks, run_tasks, max_thread_count)
-        states, *others = (state_set[1:] for state_sets in results for state_set in state_sets)
-        for other in others:
-            self._merge_states(states, other, np.arange(len(states)))
-        numbers = np.flatnonzero(states[:, _ROW_COUNT_OFFSET] >= has_keys)
-        return numbers, states.take(numbers, axis=0)
+    def read_sums() -> pa.Array:
+        low = states.get_sums(limbs[-1]) << 1 >> 1
+        high = low >> 63
+        for limb in reversed(limbs[:-1]):
+            high = high << _LIMB_BITS | (low.view(np.uint64) >> 64 - _LIMB_BITS).view(np.int64)
+            shifted = low << _LIMB_BITS
+            # Fewer than 2**32 remainders add up to less than 2**63.
+            low = shifted + ((states.get_sums(limb) - shifted) & MAX_WORD)
+            high += low.view(np.uint64) < shifted.view(np.uint64)
+        validity = states.get_counts(operand) > 0
+        return build_array(pa.decimal128(38, limits[0]), [np.stack([low, high], axis=1)], validity)
 
-    def _compute_hashed_states(self) -> tuple[Indexes, np.ndarray]:
-        plan = self._plan
-        workspaces: list[Workspace] = []
-
-        def grow_states(workspace: Workspace, capacity: int) -> None:
-            if 3 * sum(item.states.nbytes for item in workspaces) > plan.context.max_state_bytes:
-                raise UnsupportedError
-            states, workspace.buckets = (
-                np.zeros((capacity, self._width), np.int64),
-                np.zeros(2 * capacity, np.int32),
-            )
-            states[: len(workspace.states)], workspace.states = workspace.states, states
-            rehash_groups(states, workspace.counters[Counter.GROUP_COUNT], workspace.buckets)
-
-        def run_tasks(tasks: Iterator[Task]) -> np.ndarray:
-            workspaces.append(workspace := Workspace(np.empty((0, self._width), np.int64)))
-            grow_states(workspace, _INITIAL_GROUP_CAPACITY)
-            for task in plan.watch_tasks(tasks):
-                for _ in task.run_blocks(workspace):
-                    grow_states(workspace, 4 * len(workspace.states))
-            return workspace.states[1 : 1 + workspace.counters[Counter.GROUP_COUNT]]
-
-        tasks = self._list_tasks(Opcode.HASH_GROUPS)
-        states, *others = plan.share_tasks(tasks, run_tasks, len(tasks) // 4)
-        if others:
-            partial_states = np.concatenate([states, *others])
-            groups, group_count = assign_group_ids_by_hash([pa.array(partial_states[:, 0])])
-            states = np.zeros((group_count, self._width), np.int64)
-            states[groups, 0] = partial_states[:, 0]
-            self._merge_states(states, partial_states, groups)
-        if self._sorted_values:
-            states = states.take(np.argsort(np.ascontiguousarray(states[:, 0])), axis=0)
-        return states[:, 0], states
-
-    def _list_tasks(self, grouping: Opcode, parameters: tuple[int, int] = (0, 0)) -> list[Task]:
-        def add_aggregates(program: Program) -> None:
-            if grouping == Opcode.HASH_GROUPS:
-                program.add_instruction(Opcode.COMPACT)
-            program.add_instruction(grouping, [self._group], parameters)
-            for (opcode, operand, sign), offset in self._offsets.items():
-                program.add_instruction(opcode, [operand], (offset, sign))
-
-        return self._plan.list_tasks(add_aggregates)
-
-    def _merge_states(self, target: np.ndarray, source: np.ndarray, groups: Indexes) -> None:
-        opcodes = np.array([opcode for opcode, _, _ in self._offsets], np.int64)
-        merge_states(target, source, groups, opcodes, np.array(list(self._offsets.values())))
-
-    def _add_state(self, opcode: Opcode, operand: Operand, sign: int = 1) -> int:
-        if (opcode, operand, sign) not in self._offsets:
-            self._offsets[opcode, operand, sign] = self._width
-            self._width += 2 if opcode == Opcode.SUM else 1
-        return self._offsets[opcode, operand, sign]
-
-    def _add_count(self, operand: Operand) -> int:
-        return self._add_state(Opcode.COUNT, operand) if operand.is_nullable else _ROW_COUNT_OFFSET
-
-    def _add_sum(self, operand: Operand, count_offset: int) -> ResultReader:
-        limits = get_exact_limits(operand.sql_type)
-        if limits is None and operand.sql_type not in ("FLOAT", "DOUBLE"):
-            raise UnsupportedError
-        offset = self._add_state(Opcode.SUM if limits else Opcode.SUM_DOUBLES, operand)
-
-        def read_sums(_: Indexes, states: np.ndarray) -> pa.Array:
-            low_words, validity = states[:, offset].copy(), states[:, count_offset] > 0
-            if limits is None:
-                return build_array(pa.float64(), [low_words], validity)
-            words = np.stack([low_words, states[:, offset + 1] + (low_words >> 63)], axis=1)
-            return build_array(pa.decimal128(38, limits[0]), [words], validity)
-
-        return read_sums
+    return read_sums

@@ -1,62 +1,77 @@
 """The scan kernel: an interpreter of vector instructions over blocks of words (journal/scan-kernel.md).
 
 A register holds one word for each *selected* row of the block. Rows that are deleted or have failed a filter
-stay selected, with a cleared mask, so that loops have no branches. Once most are, the selection is compacted,
+stay selected, with a cleared mask, so that loops have no branches. Once many are, the selection is compacted,
 which invalidates all registers. No instruction can fail or read out of bounds on a masked row, and the
 compiler emits arithmetic only where bounds prove that it does not overflow on the others.
 """
 
-from enum import IntEnum
+from enum import IntEnum, auto
 from typing import Any
 
 import numba
 import numpy as np
+from numba import types
+from numba.extending import intrinsic
 
-from crossfeed.columnar.intrinsics import as_pointer, get_address, prefetch_line
+from crossfeed.columnar.intrinsics import as_pointer, get_address, prefetch_line, store_word
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE
 from crossfeed.serving.store.packed_words import unpack_block
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 BUCKET_MICROSECONDS = 15 * 60 * 10**6
+SCRATCH_REGISTER_COUNT = 3
 _BYTES_BY_BITS = (1 - np.unpackbits(np.arange(256, dtype=np.uint8), bitorder="little")).view(np.int64)
+_SET_BIT_INDEXES = np.argsort(_BYTES_BY_BITS.view(np.uint8).reshape(256, 8), kind="stable")
+_POSITION_WORDS_BY_BITS = _SET_BIT_INDEXES.astype(np.uint16).view(np.int64)
+_POSITION_WORD_STEP = 0x0008000800080008
+_COUNTS_BY_BITS = np.bitwise_count(np.arange(256))
+_BYTES_TO_BITS_FACTOR = 0x0102040810204080  # Moves the low bit of each byte to the highest byte.
+_MAX_COMPACTED_SHARE = 0.6
+_MAX_CACHED_STATE_BYTES = 1 << 20
 
 
 class Opcode(IntEnum):
     """An instruction is `opcode, target, a, b, c, p, q`: four registers and two parameters.
 
-    Results are NULL where an input is, unless SQL says otherwise.
+    Results are NULL where an input is, unless SQL says otherwise. `target` differs from the inputs, and
+    instructions without a result may overwrite it too.
     """
 
-    LOAD = 0  # Column p.
-    CONSTANT = 1  # p.
-    ADDRESS = 2
-    GATHER = 3  # Element a - q of table p, or element 0 if there is no such one.
-    BUCKET = 4  # a // BUCKET_MICROSECONDS.
-    ADD = 5  # a * p + b * q.
-    MULTIPLY = 6
-    TO_DOUBLE = 7  # a / p.
-    ADD_DOUBLES = 8  # a + b * q.
-    MULTIPLY_DOUBLES = 9
-    LESS = 10
-    EQUAL = 11
-    IN_RANGE = 12  # p <= a <= q.
-    IS_NULL = 13
-    LOGICAL = 14  # a AND b if p is 0, and a OR b if it is 1.
-    IF = 15
-    SKIP_INSIDE = 16  # Skips a LOAD and a FILTER if the zone of the column numbered `target` is within p..q.
-    FILTER = 17  # Keeps the rows with p <= a <= q.
-    COMPACT = 18
-    COMBINE = 19  # a * p + max(b, q) - q: appends a digit to a group's key.
-    INDEX_GROUPS = 20  # Group a has state a + 1, and masked rows state 0, in one of q + 1 sets of p states.
-    HASH_GROUPS = 21  # States are assigned in order, and each starts with its group's key a.
-    COUNT = 22  # This and the next three update element p of the state, and ignore NULLs.
-    SUM = 23  # The sum is state[p] + state[p + 1] * 2**64.
-    SUM_DOUBLES = 24
-    MAXIMUM = 25  # Of a * q, minus NULL_WORD and unsigned, so that a new state stands for NULL.
-    EMIT = 26  # To row p of the output.
-    MEMBER = 27  # Whether table p, from `build_word_set`, has a.
-    SKIP_CONSTANT = 28  # Does the next LOAD, BUCKET and GATHER at once, if a block has one result.
+    LOAD = auto()  # Column p.
+    ADDRESS = auto()
+    GATHER = auto()  # Element a - q of table p, or element 0 if there is no such one.
+    EXTRACT = auto()  # The same, of a table whose elements are the bit fields of one word.
+    MEMBER = auto()  # Whether table p, from `build_word_set`, has a.
+    CONSTANT = auto()  # p.
+    BUCKET = auto()  # a // BUCKET_MICROSECONDS.
+    ADD = auto()  # a * p + b * q.
+    MULTIPLY = auto()
+    SHIFT = auto()  # a >> p.
+    CLAMP = auto()  # The word in p..q that is nearest to a.
+    TO_DOUBLE = auto()  # a / p.
+    ADD_DOUBLES = auto()  # a + b * q.
+    MULTIPLY_DOUBLES = auto()
+    LESS = auto()
+    EQUAL = auto()
+    IN_RANGE = auto()  # p <= a <= q.
+    IS_NULL = auto()
+    LOGICAL = auto()  # a AND b if p is 0, and a OR b if it is 1.
+    COMBINE = auto()  # a * p + max(b, q) - q: appends a digit to a group's key.
+    IF = auto()
+    SKIP_INSIDE = auto()  # Skips the next LOAD and FILTER if the column's zone is within p..q.
+    SKIP_CONSTANT = auto()  # Does the next LOAD, BUCKET and GATHER at once, if a block has one result.
+    FILTER = auto()  # Keeps the rows with p <= a <= q.
+    COMPACT = auto()
+    EMIT = auto()  # To row p of the output.
+    SET_BITS = auto()  # Sets bit a of table p, which threads may share.
+    INDEX_GROUPS = auto()  # Group a has state a + 1, and masked rows state 0, in one of q + 1 sets of p.
+    HASH_GROUPS = auto()  # States are assigned in order, and each ends with its group's key a.
+    INCREMENT = auto()  # Element p + a of the group's state.
+    ACCUMULATE = auto()  # Adds the first q of a, b and c to the elements from p on, modulo 2**64.
+    SUM_DOUBLES = auto()  # This and the next update element p, and ignore NULLs.
+    MAXIMUM = auto()  # Of a * q, minus NULL_WORD and unsigned, so that a new state stands for NULL.
 
 
 class Counter(IntEnum):
@@ -65,6 +80,14 @@ class Counter(IntEnum):
     NEXT_BLOCK = 0
     GROUP_COUNT = 1
     OUTPUT_ROW_COUNT = 2
+
+
+@intrinsic
+def _or_atomically(typing_context: Any, pointer: Any, word: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        builder.atomic_rmw("or", *arguments, "monotonic")
+
+    return types.void(pointer, types.int64), generate
 
 
 @numba.njit(inline="always")
@@ -112,6 +135,12 @@ def _compute(opcode: int, out: Any, a: Any, b: Any, c: Any, p: int, q: int, coun
     elif opcode == Opcode.MULTIPLY:
         for row in range(count):
             out[row] = NULL_WORD if min(a[row], b[row]) == NULL_WORD else a[row] * b[row]
+    elif opcode == Opcode.SHIFT:
+        for row in range(count):
+            out[row] = NULL_WORD if a[row] == NULL_WORD else a[row] >> p
+    elif opcode == Opcode.CLAMP:
+        for row in range(count):
+            out[row] = NULL_WORD if a[row] == NULL_WORD else min(max(a[row], p), q)
     elif opcode == Opcode.TO_DOUBLE:
         for row in range(count):
             out[row] = NULL_WORD if a[row] == NULL_WORD else _to_word(np.divide(a[row], p))
@@ -138,6 +167,9 @@ def _compute(opcode: int, out: Any, a: Any, b: Any, c: Any, p: int, q: int, coun
     elif opcode == Opcode.LOGICAL:
         for row in range(count):
             out[row] = p if (a[row] == p) | (b[row] == p) else min(a[row], b[row])
+    elif opcode == Opcode.COMBINE:
+        for row in range(count):
+            out[row] = a[row] * p + (max(b[row], q) - q)
     else:
         for row in range(count):
             if_true, if_false = b[row], c[row]
@@ -145,27 +177,109 @@ def _compute(opcode: int, out: Any, a: Any, b: Any, c: Any, p: int, q: int, coun
 
 
 @numba.njit
-def _aggregate(opcode: int, state: Any, offsets: Any, a: Any, sign: int, count: int) -> None:
-    if opcode == Opcode.COUNT:
-        for row in range(count):
-            state[offsets[row]] += a[row] != NULL_WORD
-    elif opcode == Opcode.SUM:
-        for row in range(count):
-            offset, term = offsets[row], 0 if a[row] == NULL_WORD else a[row]
-            old = state[offset]
-            state[offset] = new = np.int64(np.uint64(old) + np.uint64(term))
-            if (old ^ new) & (term ^ new) < 0:
-                state[offset + 1] += 1 if term > 0 else -1
-    elif opcode == Opcode.SUM_DOUBLES:
-        for row in range(count):
-            total = np.int64(state[offsets[row]]).view(np.float64)
-            total += 0.0 if a[row] == NULL_WORD else _to_double(a[row])
-            state[offsets[row]] = np.float64(total).view(np.int64)
+def _look_up(opcode: int, out: Any, a: Any, table: Any, null_word: int, count: int) -> None:
+    """The descriptor of `EXTRACT` has the fields in place of an address, and a width in bits."""
+    fields, width, base, length = table[0], table[1], table[2], np.uint64(table[3])
+    for row in range(count):
+        element = np.uint64(a[row]) - np.uint64(null_word)
+        out[row] = element if element < length else np.uint64(0)
+    if opcode == Opcode.GATHER:
+        unpack_block(table, 0, out, False, out, count)
     else:
         for row in range(count):
-            rank = (np.uint64(a[row]) * np.uint64(sign)) ^ np.uint64(2**63)
-            if rank > np.uint64(state[offsets[row]]):
-                state[offsets[row]] = rank
+            code = (fields >> out[row] * width) & ((1 << width) - 1)
+            out[row] = NULL_WORD if code == 0 else code + base
+
+
+@numba.njit
+def _set_bits(address: int, a: Any, mask: Any, missing: Any, count: int) -> None:
+    """Most bits are set already. Threads that only read a cache line can share it."""
+    words, missing_count = as_pointer(address, np.int64), 0
+    for row in range(count):
+        missing[row] = (a[row] & -np.int64(mask[row])) >> 6
+    for row in range(count):
+        missing[row] = words[missing[row]]
+    for row in range(count):
+        missing[row] = ~(missing[row] >> (a[row] & 63)) & mask[row]
+    for row in range(count):
+        is_missing, missing[missing_count] = missing[row], a[row]
+        missing_count += is_missing
+    for row in range(missing_count):
+        _or_atomically(as_pointer(address + 8 * (missing[row] >> 6), np.int64), 1 << (missing[row] & 63))
+
+
+@numba.njit(inline="always")
+def _add_wrapping(left: int, right: int) -> Any:
+    return np.int64(np.uint64(left) + np.uint64(right))
+
+
+@numba.njit
+def _accumulate(state: Any, offsets: Any, a: Any, b: Any, c: Any, term_count: int, count: int) -> None:
+    if term_count == 1:
+        for row in range(count):
+            state[offsets[row]] = _add_wrapping(state[offsets[row]], a[row])
+    elif term_count == 2:
+        for row in range(count):
+            offset = offsets[row]
+            first, second = _add_wrapping(state[offset], a[row]), _add_wrapping(state[offset + 1], b[row])
+            state[offset], state[offset + 1] = first, second
+    else:
+        for row in range(count):
+            offset = offsets[row]
+            first, second = _add_wrapping(state[offset], a[row]), _add_wrapping(state[offset + 1], b[row])
+            third = _add_wrapping(state[offset + 2], c[row])
+            state[offset], state[offset + 1], state[offset + 2] = first, second, third
+
+
+@numba.njit
+def _sum_selected(total: int, a: Any, mask: Any, count: int) -> int:
+    for row in range(count):
+        total = _add_wrapping(total, a[row] & -np.int64(mask[row]))
+    return total
+
+
+@numba.njit(fastmath={"reassoc"})
+def _sum_doubles(
+    state: Any, offsets: Any, has_one_group: bool, a: Any, mask: Any, terms: Any, count: int
+) -> None:
+    total = 0.0
+    for row in range(count):
+        term = _to_double(a[row] & -np.int64((a[row] != NULL_WORD) & mask[row]))
+        terms[row], total = term, total + term
+    if has_one_group:
+        state[offsets[0]] += total
+    else:
+        for row in range(count):
+            state[offsets[row]] += terms[row]
+
+
+@numba.njit
+def _update_maximum(
+    state: Any, offsets: Any, has_one_group: bool, a: Any, sign: int, mask: Any, ranks: Any, count: int
+) -> None:
+    greatest = np.uint64(0)
+    for row in range(count):
+        rank = ((np.uint64(a[row]) * np.uint64(sign)) ^ np.uint64(2**63)) & np.uint64(-np.int64(mask[row]))
+        ranks[row], greatest = rank, max(greatest, rank)
+    if has_one_group:
+        ranks[0], count = greatest, 1
+    for row in range(count):
+        state[offsets[row]] = max(state[offsets[row]], ranks[row])
+
+
+@numba.njit
+def _index_groups(
+    groups: Any, mask: Any, offsets: Any, set_size: int, set_mask: int, width: int, count: int
+) -> bool:
+    """Return whether all unmasked rows have one group. `offsets[0]` is then that group's."""
+    least, greatest = MAX_WORD, 0
+    for row in range(count):
+        number = (groups[row] + 1) & -np.int64(mask[row])
+        offsets[row] = (number + (row & set_mask) * set_size) * width
+        least, greatest = min(least, (number - 1) & MAX_WORD), max(greatest, number)
+    if least == greatest - 1:
+        offsets[0] = greatest * width
+    return least == greatest - 1
 
 
 @numba.njit(inline="always")
@@ -197,7 +311,7 @@ def build_word_set(words: np.ndarray) -> np.ndarray:
 def rehash_groups(states: np.ndarray, group_count: int, buckets: np.ndarray) -> None:
     """Fill the empty `buckets`, whose length is a power of two, with the numbers of the states."""
     for group in range(1, group_count + 1):
-        bucket = _get_home(states[group, 0], len(buckets))
+        bucket = _get_home(states[group, -1], len(buckets))
         while buckets[bucket]:
             bucket = (bucket + 1) & (len(buckets) - 1)
         buckets[bucket] = group
@@ -214,21 +328,32 @@ def _hash_groups(
         prefetch_line(get_address(states) + states.strides[0] * buckets[offsets[row]])
     for row in range(count):
         bucket = offsets[row]
-        while buckets[bucket] and states[buckets[bucket], 0] != keys[row]:
+        while buckets[bucket] and states[buckets[bucket], -1] != keys[row]:
             bucket = (bucket + 1) & (len(buckets) - 1)
         if not buckets[bucket]:
             group_count += 1
-            buckets[bucket], states[group_count, 0] = group_count, keys[row]
+            buckets[bucket], states[group_count, -1] = group_count, keys[row]
         offsets[row] = buckets[bucket] * states.shape[1]
     return group_count
 
 
 @numba.njit
-def _compact(mask: Any, positions: Any, is_dense: bool, count: int) -> int:
-    kept_count = 0
-    for row in range(count):
-        positions[kept_count] = row if is_dense else positions[row]
-        kept_count += mask[row]
+def _compact(
+    mask_address: int, positions_address: int, is_dense: bool, scratch_address: int, count: int
+) -> int:
+    mask, mask_words = as_pointer(mask_address, np.uint8), as_pointer(mask_address, np.uint64)
+    address, kept_count = positions_address if is_dense else scratch_address, 0
+    positions, rows = as_pointer(positions_address, np.uint16), as_pointer(address, np.uint16)
+    for row in range(count, count + 8):
+        mask[row] = 0
+    for index in range((count + 7) >> 3):
+        bits = (mask_words[index] * np.uint64(_BYTES_TO_BITS_FACTOR)) >> np.uint64(56)
+        for half in range(2):
+            word = _POSITION_WORDS_BY_BITS[bits, half] + index * _POSITION_WORD_STEP
+            store_word(address + 2 * kept_count + 8 * half, word)
+        kept_count += _COUNTS_BY_BITS[bits]
+    for row in range(0 if is_dense else kept_count):
+        positions[row] = positions[rows[row]]
     for row in range(kept_count):
         mask[row] = 1
     return kept_count
@@ -256,12 +381,13 @@ def run_program(
         segments: The number and the row count of each.
         columns: By segment and column: a descriptor, then the address of the zones, or 0 if it has NULLs.
         tables: A descriptor, then the length.
-        registers: Has three more than `program` uses.
+        registers: Has `SCRATCH_REGISTER_COUNT` more than `program` uses.
     """
     scratch, register_size = get_address(registers), registers.strides[0]
     mask_address = scratch + (len(registers) - 1) * register_size
     mask, mask_words = as_pointer(mask_address, np.uint8), as_pointer(mask_address, np.int64)
-    positions = as_pointer(mask_address - register_size, np.int64)
+    positions_address = mask_address - register_size
+    positions = as_pointer(positions_address, np.uint16)
     offsets = as_pointer(mask_address - 2 * register_size, np.int64)
     segment = 0
     for block in blocks[counters[Counter.NEXT_BLOCK.value] :]:
@@ -281,43 +407,41 @@ def run_program(
         page = as_pointer(get_address(pages) + page_table[block] * PAGE_SIZE, np.uint8)
         for index in range(PAGE_SIZE):
             mask_words[index] = _BYTES_BY_BITS[page[index]]
-        has_masked_rows, next_index = page_table[block] != 0, 0
+        has_masked_rows, has_one_group, next_index = page_table[block] != 0, False, 0
+        is_sequential = blocks[min(counters[Counter.NEXT_BLOCK.value], len(blocks) - 1)] == block + 1
         while next_index < len(program) and count:
             instruction = as_pointer(get_address(program) + next_index * program.strides[0], np.int64)
             next_index += 1
             opcode, target, p, q = instruction[0], instruction[1], instruction[5], instruction[6]
-            out = as_pointer(scratch + target * register_size, np.int64)
+            out_address = scratch + target * register_size
+            out = as_pointer(out_address, np.int64)
             a = as_pointer(scratch + instruction[2] * register_size, np.int64)
             b = as_pointer(scratch + instruction[3] * register_size, np.int64)
+            c = as_pointer(scratch + instruction[4] * register_size, np.int64)
+            state_address = get_address(states) + 8 * p
             if opcode == Opcode.LOAD:
                 address = get_address(columns) + segment * columns.strides[0] + p * columns.strides[1]
-                unpack_block(as_pointer(address, np.int64), start, positions, is_dense, out, count)
+                column = as_pointer(address, np.int64)
+                unpack_block(column, start, positions, is_dense, out, count)
+                # The hardware does not prefetch past the end of a block while other instructions run.
+                size = abs(column[1]) * BLOCK_ROW_COUNT
+                for offset in range(size, 2 * size if is_sequential and 64 * count >= size else 0, 64):
+                    prefetch_line(column[0] + abs(column[1]) * start + offset)
             elif opcode == Opcode.ADDRESS:
                 for row in range(count):
                     out[row] = block * BLOCK_ROW_COUNT + (row if is_dense else positions[row])
-            elif opcode == Opcode.GATHER:
-                length = np.uint64(tables[p, 3])
-                for row in range(count):
-                    element = np.uint64(a[row]) - np.uint64(q)
-                    out[row] = element if element < length else np.uint64(0)
-                unpack_block(
-                    as_pointer(get_address(tables) + p * tables.strides[0], np.int64),
-                    0,
-                    out,
-                    False,
-                    out,
-                    count,
-                )
+            elif opcode <= Opcode.EXTRACT:
+                table = as_pointer(get_address(tables) + p * tables.strides[0], np.int64)
+                _look_up(opcode, out, a, table, q, count)
             elif opcode == Opcode.MEMBER:
                 members = as_pointer(tables[p, 0], np.int64)
                 for row in range(count):
                     is_member = members[_find_bucket(members, tables[p, 3], a[row])] == a[row]
                     out[row] = NULL_WORD if a[row] == NULL_WORD else np.int64(is_member)
             elif opcode <= Opcode.IF:
-                c = as_pointer(scratch + instruction[4] * register_size, np.int64)
                 _compute(opcode, out, a, b, c, p, q, count)
             elif opcode == Opcode.SKIP_INSIDE:
-                address = columns[segment, target, 3]
+                address = columns[segment, program[next_index, 5], 3]
                 if address:
                     zone = as_pointer(address + 16 * (block % BLOCKS_PER_SEGMENT), np.int64)
                     next_index += 2 if p <= zone[0] and zone[1] <= q else 0
@@ -335,20 +459,21 @@ def run_program(
                     mask[row] &= np.uint8((p <= a[row]) & (a[row] <= q))
                     kept_count += mask[row]
                 has_masked_rows = kept_count < count
-                if 3 * kept_count < count:
-                    count = _compact(mask, positions, is_dense, count) if kept_count else 0
+                if kept_count < _MAX_COMPACTED_SHARE * count:
+                    count = (
+                        _compact(mask_address, positions_address, is_dense, out_address, count)
+                        if kept_count
+                        else 0
+                    )
                     is_dense = has_masked_rows = False
             elif opcode == Opcode.COMPACT:
                 if has_masked_rows:
-                    count = _compact(mask, positions, is_dense, count)
+                    count = _compact(mask_address, positions_address, is_dense, out_address, count)
                     is_dense = has_masked_rows = False
-            elif opcode == Opcode.COMBINE:
-                for row in range(count):
-                    out[row] = a[row] * p + (max(b[row], q) - q)
             elif opcode == Opcode.INDEX_GROUPS:
-                width = states.shape[1]
-                for row in range(count):
-                    offsets[row] = (((a[row] + 1) & -np.int64(mask[row])) + (row & q) * p) * width
+                has_one_group = _index_groups(a, mask, offsets, p, q, states.shape[1], count)
+                for row in range(count if states.nbytes > _MAX_CACHED_STATE_BYTES else 0):
+                    prefetch_line(get_address(states) + 8 * offsets[row])
             elif opcode == Opcode.HASH_GROUPS:
                 counters[Counter.GROUP_COUNT.value] = _hash_groups(
                     a, offsets, count, states, buckets, group_count
@@ -357,80 +482,42 @@ def run_program(
                 out = as_pointer(get_address(output) + p * output.strides[0] + 8 * output_count, np.int64)
                 for row in range(count):
                     out[row] = a[row]
+            elif opcode == Opcode.SET_BITS:
+                _set_bits(tables[p, 0], a, mask, out, count)
+            elif opcode == Opcode.INCREMENT:
+                state = as_pointer(state_address, np.int64)
+                for row in range(count):
+                    state[offsets[row] + (a[row] & -np.int64(mask[row]))] += mask[row]
+            elif opcode == Opcode.ACCUMULATE and has_one_group:
+                state = as_pointer(state_address + 8 * offsets[0], np.int64)
+                for index in range(q):
+                    state[index] = _sum_selected(state[index], (a, b, c)[index], mask, count)
+            elif opcode == Opcode.ACCUMULATE:
+                _accumulate(as_pointer(state_address, np.int64), offsets, a, b, c, q, count)
+            elif opcode == Opcode.SUM_DOUBLES:
+                sums, terms = as_pointer(state_address, np.float64), as_pointer(out_address, np.float64)
+                _sum_doubles(sums, offsets, has_one_group, a, mask, terms, count)
             else:
-                _aggregate(opcode, as_pointer(get_address(states) + 8 * p, np.int64), offsets, a, q, count)
+                maxima, ranks = as_pointer(state_address, np.uint64), as_pointer(out_address, np.uint64)
+                _update_maximum(maxima, offsets, has_one_group, a, q, mask, ranks, count)
         counters[Counter.OUTPUT_ROW_COUNT.value] += count
 
 
 @numba.njit(cache=True, nogil=True)
 def merge_states(
-    target: np.ndarray, source: np.ndarray, groups: np.ndarray, opcodes: np.ndarray, offsets: np.ndarray
+    target: np.ndarray, source: np.ndarray, groups: np.ndarray, ends: tuple[int, int, int]
 ) -> None:
-    """Add each state of `source` to the one in `target` that `groups` names."""
-    for index in range(len(opcodes)):
-        opcode, offset = opcodes[index], offsets[index]
-        for row, group in enumerate(groups):
-            old, term = target[group, offset], source[row, offset]
-            new = np.int64(np.uint64(old) + np.uint64(term))
-            if opcode == Opcode.SUM:
-                carry = (1 if term > 0 else -1) if (old ^ new) & (term ^ new) < 0 else 0
-                target[group, offset + 1] += source[row, offset + 1] + carry
-            elif opcode == Opcode.SUM_DOUBLES:
-                new = np.float64(np.int64(old).view(np.float64) + np.int64(term).view(np.float64)).view(
-                    np.int64
-                )
-            elif opcode == Opcode.MAXIMUM:
-                new = np.int64(max(np.uint64(old), np.uint64(term)))
-            target[group, offset] = new
+    """Add each state of `source` to the one in `target` that `groups` names.
 
-
-@numba.njit(cache=True, nogil=True)
-def set_flags(flags: np.ndarray, indexes: np.ndarray) -> None:
-    for index in indexes:
-        if not flags[index]:  # Threads that only read a cache line can share it.
-            flags[index] = True
-
-
-@numba.njit
-def _gallop(numbers: np.ndarray, index: int, target: int) -> int:
-    """Return the first index from `index` on at which the ascending `numbers` reach `target`."""
-    step = 1
-    while step:
-        if index + step <= len(numbers) and numbers[index + step - 1] < target:
-            index, step = index + step, 2 * step
-        else:
-            step //= 2
-    return index
-
-
-@numba.njit(cache=True, nogil=True)
-def find_runs(
-    numbers: np.ndarray, groups: np.ndarray, span: int, starts: np.ndarray, lengths: np.ndarray
-) -> None:
-    """Locate the `numbers` from `group * span` up to the next multiple, for each group. Both ascend."""
-    end = 0
-    for index, group in enumerate(groups):
-        starts[index] = _gallop(numbers, end, group * span)
-        end = _gallop(numbers, starts[index], (group + 1) * span)
-        lengths[index] = end - starts[index]
-
-
-@numba.njit(cache=True, nogil=True)
-def read_zones(blocks: np.ndarray, zone_addresses: np.ndarray, zones: np.ndarray) -> None:
-    """`zone_addresses` is indexed by segment number."""
-    for index, block in enumerate(blocks):
-        address = zone_addresses[block // BLOCKS_PER_SEGMENT] + 16 * (block % BLOCKS_PER_SEGMENT)
-        zone = as_pointer(address, np.int64)
-        zones[0, index], zones[1, index] = zone[0], zone[1]
-
-
-@numba.njit(cache=True, nogil=True)
-def probe_block_indexes(indexes: np.ndarray, keys: np.ndarray, is_found: np.ndarray) -> None:
-    """Set `is_found[block]` for `keys`. Each of `indexes` is a segment number, an address and a length."""
-    for number, address, length in indexes:
-        entries = numba.carray(as_pointer(address, np.uint32), length)
-        for key in keys:
-            index = np.searchsorted(entries, np.uint32(key))
-            while index < length and entries[index] < key + BLOCKS_PER_SEGMENT:
-                is_found[number * BLOCKS_PER_SEGMENT + entries[index] - key] = True
-                index += 1
+    A state has integer sums, sums of doubles and maxima, up to each of `ends`.
+    """
+    for row, group in enumerate(groups):
+        state = as_pointer(get_address(target) + group * target.strides[0], np.int64)
+        terms = as_pointer(get_address(source) + row * source.strides[0], np.int64)
+        for index in range(ends[0]):
+            state[index] = _add_wrapping(state[index], terms[index])
+        for index in range(ends[0], ends[1]):
+            total = np.int64(state[index]).view(np.float64) + np.int64(terms[index]).view(np.float64)
+            state[index] = np.float64(total).view(np.int64)
+        for index in range(ends[1], ends[2]):
+            state[index] = max(np.uint64(state[index]), np.uint64(terms[index]))

@@ -1,6 +1,7 @@
 """Expresses DuckDB's aggregates in terms of the kernel's."""
 
 import re
+from fractions import Fraction
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -66,8 +67,9 @@ class AggregateLowering:
                 total = self.add_aggregate(Aggregate("sum", argument))
                 return f"CAST({total} AS DOUBLE) / {self.add_aggregate(Aggregate('count', argument))}"
             case "median":
-                result = self.add_aggregate(Aggregate("quantile", argument))
-                return f"list_aggregate([{result}.lower, {result}.upper], 'median')"
+                lower = self.add_aggregate(Aggregate("quantile_lower", argument))
+                upper = self.add_aggregate(Aggregate("quantile_upper", argument))
+                return f"list_aggregate([{lower}, {upper}], 'median')"
         raise UnsupportedError
 
     def has_failed_guard(self, groups: pa.Table) -> bool:
@@ -100,14 +102,10 @@ class AggregateLowering:
         match = _FRACTION.fullmatch(fraction_sql)
         if not match or not (name == "quantile_disc" or (name == "quantile_cont" and is_double)):
             raise UnsupportedError
-        result = self.add_aggregate(Aggregate("quantile", argument, float(match[1])))
-        index = f"(({result}.count - 1) * CAST('{match[1]}' AS DOUBLE))"
-        if name == "quantile_disc":
-            rank = f"{result}.count - floor({result}.count - {result}.count * {fraction_sql})"
-            return f"CASE WHEN {rank} - 1 > floor({index}) THEN {result}.next ELSE {result}.lower END"
-        lower, upper = f"CAST({result}.lower AS DOUBLE)", f"CAST({result}.upper AS DOUBLE)"
-        interpolated = f"{lower} * (1 - {index} % 1) + {upper} * ({index} % 1)"
-        return f"CASE WHEN {lower} = {upper} THEN {lower} ELSE {interpolated} END"
+        if name == "quantile_cont":
+            return self.add_aggregate(Aggregate("quantile_cont", argument, float(match[1])))
+        fraction = Fraction(match[1]) if match[0] == match[1] else float(match[1])  # A DECIMAL is exact.
+        return self.add_aggregate(Aggregate("quantile_disc", argument, fraction))
 
 
 def _apply_filter(value: Value, condition: Value | None, sql_type: str) -> Value:

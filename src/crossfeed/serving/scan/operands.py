@@ -1,7 +1,7 @@
 """Operands: expressions in the kernel's instructions, with what is known of their words."""
 
 import re
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cache
 
 import numpy as np
@@ -87,20 +87,22 @@ def decode_operand(operand: Operand) -> Operand:
     return build_gather(operand, 0, np.append(NULL_WORD, words), operand.sql_type)
 
 
-def combine_operands(operands: list[Operand]) -> Operand:
-    """Return a number with one digit for each operand, in which NULL is 0."""
-    combined = build_constant(0)
+def shift_operand(operand: Operand, bit_count: int) -> Operand:
+    bounds = operand.minimum >> bit_count, operand.maximum >> bit_count
+    return Operand(Opcode.SHIFT, (operand,), (bit_count, 0), "BIGINT", *bounds, operand.is_nullable)
+
+
+def combine_operands(operands: list[Operand], prefix: Operand | None = None) -> Operand:
+    """Return a number with one digit for each operand, in which NULL is 0, after the digits of `prefix`."""
+    combined = prefix or build_constant(0)
     for operand in operands:
         if (maximum := (combined.maximum + 1) * operand.domain_size - 1) >= MAX_WORD:
             raise UnsupportedError
-        parameters = (operand.domain_size, operand.minimum - 1)
-        combined = replace(
-            combined,
-            opcode=Opcode.COMBINE,
-            inputs=(combined, operand),
-            parameters=parameters,
-            maximum=maximum,
+        # The first digit needs no register of zeros.
+        inputs, factor = (
+            ((combined, operand), operand.domain_size) if combined.maximum else ((operand,) * 2, 0)
         )
+        combined = Operand(Opcode.COMBINE, inputs, (factor, operand.minimum - 1), "BIGINT", 0, maximum, False)
     return combined
 
 

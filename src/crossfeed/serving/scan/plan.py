@@ -5,6 +5,7 @@ dimension's first match. Each other combination has a pass of its own, over only
 with so many matches.
 """
 
+import copy
 import itertools
 import os
 import threading
@@ -25,11 +26,14 @@ from crossfeed.serving.scan.programs import Filter, Program, Task, Workspace, bu
 from crossfeed.serving.scan.pruning import BlockSelection
 from crossfeed.serving.scan.ranges import find_members, find_word_range
 from crossfeed.serving.scan.requests import Value
-from crossfeed.serving.store.segments import WordChunk
+from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, WordChunk
 from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import MAX_WORD
 
+TaskT = TypeVar("TaskT")
 ResultT = TypeVar("ResultT")
+
+_MAX_CACHED_TABLE_LENGTH = 2**15
 
 
 class ScanContext:
@@ -91,6 +95,7 @@ class ScanPlan:
             if dimension.kind == "inner":
                 self.filters.append(Filter(self.compiler.compile_match_test(index)))
         self.residual_view_filters = [item for item in view_filters if not self._add_filter(item)]
+        self.filters.sort(key=lambda item: _reads_large_table(item.operand))
         self.passes = self._list_passes(selection)
 
     @property
@@ -102,7 +107,9 @@ class ScanPlan:
         for item in self.passes:
             entry_filters = [Filter(entry, 0, MAX_WORD) for entry in item.entries.values()]
             finish_program(program := Program([*entry_filters, *self.filters], item.entries))
-            tasks += split_tasks(program, item.selection, self.version.fact.deleted_rows)
+            tasks += split_tasks(
+                program, item.selection, self.version.fact.deleted_rows, self.context.thread_count
+            )
         return tasks
 
     def list_emitting_tasks(self, operands: Sequence[Operand], filters: Sequence[Filter] = ()) -> list[Task]:
@@ -125,13 +132,28 @@ class ScanPlan:
                 yield workspace.output[:, :row_count]
                 workspace.output, workspace.counters[Counter.OUTPUT_ROW_COUNT] = np.empty(shape, np.int64), 0
 
-    def watch_tasks(self, tasks: Iterable[Task]) -> Iterator[Task]:
+    def sample_words(self, operand: Operand, block_count: int) -> np.ndarray:
+        """Return the words of the selected rows in about `block_count` evenly spaced blocks."""
+        step = max(self.max_row_count // BLOCK_ROW_COUNT // block_count, 1) | 1
+        sample = copy.copy(self)
+        sample.passes = [
+            Pass(
+                item.entries, item.selection.filter_blocks(np.arange(len(item.selection.blocks)) % step == 0)
+            )
+            for item in self.passes
+        ]
+        batches = self.emit_words(
+            sample.list_emitting_tasks([operand]), (1, 2 * block_count * BLOCK_ROW_COUNT)
+        )
+        return np.concatenate([np.empty((1, 0), np.int64), *batches], axis=1)[0]
+
+    def watch_tasks(self, tasks: Iterable[TaskT]) -> Iterator[TaskT]:
         for task in tasks:
             self._check_canceled()
             yield task
 
     def share_tasks(
-        self, tasks: Sequence[Task], run_tasks: Callable[[Iterator[Task]], ResultT], max_thread_count: int
+        self, tasks: Sequence[TaskT], run_tasks: Callable[[Iterator[TaskT]], ResultT], max_thread_count: int
     ) -> list[ResultT]:
         """Call `run_tasks` in this thread, and in those of the pool that become free before the tasks end."""
         remaining, has_failed = iter(tasks), threading.Event()
@@ -184,9 +206,10 @@ class ScanPlan:
         with suppress(UnsupportedError):
             if (operand := decode_operand(self.compiler.compile_value(condition))).sql_type == "BOOLEAN":
                 is_range = operand.opcode == Opcode.IN_RANGE
-                self.filters.append(
-                    Filter(operand.inputs[0], *operand.parameters) if is_range else Filter(operand)
-                )
+                if (operand.opcode, operand.parameters[0]) != (Opcode.CONSTANT, 1):
+                    self.filters.append(
+                        Filter(operand.inputs[0], *operand.parameters) if is_range else Filter(operand)
+                    )
                 return True
         return False
 
@@ -203,3 +226,13 @@ class ScanPlan:
                     )
                     passes.append(Pass(earlier.entries | {index: entry}, selection))
         return passes
+
+
+def _reads_large_table(operand: Operand) -> bool:
+    """Such a filter, as on a large dimension, runs after those that cost a tenth as much."""
+    operands = {operand}
+    while operands:
+        if any(item.table and len(item.table[0]) > _MAX_CACHED_TABLE_LENGTH for item in operands):
+            return True
+        operands = {source for item in operands for source in item.inputs}
+    return False

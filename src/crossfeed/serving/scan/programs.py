@@ -7,13 +7,15 @@ from typing import NamedTuple
 import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
-from crossfeed.serving.scan.kernel import Counter, Opcode, run_program
+from crossfeed.serving.scan.kernel import SCRATCH_REGISTER_COUNT, Counter, Opcode, run_program
 from crossfeed.serving.scan.operands import Operand
 from crossfeed.serving.scan.pruning import BlockSelection
 from crossfeed.serving.store.delete_bitmaps import DeletedRows
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, WordChunk
+from crossfeed.serving.store.words import NULL_WORD
 
-_TASK_BLOCK_COUNT = 2048
+_MIN_TASK_BLOCK_COUNT, _MAX_TASK_BLOCK_COUNT = 512, 4096
+_TASKS_PER_THREAD = 3
 _MAX_TASK_SEGMENT_COUNT = 32  # A task keeps its segments' chunks in memory.
 _REGISTER_LENGTH = BLOCK_ROW_COUNT + 40  # The padding gives registers different sets of the CPU's cache.
 
@@ -26,61 +28,97 @@ class Filter(NamedTuple):
     high: int = 1
 
 
+class _Instruction(NamedTuple):
+    """`inputs` are the indexes of earlier instructions."""
+
+    opcode: Opcode
+    inputs: list[int]
+    parameters: tuple[int, int]
+
+
 class Program:
     """Starts with `filters`. `entries` replaces the slots of dimensions, by their indexes."""
 
     def __init__(self, filters: Sequence[Filter], entries: Mapping[int, Operand]) -> None:
         self.column_indexes: list[int] = []
-        self.register_count = 1
+        self.register_count = 0
         self._entries = entries
-        self._instructions: list[tuple[int, ...]] = []
-        self._tables: list[tuple[np.ndarray, int]] = []
-        self._registers: dict[Operand, int] = {}
+        self._instructions: list[_Instruction] = []
+        self._tables: list[tuple[int, int, int, int]] = []
+        self._table_arrays: list[np.ndarray] = []  # Keeps the addresses valid.
+        self._valid_results: dict[Operand, int] = {}
         self.add_filters(filters)
 
     def add_filters(self, filters: Sequence[Filter]) -> None:
         for operand, low, high in filters:
             if operand.opcode == Opcode.LOAD and operand.dimension_index is None:
-                self._instructions.append((Opcode.SKIP_INSIDE, self._add_column(operand), 0, 0, 0, low, high))
+                self.add_instruction(Opcode.SKIP_INSIDE, (), (low, high))
             self.add_instruction(Opcode.FILTER, [operand], (low, high))
-            self._registers.clear()
+            self._valid_results.clear()
 
     def add_instruction(
         self, opcode: Opcode, inputs: Sequence[Operand] = (), parameters: tuple[int, int] = (0, 0)
     ) -> int:
-        """Return the register of the result."""
-        sources = [*map(self._get_register, inputs), 0, 0, 0][:3]
-        target = len(self._registers)
-        self.register_count = max(self.register_count, target + 1)
-        self._instructions.append((opcode, target, *sources, *parameters))
-        return target
+        """Return the instruction's index."""
+        self._instructions.append(_Instruction(opcode, list(map(self.add_operand, inputs)), parameters))
+        return len(self._instructions) - 1
 
-    def build_arrays(self) -> tuple[np.ndarray, np.ndarray]:
-        """Return the `program` and the `tables` of `run_program`."""
-        tables = [(array.ctypes.data, array.itemsize, base, len(array)) for array, base in self._tables]
-        return np.array(self._instructions, np.int64), np.array(tables, np.int64).reshape(-1, 4)
-
-    def _add_column(self, operand: Operand) -> int:
-        if operand.parameters[0] not in self.column_indexes:
-            self.column_indexes.append(operand.parameters[0])
-        return self.column_indexes.index(operand.parameters[0])
-
-    def _get_register(self, operand: Operand) -> int:
+    def add_operand(self, operand: Operand) -> int:
+        """Return the index of the instruction that computes `operand`, which is added if there is none."""
         if operand.dimension_index is not None:
             operand = self._entries.get(operand.dimension_index, operand)
-        if operand not in self._registers:
-            inputs, (first, second) = operand.inputs, operand.parameters
-            if operand.opcode == Opcode.LOAD:
-                first = self._add_column(operand)
+        if operand not in self._valid_results:
+            opcode, inputs, (first, second) = operand.opcode, operand.inputs, operand.parameters
+            if opcode == Opcode.LOAD:
+                if first not in self.column_indexes:
+                    self.column_indexes.append(first)
+                first = self.column_indexes.index(first)
             elif operand.table:
-                first = len(self._tables)
-                self._tables.append(operand.table)
-                if (bucket := inputs[0]).opcode == Opcode.BUCKET and bucket.inputs[0].opcode == Opcode.LOAD:
+                (array, base), first = operand.table, len(self._tables)
+                fields = opcode == Opcode.GATHER and _pack_fields(array, base)
+                self._tables.append(fields or (array.ctypes.data, array.itemsize, base, len(array)))
+                self._table_arrays.append(array)
+                if fields:
+                    opcode = Opcode.EXTRACT
+                elif (bucket := inputs[0]).opcode == Opcode.BUCKET and bucket.inputs[0].opcode == Opcode.LOAD:
                     self.add_instruction(Opcode.SKIP_CONSTANT)
                     # Copies, since no other instruction may rely on registers that can be skipped.
                     inputs = (replace(bucket, inputs=(replace(bucket.inputs[0]),)),)
-            self._registers[operand] = self.add_instruction(operand.opcode, inputs, (first, second))
-        return self._registers[operand]
+            self._valid_results[operand] = self.add_instruction(opcode, inputs, (first, second))
+        return self._valid_results[operand]
+
+    def assemble_arrays(self) -> tuple[np.ndarray, np.ndarray]:
+        """Return the `program` and the `tables` of `run_program`.
+
+        A register is reused after its last read, so that all of them fit the CPU's first cache.
+        """
+        last_reads = {
+            source: index for index, item in enumerate(self._instructions) for source in item.inputs
+        }
+        rows: list[tuple[int, ...]] = []
+        free_registers: list[int] = []
+        for index, (opcode, inputs, parameters) in enumerate(self._instructions):
+            target = free_registers.pop() if free_registers else self.register_count
+            self.register_count = max(self.register_count, target + 1)
+            sources = [rows[source][1] for source in inputs] + [0] * (3 - len(inputs))
+            rows.append((opcode.value, target, *sources, *parameters))
+            free_registers += [
+                rows[item][1] for item in {*inputs, index} if last_reads.get(item, item) == index
+            ]
+        return np.array(rows, np.int64), np.array(self._tables, np.int64).reshape(-1, 4)
+
+
+def _pack_fields(table: np.ndarray, base: int) -> tuple[int, int, int, int] | None:
+    """Return the descriptor for `EXTRACT`, which is a vector instruction, if `table` fits one word."""
+    if len(table) > 63:
+        return None
+    null_code = NULL_WORD if table.itemsize == 8 else 0
+    words = {index: code + base for index, code in enumerate(table.tolist()) if code != null_code}
+    base = min(words.values(), default=0) - 1
+    width = (max(words.values(), default=0) - base).bit_length()
+    if width * len(table) > 63:
+        return None
+    return sum((word - base) << index * width for index, word in words.items()), width, base, len(table)
 
 
 def build_further_entry(slot: Operand, slots: Indexes, first_entry: int) -> Operand:
@@ -89,6 +127,12 @@ def build_further_entry(slot: Operand, slots: Indexes, first_entry: int) -> Oper
     table[slots - slots[0] + 1] = np.arange(1, len(slots) + 1)
     inputs = (replace(slot, dimension_index=None),)
     return Operand(Opcode.GATHER, inputs, (0, int(slots[0]) - 1), table=(table, first_entry - 1))
+
+
+def allocate_aligned(row_count: int, width: int) -> np.ndarray:
+    """Return a matrix of zeros that starts a cache line. An unaligned vector touches two."""
+    words = np.zeros(row_count * width + 7, np.int64)
+    return words[-words.ctypes.data % 64 // 8 :][: row_count * width].reshape(row_count, width)
 
 
 @dataclass
@@ -105,6 +149,7 @@ class Task(NamedTuple):
     """A few milliseconds of a scan."""
 
     program: Program
+    program_arrays: tuple[np.ndarray, np.ndarray]
     selection: BlockSelection
     deleted_rows: DeletedRows
 
@@ -127,8 +172,8 @@ class Task(NamedTuple):
                 )
         columns = np.array(descriptors, np.int64).reshape(len(segments), len(program.column_indexes), 4)
         sizes = np.array([(segment.number, segment.row_count) for segment in segments], np.int64)
-        registers = np.empty((program.register_count + 3, _REGISTER_LENGTH), np.int64)
-        (instructions, tables), counters = program.build_arrays(), workspace.counters
+        registers = allocate_aligned(program.register_count + SCRATCH_REGISTER_COUNT, _REGISTER_LENGTH)
+        (instructions, tables), counters = self.program_arrays, workspace.counters
         counters[Counter.NEXT_BLOCK] = 0
         while True:
             targets = (registers, workspace.states, workspace.buckets, workspace.output, counters)
@@ -138,11 +183,16 @@ class Task(NamedTuple):
             yield
 
 
-def split_tasks(program: Program, selection: BlockSelection, deleted_rows: DeletedRows) -> Iterator[Task]:
+def split_tasks(
+    program: Program, selection: BlockSelection, deleted_rows: DeletedRows, thread_count: int
+) -> Iterator[Task]:
     segments, starts, first = selection.segments, selection.find_segment_starts(), 0
+    block_count = len(selection.blocks) // (_TASKS_PER_THREAD * thread_count)
+    block_count = min(max(block_count, _MIN_TASK_BLOCK_COUNT), _MAX_TASK_BLOCK_COUNT)
+    arrays = program.assemble_arrays()
     for end in range(1, len(starts)):
-        is_full = starts[end] - starts[first] >= _TASK_BLOCK_COUNT or end - first == _MAX_TASK_SEGMENT_COUNT
+        is_full = starts[end] - starts[first] >= block_count or end - first == _MAX_TASK_SEGMENT_COUNT
         if is_full or end == len(segments):
             blocks = selection.blocks[starts[first] : starts[end]]
-            yield Task(program, BlockSelection(segments[first:end], blocks), deleted_rows)
+            yield Task(program, arrays, BlockSelection(segments[first:end], blocks), deleted_rows)
             first = end

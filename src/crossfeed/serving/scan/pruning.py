@@ -3,12 +3,13 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import numba
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Indexes, Mask
-from crossfeed.serving.scan.kernel import probe_block_indexes, read_zones
+from crossfeed.columnar.intrinsics import as_pointer
 from crossfeed.serving.store.fact_table import FactVersion
 from crossfeed.serving.store.segments import (
     BLOCK_ROW_COUNT,
@@ -23,6 +24,27 @@ _MIN_INDEXED_BLOCK_COUNT = 64
 _MIN_INDEXED_DOMAIN_SIZE = 4 * BLOCK_ROW_COUNT  # With fewer values, most blocks have each.
 _MIN_LOOKUP_COUNT = 3
 _MAX_LOOKUP_VALUE_COUNT = 1024
+
+
+@numba.njit(cache=True, nogil=True)
+def read_zones(blocks: np.ndarray, zone_addresses: np.ndarray, zones: np.ndarray) -> None:
+    """`zone_addresses` is indexed by segment number."""
+    for index, block in enumerate(blocks):
+        address = zone_addresses[block // BLOCKS_PER_SEGMENT] + 16 * (block % BLOCKS_PER_SEGMENT)
+        zone = as_pointer(address, np.int64)
+        zones[0, index], zones[1, index] = zone[0], zone[1]
+
+
+@numba.njit(cache=True, nogil=True)
+def probe_block_indexes(indexes: np.ndarray, keys: np.ndarray, is_found: np.ndarray) -> None:
+    """Set `is_found[block]` for `keys`. Each of `indexes` is a segment number, an address and a length."""
+    for number, address, length in indexes:
+        entries = numba.carray(as_pointer(address, np.uint32), length)
+        for key in keys:
+            index = np.searchsorted(entries, np.uint32(key))
+            while index < length and entries[index] < key + BLOCKS_PER_SEGMENT:
+                is_found[number * BLOCKS_PER_SEGMENT + entries[index] - key] = True
+                index += 1
 
 
 @dataclass(frozen=True)

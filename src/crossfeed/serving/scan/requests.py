@@ -1,5 +1,6 @@
 """What a query asks of a scan: deterministic scalar expressions over stored columns, and aggregates."""
 
+from fractions import Fraction
 from typing import Literal, Union
 
 import msgspec
@@ -41,15 +42,19 @@ class Aggregate(msgspec.Struct, frozen=True):
     | `count`, `count_distinct` | int64 |
     | `sum` | decimal128(38, the argument's scale) for integers and decimals, or float64 |
     | `min`, `max` | The argument's |
-    | `quantile` | A struct of `count`, `lower`, `upper` and `next` |
+    | `quantile_cont` | float64 |
+    | `quantile_disc`, `quantile_lower`, `quantile_upper` | The argument's |
 
-    `lower` and `upper` are the values at the floor and the ceiling of the index `(count - 1) * fraction` in
-    ascending order, and `next` follows `lower`, or equals it at the end.
+    The last two are the values at the floor and the ceiling of the index `(count - 1) * fraction` in
+    ascending order.
     """
 
-    function: Literal["count", "count_distinct", "sum", "min", "max", "quantile"]
+    function: Literal[
+        "count", "count_distinct", "sum", "min", "max",
+        "quantile_cont", "quantile_disc", "quantile_lower", "quantile_upper",
+    ]  # fmt: skip
     argument: Value | None = None
-    fraction: float = 0.5
+    fraction: float | Fraction = 0.5
 
 
 class TopRows(msgspec.Struct, frozen=True):

@@ -1,131 +1,129 @@
-"""Distinct counts and quantiles, from one sort of numbers whose digits are a row's group and its value."""
+"""Sorts a scan's words within each group, as numbers whose digits are a row's group and its word.
+
+The groups' sizes are known from their states. So ranges of groups that fit in memory are sorted in turn, and
+each group's position among the sorted numbers needs no search.
+"""
 
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes
-from crossfeed.serving.scan.kernel import Opcode, find_runs, set_flags
-from crossfeed.serving.scan.operands import Operand, UnsupportedError
+from crossfeed.serving.scan.group_states import GroupStates
+from crossfeed.serving.scan.operands import Operand, UnsupportedError, combine_operands
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter, Task
-from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, Words
+from crossfeed.serving.store.segments import BLOCK_ROW_COUNT
+from crossfeed.serving.store.words import MAX_WORD, Words
 
-_BATCH_ROW_COUNT = 2**15
+_BATCH_ROW_COUNT = 2**17
+_MIN_ROWS_PER_THREAD = 2**20
+_RANKED_BYTES_PER_ROW = 48
 
 
-class SortedValues:
-    """The values of `operand` that are not NULL, by `group`. Raises UnsupportedError."""
+class SortedRange(NamedTuple):
+    """The ascending `numbers` of the groups at `indexes`, and where each group `starts` in them.
 
-    def __init__(self, plan: ScanPlan, group: Operand, operand: Operand, is_distinct: bool) -> None:
-        self._plan = plan
-        self._operand = operand
-        self._is_distinct = is_distinct
-        self._numbers = np.empty(0, np.int64)
-        self._combined = Operand(Opcode.COMBINE, (group, operand), (operand.domain_size, operand.minimum - 1))
-        self._number_count = (group.maximum + 1) * operand.domain_size
-        self._dtype = np.dtype(np.uint32 if self._number_count < 2**32 else np.int64)
-        self._uses_flags = is_distinct and self._number_count <= self._dtype.itemsize * plan.max_row_count
-        byte_count = self._number_count if self._uses_flags else self._dtype.itemsize * plan.max_row_count
-        if self._number_count >= MAX_WORD or byte_count > plan.context.max_state_bytes:
+    The last digit of a number, in the base `digit_count`, is an index into `words`, or else an offset from
+    `null_word`.
+    """
+
+    indexes: slice
+    starts: Indexes
+    numbers: np.ndarray
+    digit_count: int
+    null_word: int
+    words: Words | None
+
+    def read_words(self, positions: Indexes) -> Words:
+        digits = self.numbers[positions].astype(np.int64) % self.digit_count
+        return digits + self.null_word if self.words is None else self.words[digits]
+
+
+def count_distinct_words(states: GroupStates, operand: Operand) -> Indexes:
+    """`states` must be ordered, and must count `operand`."""
+    counts = states.get_counts(operand)
+    results = np.zeros_like(counts)
+    for item in sort_words(states, operand, counts):
+        has_words = counts[item.indexes] > 0
+        is_first = np.append(True, item.numbers[1:] != item.numbers[:-1])
+        results[item.indexes][has_words] = np.add.reduceat(is_first, item.starts[has_words], dtype=np.uint32)
+    return results
+
+
+def sort_words(
+    states: GroupStates, operand: Operand, counts: Indexes, filters: Sequence[Filter] = ()
+) -> Iterator[SortedRange]:
+    """`counts` has each group's number of words that pass `filters` and are not NULL.
+
+    Raises UnsupportedError if one group does not fit in memory.
+    """
+    plan, group, ends, first = states.plan, states.group, np.cumsum(counts), 0
+    number_count = (group.maximum + 1) * operand.domain_size
+    dtype, is_ranked = np.dtype(np.uint32 if number_count <= 2**32 else np.int64), number_count > MAX_WORD
+    max_row_count = plan.context.max_state_bytes // (_RANKED_BYTES_PER_ROW if is_ranked else dtype.itemsize)
+    filters = [*filters, *[Filter(operand, -MAX_WORD, MAX_WORD)] * operand.is_nullable]
+    while first < len(counts):
+        offset = ends[first] - counts[first]
+        if (end := int(np.searchsorted(ends, offset + max_row_count, "right"))) == first:
             raise UnsupportedError
+        indexes, row_count = slice(first, end), int(ends[end - 1] - offset)
+        group_filter = Filter(group, int(states.numbers[first]), int(states.numbers[end - 1]))
+        range_filters = [*filters, *[group_filter] * (end - first < len(counts))]
+        if is_ranked:
+            groups, words = _collect_words(plan, [group, operand], range_filters, row_count, dtype)
+            distinct_words, ranks = np.unique(words, return_inverse=True)
+            if group.maximum * row_count >= MAX_WORD // 2:
+                groups = np.searchsorted(states.numbers, groups)
+            numbers, digit_count = groups * len(distinct_words) + ranks, len(distinct_words)
+        else:
+            [numbers] = _collect_words(
+                plan, [combine_operands([operand], group)], range_filters, row_count, dtype
+            )
+            distinct_words, digit_count = None, operand.domain_size
+        if row_count:
+            _sort_in_threads(plan, numbers)
+            starts = ends[indexes] - counts[indexes] - offset
+            yield SortedRange(indexes, starts, numbers, digit_count, operand.minimum - 1, distinct_words)
+        first = end
 
-    def count_values(self, groups: Indexes) -> pa.Array:
-        if self._uses_flags:
-            flags = self._mark_numbers().reshape(-1, self._operand.domain_size)
-            if len(groups) > self._operand.domain_size:
-                return pa.array(np.count_nonzero(flags, axis=1)[groups])
-            return pa.array([np.count_nonzero(flags[group]) for group in groups], pa.int64())
-        return pa.array(self._find_runs(groups)[1])
 
-    def find_quantile(self, groups: Indexes, fraction: float) -> pa.Array:
-        def read_words(indexes: Indexes) -> Words:
-            digits = self._numbers[indexes].astype(np.int64) % self._operand.domain_size
-            return digits + (self._operand.minimum - 1)
+def _collect_words(
+    plan: ScanPlan, operands: Sequence[Operand], filters: Sequence[Filter], row_count: int, dtype: np.dtype
+) -> np.ndarray:
+    words, end, lock = np.empty((len(operands), row_count), dtype), 0, threading.Lock()
 
-        return _read_quantile(self._operand, *self._find_runs(groups), fraction, read_words)
-
-    def _find_runs(self, groups: Indexes) -> tuple[Indexes, Indexes]:
-        """Return the start and the length of the values of each of the ascending `groups`."""
-        if not len(self._numbers):
-            self._numbers = self._sort_numbers()
-        starts, lengths = np.empty((2, len(groups)), np.int64)
-        find_runs(self._numbers, np.ascontiguousarray(groups), self._operand.domain_size, starts, lengths)
-        return starts, lengths
-
-    def _mark_numbers(self) -> np.ndarray:
-        """Return whether each number occurs, which needs no sort."""
-        flags = np.zeros(self._number_count, np.bool_)
-        self._consume_numbers(lambda numbers: set_flags(flags, numbers))
-        return flags
-
-    def _sort_numbers(self) -> np.ndarray:
-        numbers, end, lock = np.empty(self._plan.max_row_count, self._dtype), 0, threading.Lock()
-
-        def append_numbers(batch: Indexes) -> None:
-            nonlocal end
+    def run_tasks(tasks: Iterator[Task]) -> None:
+        nonlocal end
+        for batch in plan.emit_words(
+            tasks, (len(operands), min(row_count, _BATCH_ROW_COUNT) + BLOCK_ROW_COUNT)
+        ):
             with lock:
-                start, end = end, end + len(batch)
-            numbers[start : start + len(batch)] = batch
+                start, end = end, end + batch.shape[1]
+            words[:, start : start + batch.shape[1]] = batch
 
-        self._consume_numbers(append_numbers)
-        numbers = numbers[:end]
-        numbers.sort()
-        return numbers[np.append(True, numbers[1:] != numbers[:-1])] if self._is_distinct and end else numbers
-
-    def _consume_numbers(self, consume: Callable[[Indexes], None]) -> None:
-        def run_tasks(tasks: Iterator[Task]) -> None:
-            for [batch] in self._plan.emit_words(tasks, (1, _BATCH_ROW_COUNT)):
-                consume(batch)
-
-        filters = [Filter(self._operand, -MAX_WORD, MAX_WORD)] if self._operand.is_nullable else []
-        tasks = self._plan.list_emitting_tasks([self._combined], filters)
-        self._plan.share_tasks(tasks, run_tasks, len(tasks) // 4)
+    plan.share_tasks(
+        plan.list_emitting_tasks(operands, filters), run_tasks, plan.max_row_count // _MIN_ROWS_PER_THREAD
+    )
+    assert end == row_count
+    return words
 
 
-class WideSortedValues:
-    """Like `SortedValues`, for quantiles of words such as doubles', which leave no digit for the group."""
+def _sort_in_threads(plan: ScanPlan, numbers: np.ndarray) -> None:
+    """Split `numbers` at medians, and sort the parts. Cancellation is noticed between those steps."""
 
-    def __init__(self, plan: ScanPlan, group: Operand, operand: Operand) -> None:
-        if group.maximum >= 2**16 or 32 * plan.max_row_count > plan.context.max_state_bytes:
-            raise UnsupportedError
-        self._plan = plan
-        self._group = group
-        self._operand = operand
-        self._words = self._counts = np.empty(0, np.int64)
+    def split_parts(parts: Iterator[np.ndarray]) -> None:
+        for part in plan.watch_tasks(parts):
+            part.partition(len(part) // 2)
 
-    def find_quantile(self, groups: Indexes, fraction: float) -> pa.Array:
-        if not len(self._counts):
-            self._sort_words()
-        starts = np.cumsum(self._counts) - self._counts
-        return _read_quantile(self._operand, starts[groups], self._counts[groups], fraction, self._words.take)
+    def sort_parts(parts: Iterator[np.ndarray]) -> None:
+        for part in plan.watch_tasks(parts):
+            part.sort()
 
-    def _sort_words(self) -> None:
-        filters = [Filter(self._operand, -MAX_WORD, MAX_WORD)]
-        tasks = self._plan.list_emitting_tasks([self._group, self._operand], filters)
-        batches = self._plan.emit_words(tasks, (2, _BATCH_ROW_COUNT))
-        groups, words = np.concatenate([np.empty((2, 0), np.int64), *batches], axis=1)
-        self._counts = np.bincount(groups, minlength=self._group.maximum + 1)
-        self._words = words[np.argsort(groups.astype(np.uint16), kind="stable")]  # A radix sort.
-        for run in np.split(self._words, np.cumsum(self._counts[self._counts > 0])):
-            run.sort()
-
-
-def _read_quantile(
-    operand: Operand,
-    starts: Indexes,
-    counts: Indexes,
-    fraction: float,
-    read_words: Callable[[Indexes], Words],
-) -> pa.Array:
-    """Return the result that `Aggregate` describes, for runs of sorted words."""
-    index = (counts - 1) * fraction
-    lower, upper = np.floor(index).astype(np.int64), np.ceil(index).astype(np.int64)
-    arrays, has_values = [pa.array(counts)], counts > 0
-    for indexes in (lower, upper, np.minimum(lower + 1, counts - 1)):
-        words = np.full(len(counts), NULL_WORD)
-        words[has_values] = read_words((starts + indexes)[has_values])
-        arrays.append(operand.decode_values(words))
-    return pa.StructArray.from_arrays(arrays, ["count", "lower", "upper", "next"])
+    parts = [numbers]
+    while len(parts[0]) > 2 * _MIN_ROWS_PER_THREAD and len(parts) < 2 * plan.context.thread_count:
+        plan.share_tasks(parts, split_parts, len(parts))
+        parts = [half for part in parts for half in np.split(part, [len(part) // 2])]
+    plan.share_tasks(parts, sort_parts, len(parts))

@@ -86,8 +86,9 @@ def _unpack(
             out[row] = NULL_WORD if code == null_code else code + base
     else:
         for row in range(count):
-            code = np.int64(packed[positions[row]])
-            out[row] = NULL_WORD if code == null_code else code + base
+            out[row] = packed[positions[row]]
+        for row in range(count if base or not null_code else 0):  # A separate loop is vectorized.
+            out[row] = NULL_WORD if out[row] == null_code else out[row] + base
 
 
 @numba.njit

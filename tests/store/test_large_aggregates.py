@@ -1,0 +1,74 @@
+"""The methods that only large scans use: histograms, bitmaps, sorts in several passes, and wide sums."""
+
+import pytest
+
+from crossfeed.model.plan import InputColumn
+from crossfeed.model.private_database import open_private_database
+from crossfeed.model.stored_view import StoredView
+from crossfeed.serving.scan.plan import ScanContext
+from crossfeed.serving.scan.requests import Aggregate, Call
+from crossfeed.serving.store.buffers import BufferPool
+from tests.store.reference import ComparedTable, build_binary, build_relation
+
+COLUMNS = {
+    "status": ("INTEGER", "nullif(i % 5, 4)"),
+    "city": ("INTEGER", "floor(pow(300, hash(i, 1) % 1000 / 1000))"),
+    "customer": ("BIGINT", "nullif(hash(i, 2) % 30000, 7)"),
+    # Skewed, with outliers, with one group of equal values and with one of NULLs.
+    "amount": (
+        "DECIMAL(15,2)",
+        "CASE i % 5 WHEN 0 THEN NULL WHEN 1 THEN 3 ELSE pow(10, hash(i, 3) % 9000 / 1000) - 50 END",
+    ),
+    "weight": ("DOUBLE", "if(i % 11 = 0, NULL, tan(i + 1))"),
+    "large": ("BIGINT", "hash(i % 90000 + 1)::HUGEINT - 9223372036854775808 + nullif(i % 3, 2)"),
+}
+STATUS, CITY, CUSTOMER, AMOUNT, WEIGHT, LARGE = (InputColumn(0, name) for name in COLUMNS)
+GROUPINGS = pytest.mark.parametrize("keys", [[], [STATUS], [CITY], [CUSTOMER, STATUS]], ids=len)
+
+
+@pytest.fixture(scope="module")
+def table(context, tmp_path_factory):
+    view = StoredView(build_relation("fact", **{name: item[0] for name, item in COLUMNS.items()}), ())
+    table = ComparedTable(context, BufferPool(tmp_path_factory.mktemp("buffers"), 2**30), view)
+    values = ", ".join(sql for _, sql in COLUMNS.values())
+    table.change_rows("fact", insert_query=f"SELECT i, {values} FROM range(200000) t(i)")
+    table.change_rows("fact", "id0 % 13 = 0 OR id0 BETWEEN 3000 AND 6000")
+    return table
+
+
+@GROUPINGS
+@pytest.mark.parametrize("minimum", ["-1", "20000", "30000"])
+def test_quantiles(table, keys, minimum):
+    as_double = Call("{0}::DOUBLE", (AMOUNT,), "CAST")
+    aggregates = [
+        *(Aggregate("quantile_disc", AMOUNT, fraction) for fraction in (0, 0.3, 1)),
+        *(Aggregate("quantile_cont", value, 0.5) for value in (WEIGHT, as_double, STATUS)),
+        Aggregate("quantile_upper", LARGE, 0.99),
+    ]
+    assert table.check_groups([build_binary(CUSTOMER, ">", minimum)], keys, aggregates)
+
+
+@GROUPINGS
+def test_distinct_counts(table, keys):
+    aggregates = [Aggregate("count_distinct", value) for value in (STATUS, CITY, CUSTOMER, AMOUNT, LARGE)]
+    assert table.check_groups([build_binary(WEIGHT, "<", "3")], keys, aggregates)
+
+
+@GROUPINGS
+def test_sums_beyond_64_bits_beside_many_counts(table, keys):
+    values = (LARGE, AMOUNT, CUSTOMER, STATUS)
+    functions = ("sum", "count", "min", "max")
+    assert table.check_groups([], keys, [Aggregate(name, value) for value in values for name in functions])
+
+
+def test_groups_that_exceed_the_memory_limit_together_are_sorted_in_turn(table, monkeypatch):
+    monkeypatch.setattr(table, "context", ScanContext(open_private_database().cursor, 1, 0, 400_000))
+    aggregates = [Aggregate("count_distinct", AMOUNT), Aggregate("quantile_disc", AMOUNT)]
+    assert table.check_groups([], [CITY, STATUS], aggregates)
+    assert not table.check_groups([], [], aggregates)
+
+
+def test_sort_in_threads(context, pool):
+    table = ComparedTable(context, pool, StoredView(build_relation("fact", large="BIGINT"), ()))
+    table.change_rows("fact", insert_query="SELECT i, hash(i % 2000003) >> 9 FROM range(4500000) t(i)")
+    assert table.check_groups([], [], [Aggregate("count_distinct", LARGE)])
