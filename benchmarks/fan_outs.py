@@ -11,6 +11,7 @@ import functools
 import os
 import random
 import shutil
+import sys
 import tempfile
 import threading
 import time
@@ -76,14 +77,14 @@ def list_events(form):
 def compute_expected_totals(order_count, form):
     """Return the totals after each event."""
     with duckdb.connect() as oracle:
-        for schema, customers in zip(["main", "second"], CUSTOMERS_BY_SHARD, strict=True):
+        for schema, customers in zip(["shard0", "shard1"], CUSTOMERS_BY_SHARD, strict=True):
             oracle.execute(f"CREATE SCHEMA IF NOT EXISTS {schema}; USE {schema}")
             oracle.execute(DIMENSIONS_SQL.format(customers))
         oracle.execute(f"""
-            USE main; SET enable_progress_bar = false; {RATES_SQL}; CREATE SCHEMA erp; CREATE SCHEMA crm;
+            USE shard0; SET enable_progress_bar = false; {RATES_SQL}; CREATE SCHEMA erp; CREATE SCHEMA crm;
             CREATE TABLE erp.orders AS {ORDERS_SQL.format(total=order_count, start=0, end=order_count)};
-            CREATE VIEW crm.tiers AS FROM main.tiers UNION ALL FROM second.tiers;
-            CREATE VIEW crm.rates AS FROM main.rates;
+            CREATE VIEW crm.tiers AS FROM shard0.tiers UNION ALL FROM shard1.tiers;
+            CREATE VIEW crm.rates AS FROM shard0.rates;
             CREATE VIEW freight AS {VIEW_SQL.format(VIEW_FORMS[form])}""")
         return [
             oracle.execute(f"{sql}; {TOTALS_SQL.format(-1)}").fetchall() for _, (sql, _) in list_events(form)
@@ -220,6 +221,25 @@ def measure_endless_queries(pipeline, connection):
         watch_order(connection, "true", 2)
 
 
+def measure_migration(pipeline, source, expected_totals):
+    """Restart a pipeline of the previous release with this one, while an overlay is pending."""
+    statement, condition = EVENTS["3M-row tier change"]
+    source.execute(statement)
+    with pipeline.connect() as connection:
+        watch_order(connection, condition, 0)
+    pipeline.kill()
+    pipeline.python_path, started_at = sys.executable, time.time()
+    pipeline.start()
+    pipeline.wait_until_served("freight")
+    print(f"Queryable after {time.time() - started_at:.1f} s", flush=True)
+    with pipeline.connect() as connection, record_samples(pipeline) as (latencies, _):
+        assert fetch_totals(connection) == expected_totals
+        watch_order(connection, f"written_at > {started_at}", 0)
+        print(f"Advancing after {time.time() - started_at:.1f} s")
+        assert fetch_totals(connection) == expected_totals
+    print(f"{len(latencies)} queries meanwhile, of which the slowest took {max(latencies):.1f} s")
+
+
 def create_pipeline(directory, urls, form, worker_count):
     """Reset the dimensions, and remove what an earlier pipeline has left."""
     for url, customers in zip(urls, [None, *CUSTOMERS_BY_SHARD], strict=True):
@@ -246,7 +266,9 @@ def main(
     transaction_seconds: int = 0,
     endless_queries: bool = False,
     python: str = "",
+    migrate: bool = False,
 ):
+    """`python` runs another installation. With `migrate`, this one then takes over its storage."""
     os.environ["PGPASSWORD"] = PASSWORD
     with ExitStack() as resources:
         (directory := Path(resources.enter_context(tempfile.TemporaryDirectory()))).chmod(0o755)
@@ -267,13 +289,15 @@ def main(
                 with pipeline.connect() as connection, run_in_background(*writers):
                     with record_samples(pipeline):
                         watch_order(connection, f"written_at > {time.time()}", 10)
-                    if events:
+                    if events and not migrate:
                         expected_totals = compute_expected_totals(orders, form)
                         measure_events(pipeline, connection, source, list_events(form), expected_totals)
                     if endless_queries:
                         measure_endless_queries(pipeline, connection)
                     if transaction_seconds:
                         measure_open_transaction(pipeline, connection, transaction_seconds)
+                    if migrate:
+                        measure_migration(pipeline, source, compute_expected_totals(orders, form)[1])
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@ import pyarrow as pa
 import pytest
 
 from crossfeed.serving.store.buffers import BufferGroup, BufferPool
+from crossfeed.serving.store.dictionary import Dictionary
 from crossfeed.serving.store.packed_words import ALL_WIDTHS, BLOCK_ROW_COUNT
 from crossfeed.serving.store.segments import build_chunk
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
@@ -33,6 +34,15 @@ def test_strings_between_nulls_are_kept(pool, template, period):
     chunk = build_chunk(BufferGroup(pool), array := pa.array(values, pa.large_string()))
     assert chunk.read_values() == array
     assert chunk.read_values(POSITIONS) == array.take(POSITIONS)
+
+
+@pytest.mark.parametrize("first_value", [NULL_WORD, -70, MAX_WORD - 600])
+def test_dense_ids_keep_their_codes_beside_outliers_and_nulls(first_value):
+    dictionary, ids = Dictionary([pa.int64()]), list(range(first_value, first_value + 600))
+    for values in (ids[::2], [None, 0, MAX_WORD, NULL_WORD, *ids[:20]], [None, *ids[::-1]]):
+        codes = dictionary.encode_rows([pa.array(values)])
+        assert dictionary.arrays[0].take(pa.array(codes, mask=codes == NULL_WORD)).to_pylist() == values
+    assert len(dictionary) == len({0, MAX_WORD, NULL_WORD, *ids})
 
 
 def test_scan_of_a_cold_column_evicts_no_hot_one(tmp_path):

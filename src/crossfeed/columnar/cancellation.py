@@ -1,5 +1,6 @@
 """Cancellation of inserted rows by the later deletes of their keys, over a history read newest first."""
 
+import itertools
 from collections.abc import Sequence
 
 import numba
@@ -48,7 +49,7 @@ class DeletedKeys:
         is_delete = np.repeat([flag for flag, _ in batch], [table.num_rows for _, table in batch])
         is_kept = np.ones(len(is_delete), np.bool_)
         keys = get_arrays(pa.concat_tables(table.select(key_names) for _, table in batch), key_names)
-        if inserted and deleted:
+        if any(newer[0] and not older[0] for newer, older in itertools.pairwise(batch)):
             key_ids, key_count = assign_group_ids_by_hash(keys)
             _cancel_pairs(key_ids, is_delete, np.full(key_count, -1), is_kept)
         self._index_latest()

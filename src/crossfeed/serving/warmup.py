@@ -2,11 +2,12 @@
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from crossfeed.engine.warmup import compile_kernels
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
-from crossfeed.model.stored_view import StoredView
+from crossfeed.model.stored_view import Dimension, StoredView
 from crossfeed.serving.scan import kernel, pruning
 from crossfeed.serving.scan.requests import Aggregate, Call
 from crossfeed.serving.scan.scan import Scan
@@ -18,10 +19,11 @@ from crossfeed.serving.store.stored_table import RelationDelta, StoredTable
 def compile_serving_kernels(database: QueryDatabase) -> None:
     compile_kernels()
     view = StoredView.from_flat_relation("rows", 1, [Column("number", "BIGINT"), Column("text", "VARCHAR")])
-    table, numbers = StoredTable(database.buffer_pool, view), np.arange(32)
-    rows = pa.table({"id0": numbers, "c0": numbers << 32, "c1": pa.array(["text"] * 32, pa.large_string())})
-    for start in range(0, len(rows), 4):  # Eight segments are merged.
-        table.apply_delta({"rows": RelationDelta(None, [rows.slice(start, 4)])})
+    view = replace(view, dimensions=(Dimension(view.fact, "left", ("number",), ("number",)),))
+    table, numbers = StoredTable(database.buffer_pool, view), np.arange(128)
+    rows = pa.table({"id0": numbers, "c0": numbers << 32, "c1": pa.array(["text"] * 128, pa.large_string())})
+    for start in range(0, len(rows), 16):  # Eight segments are merged.
+        table.apply_delta({"rows": RelationDelta(None, [rows.slice(start, 16)])})
     table.apply_delta({"rows": RelationDelta(rows, [rows])})
     number = InputColumn(0, "number")
     scan = Scan(database.scan_context, table.freeze_version(), [Call("{0} > {1}", (number, Call("0")), ">")])

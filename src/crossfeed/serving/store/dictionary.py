@@ -8,6 +8,7 @@ import math
 import threading
 from collections.abc import Sequence
 
+import numba
 import numpy as np
 import pyarrow as pa
 
@@ -23,6 +24,8 @@ from crossfeed.columnar.arrays import (
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.serving.store.hash_table import HashTable, hash_keys
 from crossfeed.serving.store.words import NULL_WORD, Words
+
+_MIN_DIRECT_LENGTH, _MAX_DIRECT_ENTRIES_PER_ROW = 100, 4
 
 
 def grow_array(array: np.ndarray, length: int, fill_value: int | None = None) -> np.ndarray:
@@ -64,6 +67,25 @@ def _view_bits(array: pa.Array) -> pa.Array:
     return array.view(f"int{array.type.bit_width}") if pa.types.is_floating(array.type) else array
 
 
+@numba.njit(cache=True, nogil=True)
+def _look_up_codes(first_value: int, table: np.ndarray, values: np.ndarray, codes: np.ndarray) -> None:
+    """`table` has the code of each value from `first_value` on, or -1, and ends in -1."""
+    for row in range(len(values)):
+        code = table[min(values[row] - np.uint64(first_value), np.uint64(len(table) - 1))]
+        codes[row] = NULL_WORD if code < 0 else code
+
+
+def _build_direct_table(values: Words) -> tuple[int, np.ndarray] | None:
+    """Return the first arguments of `_look_up_codes`, if most `values` are near the least one."""
+    differences = (values - (first_value := int(values.min()))).view(np.uint64)
+    codes = np.flatnonzero(differences < _MAX_DIRECT_ENTRIES_PER_ROW * len(values))
+    if 2 * len(codes) < len(values):
+        return None
+    table = np.full(int(differences[codes].max()) + 2, -1, np.int32)
+    table[differences[codes]] = codes
+    return first_value, table
+
+
 class Dictionary:
     """The distinct rows of columns with `arrow_types`, compared by their bytes.
 
@@ -74,6 +96,8 @@ class Dictionary:
         self._columns = [_AppendOnlyColumn(arrow_type) for arrow_type in arrow_types]
         self._codes = HashTable()
         self._lock = threading.Lock()
+        self._direct_table: tuple[int, np.ndarray] | None = None  # A cache, for dense integers such as ids.
+        self._next_direct_length = _MIN_DIRECT_LENGTH if arrow_types == [pa.int64()] else math.inf
 
     def __len__(self) -> int:
         return len(self._columns[0].array)
@@ -89,6 +113,20 @@ class Dictionary:
 
     def find_codes(self, columns: Sequence[pa.Array]) -> Words:
         """Return each row's code, or `NULL_WORD` if it has none."""
+        if not (direct_table := self._direct_table):
+            return self._find_hashed_codes(columns)
+        _look_up_codes(
+            *direct_table, get_values(column := columns[0]), codes := np.empty(len(column), np.int64)
+        )
+        is_missing = codes == NULL_WORD
+        if column.null_count:
+            is_missing &= (validity := get_validity(column))
+            codes = np.where(validity, codes, NULL_WORD)
+        if len(rows := np.flatnonzero(is_missing)):
+            codes[rows] = self._find_hashed_codes([column.take(rows)])
+        return codes
+
+    def _find_hashed_codes(self, columns: Sequence[pa.Array]) -> Words:
         rows, candidates = self._codes.find_candidates(hash_keys(columns))
         is_match = np.ones(len(rows), np.bool_)
         has_one_each = len(rows) == len(columns[0]) and bool((rows[1:] != rows[:-1]).all())
@@ -109,7 +147,7 @@ class Dictionary:
         """
         length, codes = self._codes.entry_count, self.find_codes(columns)
         is_new = codes == NULL_WORD
-        for column in columns:
+        for column in (column for column in columns if column.null_count):
             is_new &= get_validity(column)
         if len(new_rows := np.flatnonzero(is_new)):
             with self._lock:
@@ -138,6 +176,9 @@ class Dictionary:
             for stored, values in zip(self._columns, columns, strict=True):
                 stored.append_values(values)
             self._codes.insert_ids(hash_keys(columns), codes)
+        if len(self) >= self._next_direct_length:
+            self._direct_table = _build_direct_table(self.arrays[0].to_numpy())
+            self._next_direct_length = 1.25 * len(self)
 
     def retain_codes(self, codes: Words) -> "tuple[Dictionary, Words]":
         """Return a dictionary of only the values with `codes`, and what each of `codes` is in it."""

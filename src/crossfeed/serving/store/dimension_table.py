@@ -13,6 +13,7 @@ import threading
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
+import numba
 import numpy as np
 import pyarrow as pa
 
@@ -146,15 +147,16 @@ class DimensionTable:
             slots, old_arrays = np.concatenate(self._changed_slots), [previous.has_row, *previous.codes]
         else:
             slots, old_arrays = np.arange(len(self.slots)), [np.zeros(1, np.uint8)] * (1 + len(self._columns))
-        entries = np.concatenate([slots, np.arange(len(self._first_rows), entry_count)])
-        rows = np.concatenate([self._first_rows[slots], further_rows])
-        has_row = rows != _NO_ROW
-        values = [has_row.view(np.uint8)]
+        if len(slots) > len(self.slots):  # An update lists its slot twice.
+            slots = np.arange(len(self.slots))
+        elements = np.concatenate([slots, np.arange(len(self._first_rows), entry_count)]) + 1
+        rows = np.concatenate([self._first_rows.take(slots), further_rows])
+        values = [(rows != _NO_ROW).view(np.uint8)]
         for column in self._columns:
-            values.append(np.zeros(len(rows), np.min_scalar_type(len(column.dictionary))))
-            values[-1][has_row] = np.maximum(column.codes[rows[has_row]], -1) + 1
+            _gather_codes(column.codes, rows, codes := np.empty(len(rows), np.uint32))
+            values.append(codes.astype(np.min_scalar_type(len(column.dictionary))))
         arrays = [
-            _copy_on_write(old, entry_count + 1, entries + 1, new)
+            _copy_on_write(old, entry_count + 1, elements, new)
             for old, new in zip(old_arrays, values, strict=True)
         ]
         dictionaries = [column.dictionary.arrays[0] for column in self._columns]
@@ -196,6 +198,13 @@ class DimensionTable:
         for column in self._columns:
             if column.collect_garbage():
                 self._version = None
+
+
+@numba.njit(cache=True, nogil=True)
+def _gather_codes(codes: np.ndarray, rows: np.ndarray, results: np.ndarray) -> None:
+    """Store 1 plus the code of each row, or 0 for NULL and for `_NO_ROW`."""
+    for index, row in enumerate(rows):
+        results[index] = 0 if row == _NO_ROW else max(codes[row], -1) + 1
 
 
 def _copy_on_write(array: np.ndarray, length: int, indexes: Indexes, values: np.ndarray) -> np.ndarray:
