@@ -29,7 +29,18 @@ Bounds only rise, so they need no rollback. A worker computes them again when it
 | Start a successor with the old build as its donor | Online, but the old build would have to be served meanwhile, and a partial mirror cannot be a donor, so its source would be read again |
 | Compute the stages again from the stored mirrors, before any role starts | Chosen. It reads no table of a source, and works for partial mirrors |
 
-The price is an outage in proportion to the mirrors, in one process, and one rewrite of each Delta export.
+The price is a time in proportion to the mirrors, in one process, and one rewrite of each Delta export. At first
+nothing was served during it. Three ways to stay queryable were compared on paper:
+
+| Option | Outcome |
+|---|---|
+| A successor build, once more | It would use all workers. But it needs new cases for partial mirrors, pending repairs, unfinished backfills, and builds that need a second successor for their column types |
+| A gateway reads format 1 itself | A second reader, and a sharded gateway has no memory for the rows |
+| Convert the last version to a format 2 view without dimensions | Chosen. Gateways and query nodes read it like any other. The coordinator only reports the records until a worker has finished |
+
+The conversion only renames pieces, unless the view has patches or a staged fan-out. Then it is one pass over the
+view's rows, with a thread for each range. Treating patches as a dimension would avoid that pass, but a patch applies
+only to the rows that are older than itself.
 
 ## What still rewrites rows
 

@@ -48,8 +48,20 @@ keys arrive does not matter, and following the queries to another sort column is
 **Slots are local.** Stored fact rows have their join keys, and each node numbers the keys that it sees. Workers would
 have had to agree on the numbers, store them, and free them.
 
-**One hash index for all segments.** An entry has 32 bits of hash and a 32-bit address. Sorted keys in each segment
-would be smaller, but a delete would probe every segment. The bucket rises with the hash, so growth needs no keys.
+**One hash index for all segments.** Sorted keys in each segment would be smaller, but a delete would probe every
+segment. The first index had linear probing and 8-byte entries, at 11 to 16 bytes a row (7d36e1a is the last with it).
+Five-byte entries cannot hold enough of the hash to move entries back after a delete. Buckets with overflow counters
+avoid that, but by a queueing estimate a quarter of the entries end up displaced under constant updates at 85% load. A
+cuckoo table whose second bucket follows from the tag has neither problem. Its price is that growth reads all keys.
+
+**A block can have its own base.** Sorted timestamps and ids then need 2 to 5 bytes instead of 4 to 8. The base is the
+zone map's minimum, so it takes no space. Making a slot equal to its dense join key would save 6 more bytes, and was
+not built: it fails for sparse ids, where memory is just as short.
+
+**Eviction counts uses.** By latest use, one `SELECT *` evicts the columns that every query reads.
+
+**A long transaction postpones rewrites.** Rewriting a segment that an old version holds frees nothing, and copies
+three live rows for each dead one. Such a segment now waits until 90% of it is dead.
 
 **Lookups use an index of blocks, not of rows.** An entry is 23 bits of a value's hash and 9 bits of block number. It
 is built by one sort, works for strings too, and only narrows the list of blocks, so the kernel needs no second path.
