@@ -3,7 +3,6 @@
 import subprocess
 import sys
 
-import psutil
 import pytest
 
 from crossfeed.config.loader import load_config
@@ -110,14 +109,7 @@ def test_no_node_outlives_the_supervisor(environment, method):
     with Pipeline(environment.config_path) as pipeline:
         pipeline.wait_until_served("freight")
         processes = pipeline.get_role_processes()
-        getattr(processes.pop("supervisor")[0], method)()
-        nodes = [process for role in processes.values() for process in role]
-        assert sum("node" in process.cmdline() for process in nodes) == 9
-        wait_until(lambda: all(has_exited(node) for node in nodes))
-
-
-def has_exited(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
+        [supervisor] = processes.pop("supervisor")
+        assert sum("node" in child.cmdline() for child in supervisor.children()) == 9
+        getattr(supervisor, method)()
+        wait_for_exit([process for role in processes.values() for process in role])
