@@ -154,3 +154,6 @@ def test_only_shard_returns_final_groups(tmp_path):
         gateway.load_view("numbers", "FROM range(1000) t(i)")
         assert sorted(connection.execute(f"{sql} FROM numbers GROUP BY 1")) == [(0, 500, 498), (1, 500, 499)]
         assert gateway.count_gathered_rows() == 2
+        top_sql = "SELECT i / 2, sum(i) FROM numbers GROUP BY 1 ORDER BY 2 DESC LIMIT 2"
+        assert connection.execute(top_sql).fetchall() == [(499, 1997), (498, 1993)]
+        assert gateway.count_gathered_rows() == 2

@@ -1,5 +1,6 @@
 """The methods that only large scans use: histograms, bitmaps, sorts in several passes, and wide sums."""
 
+import pyarrow.compute as pc
 import pytest
 
 from crossfeed.model.plan import InputColumn
@@ -7,6 +8,7 @@ from crossfeed.model.private_database import open_private_database
 from crossfeed.model.stored_view import StoredView
 from crossfeed.serving.scan.plan import ScanContext
 from crossfeed.serving.scan.requests import Aggregate, Call
+from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.store.buffers import BufferPool
 from tests.store.reference import ComparedTable, build_binary, build_relation
 
@@ -68,7 +70,42 @@ def test_groups_that_exceed_the_memory_limit_together_are_sorted_in_turn(table, 
     assert not table.check_groups([], [], aggregates)
 
 
-def test_sort_in_threads(context, pool):
-    table = ComparedTable(context, pool, StoredView(build_relation("fact", large="BIGINT"), ()))
-    table.change_rows("fact", insert_query="SELECT i, hash(i % 2000003) >> 9 FROM range(4500000) t(i)")
-    assert table.check_groups([], [], [Aggregate("count_distinct", LARGE)])
+@pytest.fixture(scope="module")
+def long_table(context, tmp_path_factory):
+    """`day` is clustered, and both it and `customer` have NULLs."""
+    view = StoredView(build_relation("fact", day="INTEGER", customer="BIGINT", large="BIGINT"), ())
+    table = ComparedTable(context, BufferPool(tmp_path_factory.mktemp("buffers"), 2**30), view)
+    values = "if(i % 99991 = 0, NULL, i // 60000), nullif(hash(i) % 700, 3) * 9000, hash(i % 2000003) >> 9"
+    table.change_rows("fact", insert_query=f"SELECT i, {values} FROM range(4500000) t(i)")
+    return table
+
+
+def test_sort_in_threads(long_table):
+    assert long_table.check_groups([], [], [Aggregate("count_distinct", LARGE)])
+
+
+@pytest.mark.parametrize("key", [InputColumn(0, "day"), Call("{0} % 2", (InputColumn(0, "day"),))])
+@pytest.mark.parametrize("max_state_bytes", [2**30, 2**23])
+def test_groups_of_a_large_domain(long_table, monkeypatch, key, max_state_bytes):
+    monkeypatch.setattr(long_table.context, "max_state_bytes", max_state_bytes)
+    condition = build_binary(InputColumn(0, "day"), "<>", "7")
+    for conditions in ([], [condition, build_binary(CUSTOMER, ">", "90000")]):
+        assert long_table.check_groups(conditions, [CUSTOMER, key], [Aggregate("sum", LARGE)])
+
+
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_groups_beyond_the_memory_limit_are_filtered_in_parts(long_table, thread_count):
+    part_sizes = []
+
+    def keep_frequent_groups(groups):
+        part_sizes.append(len(groups))
+        return groups.filter((pc.field("c1") > 2) & (pc.field("c0") < 2**45))
+
+    context = ScanContext(open_private_database().cursor, thread_count, 0, 2**24)
+    groups = Scan(context, long_table.version).aggregate_rows(
+        [LARGE], [Aggregate("count")], keep_frequent_groups
+    )
+    query = "SELECT large, count(*) FROM fact GROUP BY 1 HAVING count(*) > 2 AND large < 2 ** 45"
+    assert long_table.fetch_texts("FROM actual", actual=groups) == long_table.fetch_texts(query)
+    assert sum(part_sizes) == 2000003
+    assert max(part_sizes) < 1000000

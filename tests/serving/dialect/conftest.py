@@ -22,14 +22,23 @@ def unsharded_gateway(tmp_path_factory):
         yield gateway
 
 
-@pytest.fixture(scope="module")
-def sharded_gateway(tmp_path_factory):
-    with ShardedGateway(tmp_path_factory.mktemp("cache"), shard_count=3) as gateway:
+def run_sharded_gateway(tmp_path_factory, shard_count):
+    with ShardedGateway(tmp_path_factory.mktemp("cache"), shard_count) as gateway:
         for name, sql in VIEWS.items():
             gateway.load_view(name, sql)
         yield gateway
 
 
-@pytest.fixture(params=["unsharded_gateway", "sharded_gateway"])
+@pytest.fixture(scope="module")
+def sharded_gateway(tmp_path_factory):
+    yield from run_sharded_gateway(tmp_path_factory, shard_count=3)
+
+
+@pytest.fixture(scope="module")
+def forwarding_gateway(tmp_path_factory):
+    yield from run_sharded_gateway(tmp_path_factory, shard_count=1)
+
+
+@pytest.fixture(params=["unsharded_gateway", "sharded_gateway", "forwarding_gateway"])
 def any_gateway(request):
     return request.getfixturevalue(request.param)

@@ -57,6 +57,7 @@ class PlanRunner(ABC):
         self._planner_arguments = (tuple(view_columns.items()), functions, placement)
         self._check_canceled = check_canceled
         self._results: dict[Request, str | None] = {}
+        self._final_step: tuple[Plan, dict[str, str]] | None = None
         self._has_joins = False
         self._table_names: list[str] = []
         self._unregistered_tables: dict[str, Any] = {}
@@ -82,11 +83,12 @@ class PlanRunner(ABC):
                     self._has_joins = True
                     set_range_joins(self._connection, is_enabled=not plan.has_semijoins)
                 for step in plan.steps:
+                    self._final_step = (plan, texts) if step is plan.steps[-1] else None
                     if (text := self._run_request(replace_placeholders(step.request, texts))) is None:
                         break
                     texts[step.placeholder] = text
                 else:
-                    return self._drop_trailing_groups(replace_placeholders(plan.sql, texts))
+                    return replace_placeholders(plan.sql, texts)
                 if step.decision in declined:
                     raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "a column has an unsupported type")
                 declined |= {step.decision}
@@ -139,19 +141,24 @@ class PlanRunner(ABC):
         """Only plans for local views have such a step."""
         raise NotImplementedError
 
-    def _register_table(self, rows: object) -> str:
-        name = f"scanned_rows_{len(self._table_names) + len(self._unregistered_tables)}"
-        self._unregistered_tables[name] = rows
-        return f"temp.{name}"
+    def _get_next_table_name(self) -> str:
+        return f"temp.scanned_rows_{len(self._table_names) + len(self._unregistered_tables)}"
 
-    def _drop_trailing_groups(self, sql: str) -> str:
-        """Shorten a table of which the final `sql` keeps only the first rows, and return `sql`."""
-        for name, rows in self._unregistered_tables.items():
-            if isinstance(rows, pa.Table) and len(rows) >= MIN_GROUP_COUNT and len(sql) <= _MAX_CACHED_LENGTH:
-                top = match_top_groups(sql, self._planner_arguments[1].not_row_wise)
-                if top and top.table_name == name:
-                    self._unregistered_tables[name] = top.filter_groups(rows)
-        return sql
+    def _register_table(self, rows: object) -> str:
+        name = self._get_next_table_name()
+        self._unregistered_tables[name.removeprefix("temp.")] = rows
+        return name
+
+    def _drop_trailing_groups(self, scan_sql: str, groups: pa.Table) -> pa.Table:
+        """Return the `groups` that the query can return. `scan_sql` reads them, and is the step's result."""
+        if not self._final_step or len(groups) < MIN_GROUP_COUNT:
+            return groups
+        plan, texts = self._final_step
+        placeholder = plan.steps[-1].placeholder
+        sql = replace_placeholders(plan.sql, texts | {placeholder: f"({scan_sql})"})
+        is_matchable = placeholder in plan.sql and " LIMIT " in sql and len(sql) <= _MAX_CACHED_LENGTH
+        top = is_matchable and match_top_groups(sql, self._planner_arguments[1].not_row_wise)
+        return top.filter_groups(groups) if top else groups
 
     def _bind_query(self, sql: str) -> list[Column] | None:
         """Return the columns of `sql`, or None if it is not valid outside the query that it is part of."""

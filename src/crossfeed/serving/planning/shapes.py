@@ -1,7 +1,7 @@
 """Takes the literals that vary between runs out of a query, so that queries of one shape share a plan.
 
-A literal after a comparison or at the start of a cast has no effect on the plan. It is replaced by a string
-with a placeholder, which the planner copies to wherever the literal is needed.
+A literal after a comparison or at the start of a cast has no effect on the plan, nor has a string in a list
+of arguments. It is replaced by a string with a placeholder, which the planner copies where it is needed.
 """
 
 import re
@@ -19,7 +19,8 @@ PartT = TypeVar("PartT")
 _TOKEN = re.compile(
     r"""
       (?P<unknown>--|/\*|\$|\w')
-    | (?P<prefix>[ ](?:[<>]?=|<>?|>|LIKE|~~)[ ]|\bCAST\()(?P<literal>'(?:[^']++|'')*+'|\d++)(?=\)|[ ]AS[ ])
+    | (?P<prefix>[ ](?:[<>]?=|<>?|>|LIKE|~~)[ ]|\bCAST\(|(?:\(|,[ ])(?='))
+      (?P<literal>'(?:[^']++|'')*+'|\d++)(?=[),]|[ ]AS[ ])
     | '(?:[^']++|'')*+'(?P<continuation>\s+')?
     | "[^"]*+"
     """,

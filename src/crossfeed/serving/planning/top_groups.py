@@ -50,10 +50,6 @@ class TopGroups(NamedTuple):
     order: Sequence[Node]
     row_count: int
 
-    @property
-    def table_name(self) -> str:
-        return str(self.selects[-1]["from_table"]["table_name"])
-
     def filter_groups(self, groups: pa.Table) -> pa.Table:
         """Each further key decides only among the ties of the previous one."""
         kept, row_count = [], self.row_count
@@ -69,7 +65,7 @@ class TopGroups(NamedTuple):
             groups, row_count = groups.take(candidates), row_count - len(leading)
             if not estimate.is_exact:
                 break
-        return pa.concat_tables([*kept, groups])
+        return pa.concat_tables([*kept, groups]).combine_chunks() if kept else groups
 
     def _estimate_value(
         self, node: Node, depth: int, groups: pa.Table, is_numeric_text: bool = False

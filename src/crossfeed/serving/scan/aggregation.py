@@ -8,9 +8,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import build_array, normalize_key
+from crossfeed.model.deltas import get_data_name
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.scan.group_states import GroupStates
 from crossfeed.serving.scan.kernel import Opcode
+from crossfeed.serving.scan.key_ranges import compute_in_ranges
 from crossfeed.serving.scan.operands import (
     Operand,
     UnsupportedError,
@@ -33,10 +35,34 @@ ResultReader = Callable[[], pa.Array]
 """Returns an aggregate's value for each group, once the states are computed."""
 
 
-def compute_groups(plan: ScanPlan, keys: Sequence[Value], aggregates: Sequence[Aggregate]) -> list[pa.Array]:
-    """Return the values of `keys`, then of `aggregates`. Raises UnsupportedError."""
+def compute_groups(
+    plan: ScanPlan,
+    keys: Sequence[Value],
+    aggregates: Sequence[Aggregate],
+    filter_groups: Callable[[pa.Table], pa.Table],
+) -> pa.Table:
+    """Return the values of `keys`, then of `aggregates`. Raises UnsupportedError.
+
+    `filter_groups` gets all groups, in any number of parts and threads.
+    """
     key_operands = [_check_equality(plan.compiler.compile_value(key)) for key in keys]
-    states, decode_once = GroupStates(plan, combine_operands(key_operands)), functools.cache(decode_operand)
+    for argument in filter(None, (aggregate.argument for aggregate in aggregates)):
+        plan.compiler.compile_value(argument)  # Threads then only read the compiler's cache.
+
+    def compute_part(part: ScanPlan, operands: list[Operand]) -> pa.Table:
+        states = GroupStates(part, combine_operands(operands))
+        readers = _add_aggregates(states, keys, aggregates)
+        states.compute_states(has_keys=bool(keys))
+        arrays = [*split_combined(states.numbers, operands), *(read_result() for read_result in readers)]
+        return filter_groups(pa.table(arrays, [get_data_name(index) for index in range(len(arrays))]))
+
+    return compute_in_ranges(plan, key_operands, 8 * (2 + len(aggregates)), compute_part)
+
+
+def _add_aggregates(
+    states: GroupStates, keys: Sequence[Value], aggregates: Sequence[Aggregate]
+) -> list[ResultReader]:
+    plan, decode_once = states.plan, functools.cache(decode_operand)
     quantiles: dict[Operand, Quantiles] = {}
 
     def add_aggregate(aggregate: Aggregate) -> ResultReader:
@@ -46,7 +72,7 @@ def compute_groups(plan: ScanPlan, keys: Sequence[Value], aggregates: Sequence[A
             states.add_maximum(operand := decode_once(coded), sign := 1 if function == "max" else -1)
             return lambda: operand.decode_values((states.get_maxima(operand, sign) ^ NULL_WORD) * sign)
         if function == "count_distinct":
-            return _add_distinct_count(states, _check_equality(coded), coded in key_operands)
+            return _add_distinct_count(states, _check_equality(coded), argument in keys)
         if function == "count":
             # A sum of the same values counts them too.
             counted = decode_once(coded) if Aggregate("sum", argument) in aggregates else coded
@@ -58,9 +84,7 @@ def compute_groups(plan: ScanPlan, keys: Sequence[Value], aggregates: Sequence[A
             quantiles[coded] = Quantiles(states, decode_once(coded))
         return quantiles[coded].add_quantile(aggregate)
 
-    readers = list(map(add_aggregate, aggregates))
-    states.compute_states(has_keys=bool(keys))
-    return [*split_combined(states.numbers, key_operands), *(read_result() for read_result in readers)]
+    return list(map(add_aggregate, aggregates))
 
 
 def _check_equality(operand: Operand) -> Operand:

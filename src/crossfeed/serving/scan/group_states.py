@@ -12,14 +12,14 @@ import pyarrow as pa
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.serving.scan.kernel import Counter, Opcode, merge_states, rehash_groups
-from crossfeed.serving.scan.operands import Operand, UnsupportedError, build_constant
+from crossfeed.serving.scan.operands import MemoryLimitError, Operand, UnsupportedError, build_constant
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Program, Task, Workspace, allocate_aligned
 
 _MAX_INDEXED_STATE_BYTES = 128 << 20
 _SMALL_STATE_BYTES = 256 << 10
 _STATE_SET_COUNTS = {2 << 10: 16, 128 << 10: 4}  # By the greatest size of one set.
-_INITIAL_GROUP_CAPACITY = 2**14
+_INITIAL_GROUP_CAPACITY, _LARGE_GROUP_CAPACITY = 2**14, 2**18
 _TERMS_PER_INSTRUCTION = 3
 _COUNT_BITS = 32
 
@@ -115,7 +115,7 @@ class GroupStates:
 
         max_thread_count = min(plan.max_row_count, plan.context.max_state_bytes) // byte_count
         tasks = self._list_tasks(Opcode.INDEX_GROUPS, (state_count, set_count - 1))
-        results = plan.share_tasks(tasks, run_tasks, max_thread_count)
+        results = plan.share_tasks(tasks, run_tasks, min(max_thread_count, len(tasks) // 2))
         states, *others = (state_set[1:] for state_sets in results for state_set in state_sets)
         for other in others:
             merge_states(states, other, np.arange(len(states)), self._ends)
@@ -142,7 +142,7 @@ class GroupStates:
 
         def grow_states(workspace: Workspace, capacity: int) -> None:
             if 3 * sum(item.states.nbytes for item in workspaces) > plan.context.max_state_bytes:
-                raise UnsupportedError
+                raise MemoryLimitError
             states, workspace.buckets = allocate_aligned(capacity, width), np.zeros(2 * capacity, np.int32)
             states[: len(workspace.states)], workspace.states = workspace.states, states
             rehash_groups(states, workspace.counters[Counter.GROUP_COUNT], workspace.buckets)
@@ -152,7 +152,8 @@ class GroupStates:
             grow_states(workspace, _INITIAL_GROUP_CAPACITY)
             for task in plan.watch_tasks(tasks):
                 for _ in task.run_blocks(workspace):
-                    grow_states(workspace, 4 * len(workspace.states))
+                    capacity = len(workspace.states)
+                    grow_states(workspace, capacity * (2 if capacity >= _LARGE_GROUP_CAPACITY else 4))
             return workspace.states[1 : 1 + workspace.counters[Counter.GROUP_COUNT]]
 
         tasks = self._list_tasks(Opcode.HASH_GROUPS)

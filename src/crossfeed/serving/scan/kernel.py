@@ -65,6 +65,7 @@ class Opcode(IntEnum):
     FILTER = auto()  # Keeps the rows with p <= a <= q.
     COMPACT = auto()
     EMIT = auto()  # To row p of the output.
+    ZONE = auto()  # Writes the least and the greatest a of the unmasked rows to the block's row of table p.
     SET_BITS = auto()  # Sets bit a of table p, which threads may share.
     INDEX_GROUPS = auto()  # Group a has state a + 1, and masked rows state 0, in one of q + 1 sets of p.
     HASH_GROUPS = auto()  # States are assigned in order, and each ends with its group's key a.
@@ -189,6 +190,16 @@ def _look_up(opcode: int, out: Any, a: Any, table: Any, null_word: int, count: i
         for row in range(count):
             code = (fields >> out[row] * width) & ((1 << width) - 1)
             out[row] = NULL_WORD if code == 0 else code + base
+
+
+@numba.njit
+def _write_zone(zone: Any, a: Any, mask: Any, count: int) -> None:
+    least, greatest = MAX_WORD, NULL_WORD
+    for row in range(count):
+        word = a[row]
+        least = min(least, word if mask[row] else MAX_WORD)
+        greatest = max(greatest, word if mask[row] else NULL_WORD)
+    zone[0], zone[1] = least, greatest
 
 
 @numba.njit
@@ -482,6 +493,8 @@ def run_program(
                 out = as_pointer(get_address(output) + p * output.strides[0] + 8 * output_count, np.int64)
                 for row in range(count):
                     out[row] = a[row]
+            elif opcode == Opcode.ZONE:
+                _write_zone(as_pointer(tables[p, 0] + 16 * block, np.int64), a, mask, count)
             elif opcode == Opcode.SET_BITS:
                 _set_bits(tables[p, 0], a, mask, out, count)
             elif opcode == Opcode.INCREMENT:

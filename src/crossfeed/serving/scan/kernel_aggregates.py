@@ -72,10 +72,11 @@ class AggregateLowering:
                 return f"list_aggregate([{lower}, {upper}], 'median')"
         raise UnsupportedError
 
-    def has_failed_guard(self, groups: pa.Table) -> bool:
-        """Return whether a row has an error, which makes the kernel's result `groups` invalid."""
+    def check_guards(self, groups: pa.Table) -> None:
+        """Raise UnsupportedError if a row has an error, which makes the kernel's `groups` invalid."""
         indexes = (self._first_index + list(self.aggregates).index(guard) for guard in self._guards)
-        return any(pc.any(groups.column(index)).as_py() for index in indexes)
+        if any(pc.any(groups.column(index)).as_py() for index in indexes):
+            raise UnsupportedError
 
     def _remove_guards(self, value: Value) -> Value:
         unguarded, conditions = split_guards(value)

@@ -5,6 +5,7 @@ from typing import Self
 
 import duckdb
 import msgspec
+import pyarrow as pa
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import get_carried_type
@@ -91,11 +92,17 @@ class LocalQuery(PlanRunner):
         # Grouping below a join is optional, and pays only if it leaves far fewer rows.
         if request.kind == "partial groups" and not scan.has_few_groups(keys):
             return None
-        groups = scan.aggregate_rows(keys, list(lowering.aggregates))
-        if groups is None or lowering.has_failed_guard(groups):
-            return None
         condition = f" WHERE {row_count} > 0" if request.kind == "partial groups" and not keys else ""
-        return f"SELECT {', '.join(outputs or [row_count])} FROM {self._register_table(groups)} r{condition}"
+        sql = f"SELECT {', '.join(outputs or [row_count])} FROM {self._get_next_table_name()} r{condition}"
+
+        def filter_groups(groups: pa.Table) -> pa.Table:
+            lowering.check_guards(groups)
+            return self._drop_trailing_groups(sql, groups)
+
+        if (groups := scan.aggregate_rows(keys, list(lowering.aggregates), filter_groups)) is None:
+            return None
+        self._register_table(groups if groups.column(0).num_chunks == 1 else filter_groups(groups))
+        return sql
 
     def _read_rows(self, request: ScanRequest, scan: ViewScan) -> str:
         """`request` has only the conditions that `scan` does not apply."""

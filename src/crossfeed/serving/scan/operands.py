@@ -20,6 +20,10 @@ class UnsupportedError(Exception):
     """The kernel cannot compute an expression exactly, so DuckDB must."""
 
 
+class MemoryLimitError(UnsupportedError):
+    """The result needs more than `ScanContext.max_state_bytes`. DuckDB can spill to disk."""
+
+
 @dataclass(frozen=True, eq=False)
 class Operand:
     """An instruction with its inputs.

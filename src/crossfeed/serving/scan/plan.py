@@ -132,20 +132,36 @@ class ScanPlan:
                 yield workspace.output[:, :row_count]
                 workspace.output, workspace.counters[Counter.OUTPUT_ROW_COUNT] = np.empty(shape, np.int64), 0
 
-    def sample_words(self, operand: Operand, block_count: int) -> np.ndarray:
-        """Return the words of the selected rows in about `block_count` evenly spaced blocks."""
-        step = max(self.max_row_count // BLOCK_ROW_COUNT // block_count, 1) | 1
-        sample = copy.copy(self)
-        sample.passes = [
-            Pass(
-                item.entries, item.selection.filter_blocks(np.arange(len(item.selection.blocks)) % step == 0)
-            )
-            for item in self.passes
-        ]
-        batches = self.emit_words(
-            sample.list_emitting_tasks([operand]), (1, 2 * block_count * BLOCK_ROW_COUNT)
+    def collect_words(self, operands: Sequence[Operand]) -> np.ndarray:
+        """Return a row of words for each operand. The plan must be small."""
+        shape = (len(operands), self.max_row_count + BLOCK_ROW_COUNT)
+        return next(
+            self.emit_words(self.list_emitting_tasks(operands), shape), np.empty((len(operands), 0), np.int64)
         )
-        return np.concatenate([np.empty((1, 0), np.int64), *batches], axis=1)[0]
+
+    def sample_blocks(self, block_count: int) -> tuple["ScanPlan", int]:
+        """Return a plan for at most `block_count` evenly spaced blocks, and their distance."""
+        selection, sample = self.passes[0].selection, copy.copy(self)
+        stride = len(selection.blocks) // block_count + 1
+        is_read = np.zeros(len(selection.blocks), np.bool_)
+        is_read[stride // 2 :: stride] = True
+        sample.passes = [Pass({}, selection.filter_blocks(is_read))]
+        return sample, stride
+
+    def compute_zones(self, operand: Operand) -> list[np.ndarray]:
+        """Return bounds on the words of `operand`, by pass and block. NULL is the least word."""
+        results = []
+        for item in self.passes:
+            zones = np.zeros((item.selection.blocks.max(initial=0) + 1, 2), np.int64)
+            program = Program([], item.entries)
+            program.add_operand(Operand(Opcode.ZONE, (operand,), table=(zones, 0)))
+            for task in self.watch_tasks(
+                split_tasks(program, item.selection, self.version.fact.deleted_rows, 1)
+            ):
+                next(task.run_blocks(Workspace()), None)
+            # Rows that fail a filter need not be within the operand's bounds.
+            results.append(zones[item.selection.blocks].clip(operand.minimum, operand.maximum))
+        return results
 
     def watch_tasks(self, tasks: Iterable[TaskT]) -> Iterator[TaskT]:
         for task in tasks:
@@ -165,7 +181,7 @@ class ScanPlan:
                 has_failed.set()
                 raise
 
-        thread_count = min(len(tasks) // 2, max_thread_count, self.context.thread_count)
+        thread_count = min(len(tasks), max_thread_count, self.context.thread_count)
         futures = [self.context.executor.submit(run_share) for _ in range(thread_count - 1)]
         try:
             result = run_share()

@@ -10,10 +10,12 @@ import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.columnar.intrinsics import as_pointer
+from crossfeed.model.concurrency import count_cores, map_in_threads
 from crossfeed.serving.store.fact_table import FactVersion
 from crossfeed.serving.store.segments import (
     BLOCK_ROW_COUNT,
     BLOCKS_PER_SEGMENT,
+    Chunk,
     ColumnValues,
     Segment,
     WordChunk,
@@ -104,28 +106,38 @@ class BlockSelection:
             return self
         is_found = np.zeros((self._number_limit, BLOCKS_PER_SEGMENT), np.bool_)
         dictionary = fact.encodings[column_index].dictionary
-        word_indexes: list[tuple[pa.Array, tuple[int, int, int]]] = []
-        string_indexes = word_indexes.copy()
+        word_segments: list[Segment] = []
+        string_segments: list[Segment] = []
         for segment, count in zip(self.segments, np.diff(self.find_segment_starts()).tolist(), strict=True):
             if isinstance(chunk := segment.chunks[column_index], WordChunk):
-                indexes, is_selective = (
-                    word_indexes,
+                indexed, is_selective = (
+                    word_segments,
                     chunk.maximum - chunk.minimum >= _MIN_INDEXED_DOMAIN_SIZE,
                 )
             else:
-                indexes, is_selective = string_indexes, dictionary is not None
+                indexed, is_selective = string_segments, dictionary is not None
             if is_selective and count >= _MIN_INDEXED_BLOCK_COUNT:
-                array, address = chunk.load_block_index()
-                indexes.append((array, (segment.number, address, len(array))))
+                indexed.append(segment)
             else:
                 is_found[segment.number] = True
-        for indexes in filter(None, (string_indexes, word_indexes)):
-            if indexes is word_indexes and isinstance(values, pa.Array):
+        for indexed in filter(None, (string_segments, word_segments)):
+            if indexed is word_segments and isinstance(values, pa.Array):
                 values = pc.indices_nonzero(pc.is_in(dictionary, values)).to_numpy().astype(np.int64)
-            descriptors = np.array([descriptor for _, descriptor in indexes])
-            probe_block_indexes(descriptors, compute_index_keys(values), is_found.ravel())
+            indexes = _load_block_indexes([segment.chunks[column_index] for segment in indexed])
+            descriptors = [
+                (item.number, address, len(array))
+                for item, (array, address) in zip(indexed, indexes, strict=True)
+            ]
+            probe_block_indexes(np.array(descriptors), compute_index_keys(values), is_found.ravel())
         return self.filter_blocks(is_found.ravel()[self.blocks])
 
     @property
     def _number_limit(self) -> int:
         return self.segments[-1].number + 1 if self.segments else 0
+
+
+def _load_block_indexes(chunks: Sequence[Chunk]) -> list[tuple[pa.Array, int]]:
+    """Building one takes about 10 ms."""
+    if sum(chunk.block_index is None for chunk in chunks) > 1:
+        return list(map_in_threads(Chunk.load_block_index, chunks, count_cores()))
+    return [chunk.load_block_index() for chunk in chunks]

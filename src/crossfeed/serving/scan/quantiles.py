@@ -90,7 +90,7 @@ class Quantiles:
         )
         if plan.max_row_count < _MIN_HISTOGRAM_ROW_COUNT or bin_count < _MIN_BIN_COUNT:
             return None
-        sample = plan.sample_words(self._operand, _SAMPLED_BLOCK_COUNT)
+        [sample] = plan.sample_blocks(_SAMPLED_BLOCK_COUNT)[0].collect_words([self._operand])
         sample, low, high = np.sort(sample[sample != NULL_WORD]), self._operand.minimum, self._operand.maximum
         if outlier_count := int(_OUTLIER_SHARE * len(sample)):
             low, high = int(sample[outlier_count]), int(sample[-outlier_count])

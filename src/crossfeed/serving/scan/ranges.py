@@ -124,13 +124,15 @@ def _find_equal_words(
 
 
 def _parse_literal(constant: Value, sql_type: str, scale: int | None) -> int | None:
-    """Return the word of a literal that needs no rounding. Asking DuckDB takes a millisecond."""
+    """Return the word of a plain literal of `sql_type`. Asking DuckDB takes a millisecond."""
     match = _LITERAL_PATTERN.fullmatch(constant.template) if isinstance(constant, Call) else None
     if not match or (match["type"] and match["type"].replace(", ", ",") != sql_type):
         return None
     if scale is not None and (number := match["integer"] or match["number"]):
         whole, _, fraction = number.partition(".")
         return int(whole + fraction.ljust(scale, "0")) if len(fraction) <= scale else None
+    if sql_type == "DOUBLE" and float(match["number"] or 0) > 0:
+        return int(np.float64(match["number"]).view(np.int64))
     if match["time"] and sql_type in _TIME_UNITS:
         with suppress(ValueError):
             return int(np.datetime64(match["time"], _TIME_UNITS[sql_type]).astype(np.int64))

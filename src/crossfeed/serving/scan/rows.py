@@ -1,6 +1,5 @@
 """A scan's rows as an Arrow stream, for DuckDB."""
 
-import copy
 import itertools
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -179,14 +178,7 @@ class RowStream:
 
 def estimate_row_count(plan: ScanPlan) -> int:
     """Count the rows that pass the kernel's filters in evenly spaced blocks."""
-    selection, sample = plan.passes[0].selection, copy.copy(plan)
-    stride = len(selection.blocks) // _SAMPLE_BLOCK_COUNT + 1
-    is_read = np.zeros(len(selection.blocks), np.bool_)
-    is_read[stride // 2 :: stride] = True
-    sample.passes, workspace = (
-        [replace(plan.passes[0], selection=selection.filter_blocks(is_read))],
-        Workspace(),
-    )
+    (sample, stride), workspace = plan.sample_blocks(_SAMPLE_BLOCK_COUNT), Workspace()
     for task in sample.list_emitting_tasks([]):
         next(task.run_blocks(workspace), None)
     return int(workspace.counters[Counter.OUTPUT_ROW_COUNT]) * stride + stride // 2

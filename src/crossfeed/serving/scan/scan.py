@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 
 import pyarrow as pa
 
-from crossfeed.model.deltas import get_data_name
 from crossfeed.model.types import get_carried_type
 from crossfeed.serving.scan.aggregation import compute_groups
 from crossfeed.serving.scan.operands import UnsupportedError
@@ -55,15 +54,19 @@ class Scan:
         group_count = math.prod(self.plan.compiler.compile_value(key).domain_size for key in keys)
         return self.max_row_count <= _SMALL_ROW_COUNT or 4 * group_count <= self.max_row_count
 
-    def aggregate_rows(self, keys: Sequence[Value], aggregates: Sequence[Aggregate]) -> pa.Table | None:
-        """Return `keys` and `aggregates` for each group, or None if the kernel cannot compute them."""
+    def aggregate_rows(
+        self,
+        keys: Sequence[Value],
+        aggregates: Sequence[Aggregate],
+        filter_groups: Callable[[pa.Table], pa.Table] = lambda groups: groups,
+    ) -> pa.Table | None:
+        """Return the result of `compute_groups`, or None if the kernel cannot compute it."""
         if self._has_residuals:
             return None
         try:
-            arrays = compute_groups(self.plan, keys, aggregates)
+            return compute_groups(self.plan, keys, aggregates, filter_groups)
         except UnsupportedError:
             return None
-        return pa.table(arrays, [get_data_name(index) for index in range(len(arrays))])
 
     def read_rows(self, values: Sequence[Value], top: TopRows | None = None) -> RowStream:
         """With `top`, this must be the scan's last use."""

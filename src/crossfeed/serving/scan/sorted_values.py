@@ -12,7 +12,7 @@ import numpy as np
 
 from crossfeed.columnar.arrays import Indexes
 from crossfeed.serving.scan.group_states import GroupStates
-from crossfeed.serving.scan.operands import Operand, UnsupportedError, combine_operands
+from crossfeed.serving.scan.operands import MemoryLimitError, Operand, combine_operands
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter, Task
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT
@@ -58,7 +58,7 @@ def sort_words(
 ) -> Iterator[SortedRange]:
     """`counts` has each group's number of words that pass `filters` and are not NULL.
 
-    Raises UnsupportedError if one group does not fit in memory.
+    Raises MemoryLimitError if one group does not fit in memory.
     """
     plan, group, ends, first = states.plan, states.group, np.cumsum(counts), 0
     number_count = (group.maximum + 1) * operand.domain_size
@@ -68,7 +68,7 @@ def sort_words(
     while first < len(counts):
         offset = ends[first] - counts[first]
         if (end := int(np.searchsorted(ends, offset + max_row_count, "right"))) == first:
-            raise UnsupportedError
+            raise MemoryLimitError
         indexes, row_count = slice(first, end), int(ends[end - 1] - offset)
         group_filter = Filter(group, int(states.numbers[first]), int(states.numbers[end - 1]))
         range_filters = [*filters, *[group_filter] * (end - first < len(counts))]

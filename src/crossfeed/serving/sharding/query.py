@@ -1,7 +1,7 @@
 """One query of a gateway that holds no rows. Each of its scans is a *fragment*, which every shard runs."""
 
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from contextlib import ExitStack
 
 import duckdb
@@ -12,7 +12,7 @@ from crossfeed.cluster.messages import RunFragment
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
-from crossfeed.serving.errors import SqlError
+from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.planning.carried_values import (
     STATE_TYPE,
     build_carried_value,
@@ -24,9 +24,13 @@ from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
 from crossfeed.serving.scan.requests import Call
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
+from crossfeed.serving.sql.values.expression import NATIVE_TYPES, get_duckdb_type
 from crossfeed.serving.store.view_state import ViewStates
+from crossfeed.serving.wire.pg_types import ResultColumn
 
 _DATA_EXCEPTION_CLASS = "22"
+# These are the same after a conversion to Arrow and back.
+_FORWARDED_TYPES = {*NATIVE_TYPES.values(), "VARCHAR"} - {"INTERVAL", "TIME", "UUID"}
 # Values such as -0.0 and 0.0, or 1 month and 30 days, are equal, yet an expression can tell them apart.
 _TYPES_WITH_EQUAL_VARIANTS = ("FLOAT", "DOUBLE", "INTERVAL")
 
@@ -67,6 +71,26 @@ class ShardedQuery(PlanRunner):
             self._acquire_slot(is_continuation=False)
             return super().prepare_steps(sql, is_generated)
 
+    def forward_query(self, sql: str, columns: Sequence[ResultColumn]) -> str | None:
+        """Run the generated `sql` whole on a node that has all rows of its view, if there is one.
+
+        Return SQL that reads the result, or None if the query must be planned here.
+        """
+        view_columns, _, placement = self._planner_arguments
+        types = (get_duckdb_type(column.type) for column in columns)
+        if placement != "one shard" or len(view_columns) > 1 or not _FORWARDED_TYPES.issuperset(types):
+            return None
+        try:
+            table_name = self._gather_fragment(view_columns[0][0], sql, needs_one_shard=True)
+        except SqlError as error:
+            if error.state != SqlState.PROGRAM_LIMIT_EXCEEDED:
+                raise
+            self._budget.used_bytes = 0
+            return None  # The rows that it reads may be fewer than those that it returns.
+        finally:
+            self._slot.close()
+        return f"SELECT {', '.join(f'r.c{index}' for index in range(len(columns)))} FROM {table_name} r"
+
     def close(self) -> None:
         super().close()
         for spool in self._spools:
@@ -82,7 +106,9 @@ class ShardedQuery(PlanRunner):
         if not all(sql_type == STATE_TYPE or is_carried(sql_type) for sql_type in types):
             return None
         try:
-            table_name = self._gather_fragment(request, _format_fragment(request, view_sql, types))
+            table_name = self._gather_fragment(
+                request.view_name, _format_fragment(request, view_sql, types), request.kind == "groups"
+            )
         except SqlError as error:
             if request.has_extra_rows and error.state.startswith(_DATA_EXCEPTION_CLASS):
                 return None
@@ -99,12 +125,12 @@ class ShardedQuery(PlanRunner):
         )
         return f"SELECT {', '.join(outputs)} FROM {table_name} r{type_source}"
 
-    def _gather_fragment(self, request: ScanRequest, sql: str) -> str:
+    def _gather_fragment(self, view_name: str, sql: str, needs_one_shard: bool) -> str:
         started_at = time.monotonic()
         rows = (
             self._cursor.sql(sql).limit(0).to_arrow_table()
             if self._is_dry_run
-            else self._gather_rows(request, sql)
+            else self._gather_rows(view_name, sql, needs_one_shard)
         )
         table_name = self._register_table(rows)
         duration = "" if self._is_dry_run else f" ({time.monotonic() - started_at:.3f} s)"
@@ -115,15 +141,14 @@ class ShardedQuery(PlanRunner):
         queue = self._context.database.query_queue
         self._slot.enter_context(queue.hold_slot(self._cancellation, is_continuation))
 
-    def _gather_rows(self, request: ScanRequest, sql: str) -> Spool | pa.Table:
-        view_name = request.view_name
+    def _gather_rows(self, view_name: str, sql: str, needs_one_shard: bool) -> Spool | pa.Table:
         query_nodes, snapshot_id = self._context.query_nodes, self._views[view_name].status.snapshot_id
         assert query_nodes is not None and snapshot_id is not None
         spool = Spool(self._context.database.cache_directory, self._budget)
         self._spools.append(spool)
         fragment = RunFragment(view_name, snapshot_id, sql, self._time_zone, self._cancellation.user_name)
         self._slot.close()
-        gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard=request.kind == "groups")
+        gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard)
         self._cancellation.wait_for_coroutine(gathering, self._context.loop)
         self._acquire_slot(is_continuation=True)
         return spool if spool.small_table is None else spool.small_table

@@ -271,8 +271,11 @@ class SnapshotReader:
             is_generated, batches = query.columns is not None, None
             runner = self._create_runner(references, prefix, resources) if references.view_names else None
             is_sharded = isinstance(runner, ShardedQuery)
-            if runner and is_sharded:  # It holds no slot while the query nodes work.
-                sql = runner.prepare_steps(sql, is_generated)
+            if isinstance(runner, ShardedQuery):  # It holds no slot while the query nodes work.
+                forwarded_sql = (
+                    query.columns and references.is_deterministic and runner.forward_query(sql, query.columns)
+                )
+                sql = forwarded_sql or runner.prepare_steps(sql, is_generated)
             with self._hold_slot(references, is_continuation=is_sharded):
                 if runner and not is_sharded:
                     sql = runner.prepare_steps(sql, is_generated)
