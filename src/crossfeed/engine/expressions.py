@@ -11,10 +11,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Indexes, Mask, get_array, get_arrays, get_validity
-from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.errors import DataError
 from crossfeed.model.plan import Expression, InputColumn, Output
-from crossfeed.model.predicates import Comparison, Predicate, format_predicate, list_predicate_columns
+from crossfeed.model.predicates import (
+    Predicate,
+    accept_error_cells,
+    format_predicate,
+    list_predicate_columns,
+)
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.row_errors import MAX_EXAMPLE_COUNT
 from crossfeed.model.types import get_arrow_type, get_carried_type
@@ -151,14 +155,7 @@ class PredicateFilter:
     def __init__(
         self, predicate: Predicate, evaluator: ExpressionEvaluator, column_names: Collection[str] = ()
     ) -> None:
-        def accept_errors(clause: tuple[Comparison, ...]) -> tuple[Comparison, ...]:
-            companions = dict.fromkeys(get_error_column_name(comparison.column) for comparison in clause)
-            return (
-                *clause,
-                *(Comparison(name, "IS NOT NULL") for name in companions if name in column_names),
-            )
-
-        predicate = tuple(map(accept_errors, predicate))
+        predicate = accept_error_cells(predicate, column_names)
         names = list_predicate_columns(predicate)
         sql = format_predicate(predicate, lambda name: f"a{names.index(name)}")
         self._condition = Expression(sql, tuple(InputColumn(0, name) for name in names))

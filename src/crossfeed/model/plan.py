@@ -18,7 +18,7 @@ from typing import Literal
 import msgspec
 
 from crossfeed.model.operations import Operation
-from crossfeed.model.predicates import Predicate
+from crossfeed.model.predicates import Comparison, Predicate
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableSchema
 
 Placement = Literal["join", "group", "local"]
@@ -126,6 +126,15 @@ class Mirror(msgspec.Struct, frozen=True):
     shard_count: int
     predicate: Predicate = ()
     semijoin: Semijoin | None = None
+
+    def build_key_error_predicate(self) -> Predicate:
+        """Return the rows whose key in the semijoin is unknown. The result is empty if there can be none."""
+        clause = tuple(
+            Comparison(name, "IS ERROR")
+            for name in (self.semijoin.columns if self.semijoin else ())
+            if self.table.has_error_column(name) and name not in self.table.null_on_error
+        )
+        return (clause,) if clause else ()
 
 
 class Output(msgspec.Struct, frozen=True):

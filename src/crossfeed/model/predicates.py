@@ -1,13 +1,15 @@
 """Conditions on one table that are simple enough for a source to evaluate."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Literal
 
 import msgspec
 
+from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.types import quote_literal
 
-Operator = Literal["IN", "NOT IN", "<", "<=", ">", ">=", "IS NULL", "IS NOT NULL"]
+Operator = Literal["IN", "NOT IN", "<", "<=", ">", ">=", "IS NULL", "IS NOT NULL", "IS ERROR"]
+"""No value passes `IS ERROR`. So it selects only error cells, which pass every comparison."""
 
 _MAX_CLAUSE_COUNT = 16
 
@@ -38,11 +40,23 @@ def format_predicate(predicate: Predicate, format_column: Callable[[str], str]) 
     """Return `predicate` as DuckDB SQL, in which a string constant takes the type of its column."""
 
     def format_comparison(comparison: Comparison) -> str:
+        if comparison.operator == "IS ERROR":
+            return "false"
         modulus = f" % {comparison.modulus}" if comparison.modulus else ""
         values = f" ({', '.join(map(quote_literal, comparison.values))})" if comparison.values else ""
         return f"{format_column(comparison.column)}{modulus} {comparison.operator}{values}"
 
     return " AND ".join(f"({' OR '.join(map(format_comparison, clause))})" for clause in predicate) or "true"
+
+
+def accept_error_cells(predicate: Predicate, column_names: Collection[str]) -> Predicate:
+    """Let each clause also pass if one of its columns has an error, by an error column in `column_names`."""
+
+    def extend_clause(clause: tuple[Comparison, ...]) -> tuple[Comparison, ...]:
+        error_names = dict.fromkeys(get_error_column_name(comparison.column) for comparison in clause)
+        return (*clause, *(Comparison(name, "IS NOT NULL") for name in error_names if name in column_names))
+
+    return tuple(map(extend_clause, predicate))
 
 
 def unite_predicates(predicates: Iterable[Predicate]) -> Predicate:

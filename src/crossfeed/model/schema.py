@@ -68,6 +68,9 @@ class TableSchema(msgspec.Struct, frozen=True):
         """The columns other than the error columns."""
         return tuple(column for column in self.columns if not is_error_column(column.name))
 
+    def has_error_column(self, value_name: str) -> bool:
+        return any(column.name == get_error_column_name(value_name) for column in self.columns)
+
     def select_columns(self, names: Collection[str]) -> "TableSchema":
         """Return the schema with only the primary key, `names` and their error columns, in table order."""
         selected = {*map(get_value_column_name, names), *self.primary_key}

@@ -8,17 +8,21 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from bson import Binary, Code, DatetimeMS, Decimal128, Int64, MaxKey, MinKey, ObjectId, Regex, Timestamp
+from bson.raw_bson import RawBSONDocument
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
+from crossfeed.model.predicates import Comparison
 from crossfeed.model.types import get_arrow_type
+from crossfeed.sources.error_cells import find_rows_with_errors
 from crossfeed.sources.mongodb.columns import convert_column, convert_keys
 from crossfeed.sources.mongodb.raw_bson import RawValues
 from crossfeed.sources.mongodb.scalars import ConversionError, convert_key, convert_scalar
 from tests.sources.checksum_checks import count_selected_rows
 from tests.sources.mongodb.helpers import build_replica, build_source, get_rows, get_url
+from tests.sources.predicates import with_predicate
 from tests.sources.replica import Replica
 
 OBJECT_ID = ObjectId("0123456789abcdef01234567")
@@ -92,6 +96,31 @@ def test_backfill_and_log_decode_identically(database):
             "update": expected,
             "missing": (None,) * len(columns),
         }
+
+
+@pytest.mark.parametrize(
+    "sql_type",
+    ["BIGINT", "UTINYINT", "DOUBLE", "DECIMAL(4,2)", "DATE", "TIMESTAMP", "UUID", "VARCHAR", "BOOLEAN"],
+)
+@pytest.mark.parametrize("path", ["box.kg", "boxes.0.kg"])
+def test_server_selects_every_error_cell_and_omits_valid_values(database, sql_type, path):
+    values = [value for _, value, _ in CONVERSIONS + LOSSY_VALUES]
+    values += ["12", "12\n", "-0", "-1", "256", "9" * 19, 0.1 + 0.2, 1e-300, [], [None], MinKey(), "??"]
+    documents = [{"box": {"kg": value}, "boxes": [{"kg": value}]} for value in values]
+    documents += [{"box": [{"kg": 1}], "boxes": [[{"kg": 1}]]}, {}]
+    database.shipments.insert_many(
+        RawBSONDocument(bson.encode({"_id": key} | document).replace(b"??", b"\xff\xfe"))
+        for key, document in enumerate(documents)
+    )
+    source = build_source(get_url(database), {"kg": {"path": path, "type": sql_type}})
+    table = source.describe_table(["shipments"]).schema.add_error_columns(["kg"])
+    with Replica(source, [table]) as replica:
+        replica.catch_up()
+        rows = replica.read_pages(table)
+        selected = replica.read_pages(with_predicate(table, Comparison("kg", "IS ERROR")))
+    assert find_rows_with_errors(selected).sum() == find_rows_with_errors(rows).sum() > 0
+    if (sql_type, path) != ("DATE", "boxes.0.kg"):  # An expression cannot index an array.
+        assert len(selected["kg"].drop_null()) < len(rows["kg"].drop_null())
 
 
 @pytest.mark.parametrize(("sql_type", "value", "value_text"), LOSSY_VALUES)

@@ -88,6 +88,8 @@ def store_differences(
     assert mirror is not None
 
     def read_stored_rows() -> Iterator[pa.Table]:
+        if views.records[build].get_access_path(mirror) == "lookup":
+            return iter(())  # Its repair begins by removing all rows.
         batches = read_mirror_rows(store, definition.plan, manifest, mirror.name, PartitionRange())
         return (batch[shard].select(table.arrow_schema.names) for batch in batches if shard in batch)
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from crossfeed.cluster.source_catalog import merge_columns
+from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import Checkpoint
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, TableGap, ViewDefinition, ViewSnapshot
@@ -18,12 +19,14 @@ class BackfillRequest:
 
     Attributes:
         is_scanned: False if donors or lookups supply the rows, so that only a start in the log is needed.
+        is_shared: Whether one backfill may also serve other builds.
     """
 
     build: int
     table: TableSchema
     repair_number: int = 0
     is_scanned: bool = True
+    is_shared: bool = True
 
     def is_served_by(self, backfill: Backfill) -> bool:
         return backfill.matches(self.build, self.table.name, self.repair_number)
@@ -41,14 +44,28 @@ def list_backfill_requests(views: ViewSnapshot, shard_id: ShardId) -> list[Backf
         repair_number = record.repair_counts.get(shard_id.key, 0) if record else 0
         for mirror in () if definition.is_frozen else definition.get_captured_mirrors(shard_id):
             if record and record.is_in_repair(shard_id, mirror.table.name):
-                # Workers repair a mirror on the lookup path, by looking up its keys again.
                 path = record.get_access_path(mirror)
-                table = replace(mirror.table, predicate=() if path == "mirror" else mirror.predicate)
-                requests.append(BackfillRequest(build, table, repair_number, path != "lookup"))
+                scanned: TableSchema | None = replace(
+                    mirror.table, predicate=() if path == "mirror" else mirror.predicate
+                )
             elif not (repair_number or views.is_published(build) or definition.has_single_origin(mirror)):
-                scanned = definition.get_scanned_table(mirror)
-                requests.append(BackfillRequest(build, scanned or mirror.table, 0, scanned is not None))
+                path, scanned = definition.get_estimate(mirror).path, definition.get_scanned_table(mirror)
+            else:
+                continue
+            if path == "lookup":
+                scanned = _select_key_errors(mirror)
+            requests.append(
+                BackfillRequest(
+                    build, scanned or mirror.table, repair_number, scanned is not None, path != "lookup"
+                )
+            )
     return requests
+
+
+def _select_key_errors(mirror: Mirror) -> TableSchema | None:
+    """Workers load and repair the lookup path by lookups, which cannot find a row whose key is an error."""
+    key_errors = mirror.build_key_error_predicate()
+    return replace(mirror.table, predicate=key_errors + mirror.predicate) if key_errors else None
 
 
 def add_backfills(
@@ -59,7 +76,7 @@ def add_backfills(
     groups: dict[tuple[str, int | None], list[BackfillRequest]] = {}
     for request in requests:
         if not any(map(request.is_served_by, record.backfills)):
-            is_shared = request.is_scanned and not request.repair_number
+            is_shared = request.is_scanned and request.is_shared and not request.repair_number
             groups.setdefault((request.table.name, None if is_shared else request.build), []).append(request)
     added = [
         Backfill(

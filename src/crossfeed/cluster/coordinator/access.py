@@ -134,7 +134,9 @@ class AccessController:
         """Plan the `step_count` steps from `base` to `record`, and any that the partial mirrors add."""
         mirrors = [m for m in self._definition.plan.mirrors if record.get_access_path(m) != "mirror"]
         gaps = {
-            mirror.name: tuple(key.shard for key in list_shards(mirror) if key.key in base.repair_causes)
+            mirror.name: tuple(
+                key.shard for key in list_shards(mirror) if base.is_in_repair(key, mirror.table.name)
+            )
             for mirror in mirrors
             if record.get_access_path(mirror) == "lookup"
         }

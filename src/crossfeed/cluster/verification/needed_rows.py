@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.verification.database import define_columns, insert_rows
 from crossfeed.cluster.verification.version_copy import VersionCopy
 from crossfeed.model.plan import Mirror, Plan
-from crossfeed.model.predicates import format_predicate, list_predicate_columns
+from crossfeed.model.predicates import accept_error_cells, format_predicate, list_predicate_columns
 from crossfeed.model.schema import TableSchema
 
 
@@ -27,8 +27,11 @@ def define_needed_rows(
     path = version.record.get_access_path(mirror)
     table = replace(mirror.table, predicate=() if path == "mirror" else mirror.predicate)
     names = {column.name: f"c{index}" for index, column in enumerate(table.columns)}
-    condition = format_predicate(table.predicate, names.__getitem__)
-    column_names = list_predicate_columns(table.predicate)
+    predicate = accept_error_cells(table.predicate, names)
+    condition, column_names = (
+        format_predicate(predicate, names.__getitem__),
+        list_predicate_columns(predicate),
+    )
     if path == "lookup" and (semijoin := mirror.semijoin):
         columns = plan.get_columns(semijoin.relation)
         other_names = {column.name: f"r{index}" for index, column in enumerate(columns)}
@@ -37,6 +40,9 @@ def define_needed_rows(
         pairs = zip(semijoin.columns, semijoin.relation_columns, strict=True)
         conditions = [f"{names[own]} = {other_names[other]}" for own, other in pairs]
         conditions.append(format_predicate(semijoin.predicate, other_names.__getitem__))
-        condition += f" AND EXISTS (FROM referrers WHERE {' AND '.join(conditions)})"
+        alternatives = [f"EXISTS (FROM referrers WHERE {' AND '.join(conditions)})"]
+        if key_errors := accept_error_cells(mirror.build_key_error_predicate(), names):
+            alternatives.append(format_predicate(key_errors, names.__getitem__))
+        condition += f" AND ({' OR '.join(alternatives)})"
         column_names += semijoin.columns
     return NeededRows(table, condition, column_names)

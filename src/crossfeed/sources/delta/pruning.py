@@ -94,6 +94,8 @@ def _check_condition(condition: Condition, statistics: Sequence[ColumnStatistics
         for texts in (minimums, maximums)
     )
     is_unknown = np.asarray(pc.or_(lower.is_null(), upper.is_null()))
+    if operator == "IS ERROR":  # Only a single valid value, such as a partition's, rules one out.
+        return np.asarray(pc.not_equal(lower, upper).fill_null(True)) & may_have_value
     if column.type == "VARCHAR":
         lower, values = lower.cast(pa.large_binary()), values.cast(pa.large_binary())
         upper = join_bytes([pc.utf8_rtrim(upper, _TIE_BREAKERS), b"\xff"])

@@ -1,7 +1,7 @@
 """A predicate as a query filter that keeps every document whose row passes it in DuckDB.
 
 A comparison is left to the server only for the BSON types in which both systems agree. A document with any
-other type passes, so a value that does not fit its column still reaches the decoder, which reports it.
+other type passes, and so does one whose value may not fit its column, so that the decoder can report it.
 """
 
 import math
@@ -16,14 +16,11 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.mongodb import raw_bson
 from crossfeed.sources.mongodb.candidates import build_in_condition, encode_candidates
+from crossfeed.sources.mongodb.error_filters import ALL_TYPES, Filter, list_error_filters
 from crossfeed.sources.mongodb.raw_bson import RawValues, list_prefixes
 from crossfeed.sources.predicates import parse_constants
 
-Filter = dict[str, Any]
-
 _OPERATORS = {"<": "$lt", "<=": "$lte", ">": "$gt", ">=": "$gte"}
-_MIN_KEY, _MAX_KEY = -1, 127
-_ALL_TYPES = {_MIN_KEY, *range(raw_bson.DOUBLE, raw_bson.DECIMAL128 + 1), _MAX_KEY}
 _INTEGER_TYPES = {raw_bson.INT32, raw_bson.INT64}
 _NUMBER_TYPES = _INTEGER_TYPES | {raw_bson.DOUBLE, raw_bson.DECIMAL128}
 
@@ -52,6 +49,8 @@ def build_filter(
                 alternatives += _list_alternatives(
                     comparison, fields[comparison.column], has_collation, path_prefix
                 )
+            for field in dict.fromkeys(fields[comparison.column] for comparison in clause):
+                alternatives += list_error_filters(field.path, field.column.type, path_prefix)
             clauses.append({"$or": alternatives})
     return {"$and": clauses} if clauses else {}
 
@@ -60,8 +59,10 @@ def _list_alternatives(
     comparison: Comparison, field: QueryField, has_collation: bool, path_prefix: str
 ) -> Iterator[Filter]:
     path = path_prefix + field.path
+    if comparison.operator == "IS ERROR":
+        return
     yield _build_comparison(comparison, field, has_collation, path)
-    other_types = _ALL_TYPES - _get_compared_types(comparison, field.column.type)
+    other_types = ALL_TYPES - _get_compared_types(comparison, field.column.type)
     yield {path: {"$type": sorted(other_types if field.is_id else other_types - {raw_bson.NULL})}}
     for ancestor in list_prefixes(field.path)[:-1]:
         yield {path_prefix + ancestor: {"$type": raw_bson.ARRAY}}

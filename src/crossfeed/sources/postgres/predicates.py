@@ -10,7 +10,6 @@ from collections.abc import Mapping
 
 from psycopg import sql
 
-from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.predicates import Comparison
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import get_arrow_type, quote_identifier
@@ -59,7 +58,7 @@ def format_predicate(connection: Connection, table: TableSchema, types: Mapping[
 
 def _admit_unfit_values(condition: str, table: TableSchema, name: str, column_type: ColumnType) -> str:
     """Extend `condition` to the error cells of the column `name`, for which its result is unknown."""
-    if not condition or get_error_column_name(name) not in table.arrow_schema.names:
+    if not condition or not table.has_error_column(name):
         return condition
     value = quote_identifier(name)
     if is_decimal_type(column_type.sql_type):
@@ -75,6 +74,8 @@ def _format_comparison(connection: Connection, comparison: Comparison, column_ty
     """Return an exactly equivalent condition, or an empty string."""
     operand, operator, values = quote_identifier(comparison.column), comparison.operator, comparison.values
     wire_format = column_type.wire_format
+    if operator == "IS ERROR":
+        return "false"
     if operator in ("IS NULL", "IS NOT NULL"):
         # A composite value IS NULL also if all of its fields are.
         return "" if column_type.is_unmapped else f"{operand} {operator}"
