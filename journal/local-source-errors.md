@@ -33,6 +33,34 @@ Marking segments instead would have needed a segment for each event, and a scan 
 A bad key could have been treated as a gap that ends at the correction. That would read a Delta table again in full.
 The connector can compute the net change across the bad versions, so a view only has to avoid stopping inside them.
 
+## Errors in a primary key
+
+A key that did not fit stopped all views of its table, and in PostgreSQL cost two repairs of the shard, since the
+correction also has the old key. Options, by reasoning:
+
+| Option | Problem |
+|---|---|
+| A substitute value in the key's type | It can equal a real key |
+| A hidden column in the primary key | A join on the visible key is then neither unique nor co-partitioned, for every such table |
+| **The cell is an error like any other, and a raw key identifies the row** (chosen) | Two NULL columns in each row of a table whose key can fail |
+
+The planner and the partitioning still see the declared key. Code that compares keys uses `TableSchema.key_names`, in
+which NULLs are equal, and the mirror has a second index, which omits NULLs and so is nearly empty.
+
+Two things nearly went wrong. A range delete tests the partition key, so a timestamp that had become NULL would have
+survived its partition. And ClickHouse's stored row index would have had another schema, which makes a table count as new.
+
+MongoDB's `_id` has a text for every value but invalid UTF-8. That now has one too, so its tables need no raw key.
+
+## Join keys on the lookup path
+
+A bad join key may match any row, so it blocks the view. The log kept such rows, but no lookup finds one that predates
+capture or falls into a gap, and the view was published without it. A `$type` filter can use the index, but misses `3.5`
+and `"no. 3"`, and adding it to each lookup repeats the work. So the mirror's backfill and repair, which had read nothing,
+now scan with the predicate `IS ERROR`. The server reads the table once and returns only candidates. MongoDB's filter
+lists what certainly converts, so it errs only towards more rows. `{path: null}` could not be in that list: under an
+array index it matches nearly every document. The same filter showed that `amount > 5` had hidden the error in `3.5`.
+
 ## Large values
 
 Chunks had 250,000 rows, whatever their size. Each connector now estimates the decoded bytes of a row, and aims at

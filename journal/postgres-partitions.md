@@ -46,5 +46,4 @@ child without a key is refused, and never published.
 - Workers scan the partition key in their mirror, since it has no ordered index. That part follows the table's size.
   The figures are in [docs/sources/postgres.md](../docs/sources/postgres.md#partitions).
 - Hash bounds need PostgreSQL's hash functions, and text ranges its collations. Both fall back to a table's repair.
-- Tables with `REPLICA IDENTITY FULL` and no key are still refused. Their changes are not blind writes, on which backfill,
-  repair and the copying of mirrors all rely.
+- A [table without a key](keyless-tables.md) need not mirror its partition key, so a removal repairs it.

@@ -64,8 +64,27 @@ segments, which is 100 s of log, and never combined a chunk with the log. Now th
 shard, previews the log during a load, and falls back to repair. Carrying errors as rows in the engine would need
 no limit (reasoning); it touches every operator, and was not built.
 
-## Not done
+## One comparison for all views
 
-Views that stand at one position could share the differences of the one with the most columns. That needs them to
-drain the old log first, and a request number per build in a shared backfill. At 0.9% a view, five views over one
-table stay below 5% of a reload.
+At first each view's mirror was compared on its own, so the source scanned the table once for each view. Options, by
+reasoning:
+
+| Option | Problem |
+|---|---|
+| Use the differences of the view with the most columns | No view need have all columns, and all must first drain the log to one position |
+| One query with a sum for each view's columns | The server hashes each row once per view, and hashing is most of its cost. Three connectors change |
+| **Merge the mirrors in capture** (chosen) | Capture reads every mirror one more time, a partition range at a time |
+
+Mirrors of one table are partitioned alike, so they can be joined by key in bounded memory. Keys on which they disagree
+are deleted first and left out of the sums, and the source then supplies them. The result is one sequence of blind
+writes. The builds' repairs name the same stream, so neither the records nor the scheduler changed.
+
+Builds notice a gap a moment apart, and a new request restarts capture's session. A small table could finish in
+between, so capture waits for the builds whose records show that they will ask.
+
+## DDL that changes how a table is decoded
+
+A new column type, key or table identity used to start a new log, since the old one could not be decoded. But no view
+reads a table's changes before its gap. So the next session skips them, and takes the table up as a new one, with the
+waits that adding a table already had. The first guess was that this sufficed. The rebuilt view still compared all of its
+tables, because a build without a version had one start for the whole shard. Each table now has its own.

@@ -15,6 +15,7 @@ from crossfeed.model.access import AccessEstimate
 from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.changes import Changes
 from crossfeed.model.row_errors import NO_ERRORS, RowError
+from crossfeed.model.schema import RAW_KEY_COLUMN
 from crossfeed.planner.access import add_reductions
 from tests.engine.local_cluster import LocalCluster, list_tuples
 from tests.engine.random_operators import OperatorGenerator
@@ -25,7 +26,7 @@ from tests.planner.catalog import build_table, plan_sql
 TABLES = [
     msgspec.structs.replace(
         build_table(f"db.{name}", "id BIGINT; ref BIGINT; x BIGINT; y BIGINT", row_count),
-        fallible_columns=frozenset(["ref", "x", "y"]),
+        fallible_columns=frozenset(["id", "ref", "x", "y"]),
     )
     for name, row_count in {"orders": 10**9, "shipments": 10**8, "rates": 100}.items()
 ]
@@ -52,6 +53,23 @@ CASES = {
     "right key of an excluded row": (f"SELECT s.id {SHIPPED} AND s.y > 5", "shipments.ref", False),
     "left key": (f"SELECT o.id {RATED} WHERE r.x > o.x", "orders.ref", True),
     "left key of an excluded row": (f"SELECT o.id {RATED} WHERE o.y > 5", "orders.ref", False),
+    "primary key": ("SELECT id FROM db.orders", "orders.id", True),
+    "unread primary key": ("SELECT x FROM db.orders", "orders.id", False),
+    "primary key of an excluded row": ("SELECT id FROM db.orders WHERE y > 5", "orders.id", False),
+    "left primary key": (f"SELECT s.x {SHIPPED}", "orders.id", True),
+    "right primary key": (
+        "SELECT s.x FROM db.shipments s JOIN db.orders o ON o.id = s.ref",
+        "orders.id",
+        True,
+    ),
+    "padding primary key": (
+        "SELECT o.x FROM db.shipments s LEFT JOIN db.orders o ON o.id = s.ref",
+        "orders.id",
+        True,
+    ),
+    "unread primary key of a match": (f"SELECT s.x {SHIPPED}", "shipments.id", False),
+    "primary key of a dimension": (f"SELECT r.x {RATED}", "rates.id", True),
+    "primary key as a group key": ("SELECT sum(x) AS s FROM db.orders GROUP BY id", "orders.id", True),
     "dimension": (f"SELECT r.x {RATED}", "rates.x", True),
     "dimension filter": (f"SELECT o.id {RATED} WHERE r.x > 5", "rates.x", True),
     "unreferenced dimension": (f"SELECT r.x {RATED} WHERE r.x > 5 AND o.y > 5", "rates.x", False),
@@ -84,6 +102,9 @@ def build_inputs(plan, error_cell=""):
         changes = Changes.from_rows(rows).conform_to(mirror.table)
         table_name, _, name = error_cell.partition(".")
         has_error = table_name == mirror.table.name
+        if has_error and name == "id":
+            rows = rows.append_column(RAW_KEY_COLUMN.name, pa.array(["id = 1"], pa.large_string()))
+            changes = Changes.from_rows(rows).conform_to(mirror.table)
         inputs[mirror.name, 0] = set_errors(changes, name, np.array([True])) if has_error else changes
     return inputs
 
@@ -98,6 +119,8 @@ def test_error_blocks_only_a_view_that_needs_its_cell(sql, cell, is_blocking, pa
                 (0, rows.join(keys, keys.column_names, join_type="left semi")) for _, keys in lookups.keys
             ]
 
+        # A row does not replace one that has another key.
+        inputs = {channel: replace(item, truncate=cell.endswith(".id")) for channel, item in inputs.items()}
         for step_inputs in (inputs, {}):  # The second step evicts the rows that are not needed.
             cluster.run_step(step_inputs, True, accesses, look_up_rows)
         cluster.commit()

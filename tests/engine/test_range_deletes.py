@@ -9,9 +9,10 @@ import pytest
 
 from crossfeed.columnar.zone_map import ZONE_SLOT_COUNT
 from crossfeed.engine.resolve import MirrorResolver
+from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.changes import Changes, RangeDelete, concatenate_changes, decode_changes, encode_changes
 from crossfeed.model.predicates import Comparison
-from crossfeed.model.schema import Column, TableDescription, TableSchema
+from crossfeed.model.schema import RAW_KEY_COLUMN, Column, TableDescription, TableSchema
 from crossfeed.planner.planner import plan_view
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.random_tables import COLUMNS, RandomTable
@@ -81,3 +82,17 @@ def test_range_delete_reads_only_the_zones_of_its_rows(sql_type, dtype, monkeypa
         assert sorted(cluster.read_view()["id"].to_pylist()) == ids[~is_deleted].tolist()
         assert max(read_counts, default=0) <= is_deleted.sum() + 2 * ZONE_SLOT_COUNT
         cluster.roll_back()
+
+
+def test_timestamp_past_the_range_of_its_type_is_in_the_last_partition():
+    table = TableSchema("db", "orders", (Column("id", "BIGINT"), Column("day", "TIMESTAMP")), ("id", "day"))
+    description = TableDescription(table, 10**8, fallible_columns=frozenset(["day"]))
+    plan = plan_view("view", {"view": "SELECT id FROM db.orders"}, lambda *_: description)
+    cluster, [mirror] = LocalCluster(plan, 2), plan.mirrors
+    row = {"id": 1, get_error_column_name("day"): CellError.OUT_OF_RANGE, RAW_KEY_COLUMN.name: "late"}
+    rows = pa.Table.from_pylist([row], mirror.table.arrow_schema)
+    cluster.apply({(mirror.name, 0): Changes.from_rows(rows)})
+    for operator, expected_count in (("<", 1), (">=", 0)):
+        range_delete = RangeDelete(0, ((Comparison("day", operator, ("2030-01-01",)),),))
+        cluster.apply({(mirror.name, 0): replace(Changes.from_rows(rows[:0]), range_deletes=(range_delete,))})
+        assert len(cluster.read_view()) == expected_count

@@ -2,6 +2,8 @@
 
 import json
 import signal
+import subprocess
+import sys
 from collections import Counter
 from contextlib import contextmanager
 
@@ -72,6 +74,13 @@ class ObservedPipeline(Pipeline):
     def read_capture(self, source, shard=0):
         metadata = open_storage(load_config(self.config_path)).metadata
         return read_record(metadata, ShardId(source, shard).key, CaptureRecord)
+
+    def run_command(self, name, *options):
+        """Return the output of a `crossfeed` command on the configuration, which must succeed."""
+        command = [sys.executable, "-m", "crossfeed", name, self.config_path, *options]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
 
     def list_builds(self, view_name):
         return [item.build for item in self.read_views().catalog.definitions if item.name == view_name]

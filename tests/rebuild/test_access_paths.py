@@ -1,8 +1,5 @@
 """Partial mirrors on the real stores, under load. The tests share one pipeline, and run in order."""
 
-import subprocess
-import sys
-
 import pymongo
 import pytest
 
@@ -39,13 +36,6 @@ def read_new_versions(log, count=5):
         log.read_new_versions(view_name, count)
 
 
-def run_command(environment, name):
-    command = [sys.executable, "-m", "crossfeed", name, environment.config_path]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert result.returncode == 0, result.stdout + result.stderr
-    return result.stdout
-
-
 def change_settings(environment, pipeline, **settings):
     environment.source_settings["tms"] = settings
     environment.write_config()
@@ -61,8 +51,8 @@ def test_views_are_exact_with_a_share_of_the_rows(environment, pipeline):
     log = SampleLog(environment, pipeline)
     with environment.create_load():
         read_new_versions(log, 15)
-        run_command(environment, "verify")
-        explanation = run_command(environment, "explain")
+        pipeline.run_command("verify")
+        explanation = pipeline.run_command("explain")
     log.check_all()
     for text in ("access tms.shipments: lookup", "hit rate", "a day of lookups: estimated", "    lookup: "):
         assert text in explanation
@@ -121,7 +111,7 @@ def test_mirror_becomes_full_and_then_partial_while_running(environment, pipelin
         change_settings(environment, pipeline, access="mirror")
         sample_until(lambda: "tms_shipments" not in read_paths(pipeline))
         sample_until(lambda: len(pipeline.list_builds("held")) == 1)
-        run_command(environment, "verify")
+        pipeline.run_command("verify")
         full_size = read_size()
         assert full_size.row_count > SIZE.shipments
 
@@ -140,7 +130,7 @@ def test_budget_below_the_needed_rows_is_reported(environment, pipeline):
         lambda: f"view 'freight', mirror of tms.shipments: {warning}" in pipeline.log_path.read_text()
     )
     for command in ("explain", "status"):
-        pipeline.wait_for(lambda command=command: warning in run_command(environment, command))
+        pipeline.wait_for(lambda command=command: warning in pipeline.run_command(command))
 
 
 def test_view_waits_and_says_why_when_the_history_runs_out(environment, pipeline):

@@ -1,7 +1,5 @@
 """A value that does not fit has the same effect on each access path. The tests share one pipeline."""
 
-import subprocess
-import sys
 from types import SimpleNamespace
 
 import pymongo
@@ -15,12 +13,12 @@ STORES = ("postgres", "mongodb")
 BAD = object()
 BAD_MONGODB_VALUES = {"customer_id": "no. 1", "amount": 1.5, "kg": "12 kg"}
 VIEW_SQL = (
-    "SELECT o.id::INTEGER AS id, o.kg::INTEGER AS kg FROM {0}.customers c "
+    "SELECT o.id, o.kg, o.note FROM {0}.customers c "
     "LEFT JOIN {0}.orders o ON o.amount > 2 AND c.id = o.customer_id{1}"
 )
 MONGODB_TABLES = """
 tables.customers.columns = { id = "BIGINT" }
-tables.orders.columns = { id = "BIGINT", customer_id = "BIGINT", amount = "BIGINT", kg = "BIGINT" }
+tables.orders.columns = { id = "INT", customer_id = "BIGINT", amount = "INT", kg = "INT", note = "TEXT" }
 """
 
 
@@ -69,7 +67,9 @@ def stores(tmp_path_factory):
             CREATE TABLE customers (id numeric(9) PRIMARY KEY);
             INSERT INTO customers VALUES (1);
             CREATE TABLE orders (
-                id numeric(9) PRIMARY KEY, customer_id numeric(9), amount numeric(9), kg numeric(9));
+                id numeric(9) PRIMARY KEY, customer_id numeric(9),
+                amount numeric(9), kg numeric(9), note text);
+            ALTER TABLE orders ALTER note SET STORAGE EXTERNAL;
             CREATE INDEX ON orders (customer_id)""")
         client.db.customers.insert_one({"id": 1})
         client.db.orders.create_index("customer_id")
@@ -129,10 +129,21 @@ def test_bad_value_in_a_row_that_another_condition_excludes_does_not_block(store
     stores.wait_for_order(store, 23)
 
 
+def test_bad_primary_key_blocks_only_while_its_row_is_needed(stores):
+    """The log omits the unchanged `note`, so partial mirrors look the row up by its raw key."""
+    stores.shop.execute("INSERT INTO orders VALUES (30, 2, 5, 0, repeat('x', 3000))")
+    stores.shop.execute("UPDATE orders SET id = 'NaN' WHERE id = 30")
+    stores.write_order("postgres", 31)
+    stores.wait_for_order("postgres", 31)
+    stores.shop.execute("UPDATE orders SET customer_id = 1 WHERE id = 'NaN'")
+    stores.wait_until_blocked("postgres", "id in the row of % with id = 'NaN'")
+    stores.shop.execute("UPDATE orders SET id = 30 WHERE id = 'NaN'; INSERT INTO orders VALUES ('NaN', 2, 5)")
+    stores.wait_for_order("postgres", 30)
+    assert not any(record.repair_counts for record in stores.list_records("postgres"))
+
+
 def test_mirrors_with_errors_are_verified(stores):
-    command = [sys.executable, "-m", "crossfeed", "verify", stores.pipeline.config_path]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert result.returncode == 0, result.stdout + result.stderr
+    stores.pipeline.run_command("verify", "--view", "postgres_mirror", "--view", "mongodb_lookup")
 
 
 @pytest.mark.parametrize("store", STORES)

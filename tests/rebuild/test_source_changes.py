@@ -46,6 +46,10 @@ def add_sales_view(shop, table, columns="s.amount"):
     shop.set_views(customers=CUSTOMERS_SQL, **{table: sql})
 
 
+def read_record(shop, view_name):
+    return shop.pipeline.read_views().records[shop.pipeline.list_builds(view_name)[-1]]
+
+
 def assert_customers_advance(shop):
     shop.execute("UPDATE customers SET name = name || '.' WHERE id = 3")
     shop.wait_until_exact("customers")
@@ -59,19 +63,41 @@ def test_rewrite_by_ddl_is_repaired_in_place(shop, table):
     shop.wait_until_exact()
     assert shop.pipeline.read_generations(table, "shop") == [generation]
     assert shop.pipeline.list_builds(table) == builds
-    records = {record.name: record for record in shop.pipeline.read_views().records.values()}
-    assert [set(names) for names in records[table].repair_tables.values()] == [{table}]
+    assert list(read_record(shop, table).repair_tables.values()) == [{table}]
 
 
-def test_view_is_planned_again_when_a_column_gets_another_type(shop, table):
+def test_column_with_another_type_repairs_only_its_table(shop, table):
     add_sales_view(shop, table)
     shop.wait_until_exact()
+    [generation], repair_counts = (
+        shop.pipeline.read_generations(table, "shop"),
+        read_record(shop, "customers").repair_counts,
+    )
     shop.execute(
+        f"UPDATE {table} SET amount = 0 WHERE id = 20; UPDATE customers SET name = 'renamed' WHERE id = 1;"
         f"ALTER TABLE {table} ALTER amount TYPE numeric(14, 3) USING amount / 1000;"
         f"DELETE FROM {table} WHERE id < 10; UPDATE {table} SET customer_id = 1 WHERE id > 1990"
     )
     shop.wait_until_exact()
     assert_customers_advance(shop)
+    assert shop.pipeline.read_generations(table, "shop") == [generation]
+    assert read_record(shop, "customers").repair_counts == repair_counts
+    assert list(read_record(shop, table).repair_tables.values()) == [{table}]
+
+
+def test_one_comparison_repairs_views_of_other_columns(shop, table):
+    views = {name: f"SELECT id, {name} FROM shop.{table}" for name in ("customer_id", "amount", "code")}
+    shop.set_views(customers=CUSTOMERS_SQL, **views)
+    shop.wait_until_exact()
+    [generation] = shop.pipeline.read_generations("code", "shop")
+    shop.execute(f"""
+        CREATE TABLE replacement (LIKE {table} INCLUDING ALL);
+        INSERT INTO replacement
+        SELECT id + 5 * (id > 1995)::int, customer_id, amount + (id = 7)::int, nullif(code, '9') FROM {table};
+        DROP TABLE {table}; ALTER TABLE replacement RENAME TO {table}""")
+    shop.wait_until_exact()
+    assert shop.pipeline.log_path.read_text().count(f"comparing shop.{table} with") == 1
+    assert shop.pipeline.read_generations("code", "shop") == [generation]
 
 
 def test_dropped_column_stops_only_its_view_until_it_returns(shop, table):
@@ -86,32 +112,23 @@ def test_dropped_column_stops_only_its_view_until_it_returns(shop, table):
     shop.wait_until_exact()
 
 
-def test_key_that_does_not_fit_stops_the_view_until_it_is_corrected(shop, table):
-    shop.execute(f"ALTER TABLE {table} ALTER id TYPE numeric(10)")
+def test_key_that_does_not_fit_stops_only_the_views_that_need_its_row(shop, table):
+    shop.execute(f"ALTER TABLE {table} ALTER id TYPE numeric(10); UPDATE {table} SET id = 'NaN' WHERE id = 7")
     add_sales_view(shop, table)
-    shop.wait_until_exact()
-    shop.execute(f"UPDATE {table} SET id = 'NaN' WHERE id = 7; DELETE FROM {table} WHERE id = 8")
-    shop.pipeline.wait_for(lambda: f"scan of shop.{table} is suspended" in shop.pipeline.log_path.read_text())
-    shop.pipeline.wait_for_status(table, "stale", "'id'")
-    assert_customers_advance(shop)
-    generation = shop.pipeline.read_capture("shop").first_generation
+    shop.set_views(**shop.views, codes=f"SELECT code FROM shop.{table}")
+    shop.pipeline.wait_for_status(table, "backfilling", "with id = 'NaN'")
+    shop.wait_until_exact("codes")
+    # This mirror is joined from a donor and a scan, by its key.
+    shop.set_views(**shop.views, amounts=f"SELECT code, amount FROM shop.{table}")
+    shop.wait_until_exact("amounts")
     shop.execute(f"UPDATE {table} SET id = 7 WHERE id = 'NaN'")
     shop.wait_until_exact()
-    # The correction has the old key, so the log cannot pass it either.
-    assert shop.pipeline.read_generations(table, "shop") == [generation + 1]
-    assert shop.pipeline.log_path.read_text().count(f"scan of shop.{table} is suspended") <= 2
-
-
-def test_gap_ends_a_scan_that_a_key_has_suspended(shop, table):
-    shop.execute(f"ALTER TABLE {table} ALTER id TYPE numeric(10)")
-    shop.execute(f"UPDATE {table} SET id = 'NaN' WHERE id = 7")
-    add_sales_view(shop, table)
-    shop.pipeline.wait_for_status(table, "backfilling", "'id'")
-    assert_customers_advance(shop)
-    with shop.pipeline.pause_role("capture"):
-        drop_slot(shop.url)
-        shop.execute(f"DELETE FROM {table} WHERE id = 'NaN'")
+    shop.execute(f"UPDATE {table} SET id = 'NaN', code = 'bad' WHERE id = 8")
+    shop.pipeline.wait_for_status(table, "stale", "with id = 'NaN'")
+    shop.wait_until_exact("codes")
+    shop.execute(f"DELETE FROM {table} WHERE id = 'NaN'")
     shop.wait_until_exact()
+    assert not any(read_record(shop, name).repair_counts for name in (table, "codes", "amounts"))
 
 
 def test_expression_recovers_when_its_row_is_corrected(shop, table):

@@ -1,5 +1,6 @@
 """A row-by-row consumer of the connector interface, as a reference for connector tests."""
 
+import dataclasses
 import time
 from collections import defaultdict
 
@@ -44,6 +45,7 @@ class Replica:
         self.backfilling = set(self.tables)
         self.session = None
         self.acknowledges = True
+        self.table_gaps = None  # A dictionary collects the gaps, which otherwise raise.
         self._uncommitted = []
         self._deferred = None
 
@@ -69,6 +71,9 @@ class Replica:
     def read_batch(self, duration=0.05):
         """Read one batch. Return whether it ended at a checkpoint."""
         batch = self.session.read_log(duration)
+        if self.table_gaps is not None:
+            self.table_gaps |= batch.table_gaps
+            batch = dataclasses.replace(batch, table_gaps={})
         # These stop only the table's views, and this consumer is one view of all tables.
         for error_type, causes in ((LogGapError, batch.table_gaps), (DataError, batch.table_errors)):
             if causes:
@@ -133,7 +138,7 @@ class Replica:
         if self.checkpoint.position.log_offset < chunk.high_offset:
             self.read_until(lambda: self.checkpoint.position.log_offset >= chunk.high_offset)
         for row in chunk.rows.to_pylist():
-            key = tuple(row[name] for name in table.primary_key)
+            key = tuple(row[name] for name in table.key_names)
             assert key not in self.rows[table.name], f"key {key} is in two chunks"
             self.rows[table.name][key] = row
 
@@ -153,9 +158,9 @@ class Replica:
         old_keys = None if changes.old_keys is None else changes.old_keys.to_pylist()
         for index, row in enumerate(changes.rows.to_pylist()):
             operation = changes.operations[index]
-            key = tuple(row[name] for name in table.primary_key)
+            key = tuple(row[name] for name in table.key_names)
             key_values = old_keys[index] if operation == Operation.MOVE else row
-            stored = rows.pop(tuple(key_values[name] for name in table.primary_key), None)
+            stored = rows.pop(tuple(key_values[name] for name in table.key_names), None)
             unchanged = [name for name, mask in changes.unchanged.items() if mask[index]]
             if operation == Operation.DELETE:
                 continue

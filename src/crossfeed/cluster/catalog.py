@@ -142,13 +142,14 @@ def _choose_donors(
     mirror: Mirror, digests: dict[str, str], candidates: Iterable[ViewDefinition], stored: ViewSnapshot
 ) -> tuple[Donor, ...]:
     """Cover the columns of `mirror` greedily with full mirrors. Those that are still captured come first."""
-    key = mirror.table.primary_key
+    key = mirror.table.key_names
+    missing = {column.name for column in mirror.table.columns}.difference(key)
     offers = []
     for candidate in candidates:
         other = candidate.find_mirror(mirror.table)
         if not other or other.name in stored.records[candidate.build].partial_mirrors:
             continue
-        if (other.table.primary_key, other.shard_count) == (key, mirror.shard_count):
+        if (other.table.key_names, other.shard_count) == (key, mirror.shard_count):
             other_digests = candidate.table_digests[candidate.plan.mirrors.index(other)]
             # A column comes together with its error column.
             names = {
@@ -159,9 +160,9 @@ def _choose_donors(
                 for column in columns
                 if get_value_column_name(column.name) == name
             }
-            if names.issuperset(key):
+            # Without a key, columns of several origins cannot be joined.
+            if names.issuperset(mirror.table.primary_key or missing):
                 offers.append((other.name not in candidate.invalid_mirrors, names, candidate.build))
-    missing = {column.name for column in mirror.table.columns}.difference(key)
     if not missing:
         return (Donor(max(offers, key=lambda offer: offer[0])[2], ()),) if offers else ()
     donors = []

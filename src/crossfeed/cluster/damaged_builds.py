@@ -51,7 +51,7 @@ def _define_successor(definition: ViewDefinition, record: ViewRecord, build: int
             replace(mirror, table=replace(table, predicate=() if path == "mirror" else mirror.predicate))
         )
         if path != "lookup":
-            names = tuple(column.name for column in table.columns if column.name not in table.primary_key)
+            names = tuple(column.name for column in table.columns if column.name not in table.key_names)
             donors[mirror.name] = (Donor(definition.build, names),)
     plan = replace(definition.plan, mirrors=tuple(mirrors))
     return replace(definition, build=build, plan=plan, estimates=estimates, donors=donors)

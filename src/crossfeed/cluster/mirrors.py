@@ -18,6 +18,7 @@ from crossfeed.columnar.arrays import drop_malformed_rows, get_arrays
 from crossfeed.columnar.hashing import compute_partitions
 from crossfeed.columnar.indexed_table import ANY_STATE, IndexedTable
 from crossfeed.engine.layout import SHARD_COLUMN
+from crossfeed.engine.resolve import probe_keys
 from crossfeed.model.changes import Changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.deltas import get_data_name
@@ -73,8 +74,8 @@ class _ColumnLookup:
     """Columns of a table, in memory by shard and primary key."""
 
     def __init__(self, table: TableSchema, batches: Iterable[RowsByShard]) -> None:
-        self._key_names = table.primary_key
-        self._value_names = [column.name for column in table.columns if column.name not in table.primary_key]
+        self._table = table
+        self._value_names = [column.name for column in table.columns if column.name not in table.key_names]
         self._shards: dict[int, IndexedTable] = defaultdict(lambda: IndexedTable(table.arrow_schema))
         for batch in batches:
             for shard, rows in batch.items():
@@ -83,7 +84,8 @@ class _ColumnLookup:
     def join_columns(self, shard: int, rows: pa.Table) -> pa.Table:
         """Return those of `rows` whose key is known, with the columns appended."""
         stored = self._shards[shard]
-        indexes, slots = stored.probe(self._key_names, get_arrays(rows, self._key_names), ANY_STATE)
+        names = {name: name for name in self._table.key_names}
+        indexes, slots = probe_keys(stored, names, self._table, rows, ANY_STATE)
         rows = rows.take(indexes)
         for name in self._value_names:
             rows = rows.append_column(name, stored.read_column(name, slots))
@@ -120,7 +122,7 @@ def copy_mirror(store: ObjectStore, request: CopyMirror) -> int:
     for batch in read_donor(first):
         parts = {}
         for shard, rows in batch.items():
-            rows = rows.select([*table.primary_key, *first.columns])
+            rows = rows.select([*table.key_names, *first.columns])
             for lookup in lookups:
                 rows = lookup.join_columns(shard, rows)
             parts[str(shard)] = Changes.from_rows(rows.select(table.arrow_schema.names))

@@ -17,6 +17,12 @@ def supports_zone_map(column_type: pa.DataType) -> bool:
     )
 
 
+def replace_nulls(array: pa.Array) -> pa.Array:
+    """Return `array` with the greatest finite timestamp for each NULL, if it has that type."""
+    is_affected = array.null_count and pa.types.is_timestamp(array.type)
+    return array.fill_null(pa.scalar(2**63 - 2, array.type)) if is_affected else array
+
+
 def list_zone_slots(zones: Indexes, states: np.ndarray) -> Indexes:
     """Return the slots of `zones` whose state is not 0."""
     slots = ((zones << _ZONE_BITS)[:, None] + np.arange(ZONE_SLOT_COUNT)).ravel()
@@ -37,7 +43,7 @@ class ZoneMap:
     def add_values(self, slots: Indexes, array: pa.Array, slot_capacity: int) -> None:
         if (added_count := (slot_capacity >> _ZONE_BITS) + 1 - self._bounds.shape[1]) > 0:
             self._bounds = np.hstack([self._bounds, self._empty_bounds.repeat(added_count, axis=1)])
-        zones, values = slots >> _ZONE_BITS, get_values(array).view(self._bounds.dtype)
+        zones, values = slots >> _ZONE_BITS, get_values(replace_nulls(array)).view(self._bounds.dtype)
         np.minimum.at(self._bounds[0], zones, values)
         np.maximum.at(self._bounds[1], zones, values)
 

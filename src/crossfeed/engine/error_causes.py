@@ -16,7 +16,7 @@ from crossfeed.engine.layout import ERROR_CAUSE_COLUMN, ERROR_MASK_COLUMN, Relat
 from crossfeed.engine.relation import Relation
 from crossfeed.model.cell_errors import CellError
 from crossfeed.model.row_errors import MAX_EXAMPLE_COUNT, ErrorSample, RowError
-from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
+from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, RAW_KEY_COLUMN
 
 EXISTENCE_BIT = 1
 CAUSE_TYPE = pa.large_string()
@@ -71,8 +71,10 @@ def format_causes(
         for name in layout.table.primary_key
         for values in [relation.read_column(layout.stored_names[name], slots)]
     ]
-    keys = _truncate_texts(_join_texts(key_parts, ", "))
-    return _join_texts([layout.table.label, column, _truncate_texts(messages), keys], _SEPARATOR)
+    keys = _join_texts(key_parts, ", ") if key_parts else pa.repeat(pa.scalar("", CAUSE_TYPE), len(slots))
+    if raw_key_name := layout.stored_names.get(RAW_KEY_COLUMN.name):
+        keys = pc.coalesce(relation.read_column(raw_key_name, slots), keys)
+    return _join_texts([layout.table.label, column, *map(_truncate_texts, (messages, keys))], _SEPARATOR)
 
 
 def sample_cell_errors(relation: Relation, layout: RelationLayout, names: Iterable[str]) -> ErrorSample:

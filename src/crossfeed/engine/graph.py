@@ -7,6 +7,7 @@ from crossfeed.engine.operators.base import Operator, RangeState
 from crossfeed.engine.operators.binding_check import BindingCheckOperator
 from crossfeed.engine.operators.exchange import ExchangeOperator
 from crossfeed.engine.operators.join import JoinOperator
+from crossfeed.engine.operators.keyless_mirror import KeylessMirrorOperator
 from crossfeed.engine.operators.mirror import MirrorOperator
 from crossfeed.engine.operators.top_rows import TopRowsOperator
 from crossfeed.engine.operators.union_all import UnionAllOperator
@@ -18,7 +19,10 @@ from crossfeed.model.plan import Stage
 def build_operators(state: RangeState) -> dict[str, Operator]:
     """Return the operators of `state.plan` by name. Their order is the same in every range."""
     plan = state.plan
-    operators: dict[str, Operator] = {mirror.name: MirrorOperator(mirror, state) for mirror in plan.mirrors}
+    operators: dict[str, Operator] = {
+        mirror.name: (MirrorOperator if mirror.table.primary_key else KeylessMirrorOperator)(mirror, state)
+        for mirror in plan.mirrors
+    }
     for stage in plan.stages[:-1]:
         match stage:
             case Stage():

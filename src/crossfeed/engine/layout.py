@@ -17,6 +17,10 @@ from crossfeed.model.stored_view import Dimension, StoredRelation, StoredView
 from crossfeed.model.types import get_arrow_type
 
 SHARD_COLUMN = "shard"
+COPY_KEY_SCHEMA = pa.schema(
+    {SHARD_COLUMN: pa.uint16(), "row_digest": pa.large_binary(), "row_copy": pa.int64()}
+)
+"""What identifies a row in the mirror of a keyless table."""
 GROUP_HASH_COLUMN = "group_hash"
 ERROR_MASK_COLUMN = "error_mask"
 ERROR_CAUSE_COLUMN = "error_cause"
@@ -145,7 +149,9 @@ def _can_have_errors(stage: Stage, layouts: Mapping[str, RelationLayout]) -> boo
 
 def _build_mirror_layout(mirror: Mirror) -> RelationLayout:
     shard_fields = [pa.field(SHARD_COLUMN, pa.uint16())] if mirror.shard_count > 1 else []
-    layout = build_layout(mirror.table.columns, 1, shard_fields)
+    layout = build_layout(
+        mirror.table.columns, 1, shard_fields if mirror.table.primary_key else COPY_KEY_SCHEMA
+    )
     companions = {
         name: stored_name
         for name in layout.stored_names

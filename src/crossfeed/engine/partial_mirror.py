@@ -162,7 +162,7 @@ class PartialResolver:
         for (_, shard), tables in (yield from self._look_up_rows(requests)).items():
             parts[shard].append(Changes.from_rows(pa.concat_tables(tables)))
         for shard, shard_parts in parts.items():
-            changes = collapse_changes(concatenate_changes(shard_parts), self._table.primary_key)
+            changes = collapse_changes(concatenate_changes(shard_parts), self._table.key_names)
             self._resolver.apply_changes(shard, changes, False, allocate_row_ids)
         return totals
 

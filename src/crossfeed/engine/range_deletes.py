@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, get_array
-from crossfeed.columnar.zone_map import ZONE_SLOT_COUNT
+from crossfeed.columnar.zone_map import ZONE_SLOT_COUNT, replace_nulls
 from crossfeed.engine.expressions import ExpressionEvaluator, PredicateFilter
 from crossfeed.engine.resolve import MirrorResolver
 from crossfeed.engine.sharded_changes import ShardedChanges
@@ -29,14 +29,14 @@ def delete_changed_keys(changes: Changes, table: TableSchema, evaluator: Express
     """Replace each range delete with deletes of its keys that occur anywhere in `changes`."""
     if not changes.range_deletes:
         return changes
-    keys = changes.rows.select(table.primary_key)
+    keys = changes.rows.select(table.key_names)
     if changes.old_keys is not None:
-        old_keys = changes.old_keys.select(table.primary_key).filter(changes.operations == Operation.MOVE)
+        old_keys = changes.old_keys.select(table.key_names).filter(changes.operations == Operation.MOVE)
         keys = pa.concat_tables([keys, old_keys])
     parts, ranks = [replace(changes, range_deletes=())], [2 * np.arange(len(changes)) + 1]
     for item in changes.range_deletes:
         is_deleted = PredicateFilter(item.predicate, evaluator).test_rows(
-            lambda name: get_array(keys, name), keys.num_rows
+            lambda name: replace_nulls(get_array(keys, name)), keys.num_rows
         )
         parts.append(build_deletes(keys.filter(is_deleted), table))
         ranks.append(np.full(len(parts[-1]), 2 * item.change_index))
@@ -52,7 +52,7 @@ def delete_stored_keys(
 
     def test_slots(predicate: Predicate, slots: np.ndarray) -> Mask:
         return PredicateFilter(predicate, evaluator).test_rows(
-            lambda name: resolver.read_column(name, slots), len(slots)
+            lambda name: replace_nulls(resolver.read_column(name, slots)), len(slots)
         )
 
     parts, shards, table = [owned.changes], [owned.shards], resolver.table
@@ -64,7 +64,7 @@ def delete_stored_keys(
             slots = resolver.scan_zones(shard, zones[start : start + _SCAN_ZONE_COUNT])
             slots = slots[np.any([test_slots(predicate, slots) for predicate in predicates], axis=0)]
             slots = slots[~np.isin(slots, changed_slots)]
-            keys = pa.table({name: resolver.read_column(name, slots) for name in table.primary_key})
+            keys = pa.table({name: resolver.read_column(name, slots) for name in table.key_names})
             parts.append(build_deletes(keys, table))
             shards.append(np.full(len(slots), shard, np.uint16))
     return ShardedChanges(concatenate_changes(parts), np.concatenate(shards), owned.truncated_shards, {})

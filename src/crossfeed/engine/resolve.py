@@ -1,6 +1,6 @@
 """The resolve step: turning changes by primary key into deleted and added rows of a mirror."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +15,7 @@ from crossfeed.columnar.arrays import (
     get_values,
 )
 from crossfeed.columnar.hashing import compute_partitions
+from crossfeed.columnar.indexed_table import IndexedTable
 from crossfeed.columnar.zone_map import ZONE_SLOT_COUNT, ZoneMap, list_zone_slots, supports_zone_map
 from crossfeed.engine.layout import SHARD_COLUMN, RelationLayout
 from crossfeed.engine.relation import UNCHANGED, Relation
@@ -22,9 +23,27 @@ from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import Mirror
+from crossfeed.model.schema import RAW_KEY_COLUMN, TableSchema
 
 Shards = int | np.ndarray
 """The shard of all changes, or of each one. A truncation needs the first."""
+
+
+def probe_keys(
+    stored: IndexedTable, stored_names: Mapping[str, str], table: TableSchema, keys: pa.Table, states: Mask
+) -> tuple[Indexes, Indexes]:
+    """Return the rows of `keys` that `stored` has, and their slots. A key with an error is its raw key."""
+
+    def probe_columns(names: Sequence[str]) -> tuple[Indexes, Indexes]:
+        return stored.probe(tuple(stored_names[name] for name in names), get_arrays(keys, names), states)
+
+    rows, slots = probe_columns(table.primary_key)
+    if not any(keys[name].null_count for name in table.primary_key):
+        return rows, slots
+    if RAW_KEY_COLUMN.name not in keys.column_names or keys[RAW_KEY_COLUMN.name].null_count == keys.num_rows:
+        raise DataError(f"table {table.label} has a NULL in its primary key")
+    raw_rows, raw_slots = probe_columns([RAW_KEY_COLUMN.name])
+    return np.concatenate([rows, raw_rows]), np.concatenate([slots, raw_slots])
 
 
 class MirrorResolver:
@@ -41,6 +60,8 @@ class MirrorResolver:
         self._key_names = layout.get_stored_names(mirror.table.primary_key)
         self._relation = relation
         relation.create_index(self._key_names)
+        if RAW_KEY_COLUMN in self.table.columns:
+            relation.create_index(layout.get_stored_names([RAW_KEY_COLUMN.name]))
         self.zone_maps: dict[str, ZoneMap] = {}
         for name, stored_name in zip(self.table.primary_key, self._key_names, strict=True):
             if supports_zone_map(column_type := relation.schema.field(stored_name).type):
@@ -87,10 +108,7 @@ class MirrorResolver:
 
     def find_slots(self, shard: Shards, keys: pa.Table) -> Indexes:
         """Return the slot of each key in `shard`, or -1."""
-        key_arrays = get_arrays(keys, self.table.primary_key)
-        if any(array.null_count for array in key_arrays):
-            raise DataError(f"table {self.table.label} has a NULL in its primary key")
-        rows, slots = self._relation.probe(self._key_names, key_arrays, UNCHANGED)
+        rows, slots = probe_keys(self._relation, self._stored_names, self.table, keys, UNCHANGED)
         found = np.full(keys.num_rows, -1)
         if self._has_shards:
             in_shard = self._is_in_shard(np.broadcast_to(shard, keys.num_rows)[rows], slots)

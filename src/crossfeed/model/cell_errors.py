@@ -2,10 +2,11 @@
 
 A column `x` in which that can happen has a hidden *error column*. That is NULL where the cell is fine.
 Otherwise it has a `CellError`, and `x` is NULL. A change leaves both unchanged, or sets both. The value
-itself never leaves capture.
+itself leaves capture only if it is in the primary key: such a row is identified by its *raw key*, a text of
+all key columns as the source stores them, in `schema.RAW_KEY_COLUMN`. That column is NULL in every other row.
 
 A connector fills the error columns of the schema that it is given. It raises `DataError` for a value that
-does not fit a column which has none, such as one of the primary key.
+does not fit a column which has none.
 """
 
 from enum import IntEnum

@@ -26,7 +26,10 @@ class Operation(IntEnum):
 
 
 class RangeDelete(msgspec.Struct, frozen=True):
-    """Removes the shard's rows whose primary key passes `predicate`, before the change at `change_index`."""
+    """Removes the shard's rows whose primary key passes `predicate`, before the change at `change_index`.
+
+    The only error that its columns can have is a timestamp past the type's range. It counts as the last one.
+    """
 
     change_index: int
     predicate: Predicate
@@ -39,12 +42,15 @@ class Changes:
     Every change is a blind write: its effect never depends on the value that it replaces. Backfill
     relies on this, because it replays the log over rows that may already contain its effects.
 
+    A keyless table is the exception. Its `UPSERT` adds one copy of a complete row, and its `DELETE` removes
+    one.
+
     Attributes:
         rows: One row per change, with exactly the table's `TableSchema.arrow_schema`.
         operations: The `Operation` of each row.
         unchanged: Per non-key column, true where the change keeps the stored value and the value in
             `rows` is ignored. A column that every change sets is omitted.
-        old_keys: The primary key's columns, as long as `rows`, read where the operation is `MOVE`.
+        old_keys: The columns `TableSchema.key_names`, as long as `rows`, read where the operation is `MOVE`.
             None if there is no such row.
         truncate: Whether all of the shard's rows are removed before the first change.
         range_deletes: Further deletes, which follow the truncation.
@@ -97,20 +103,27 @@ class Changes:
         for name in filter(is_error_column, {*names} ^ {*present}):
             value_name = get_value_column_name(name)
             if name in names:  # A connector that has no error column raises instead, so there are no errors.
-                rows = rows.append_column(name, pa.nulls(rows.num_rows, pa.uint8()))
+                rows = rows.append_column(name, pa.nulls(rows.num_rows, table.arrow_schema.field(name).type))
                 unchanged |= {name: unchanged[value_name]} if value_name in unchanged else {}
             elif value_name in names and rows[name].null_count < rows.num_rows:
                 raise DataError(f"a value of column {value_name!r} of {table.label} does not fit its type")
-        return replace(self, rows=rows, unchanged=unchanged).select_columns(names)
+        old_keys = self.old_keys
+        if old_keys is not None:
+            old_keys = add_null_columns(old_keys, table.arrow_schema).select(table.key_names)
+        return replace(self, rows=rows, unchanged=unchanged, old_keys=old_keys).select_columns(names)
+
+
+def add_null_columns(rows: pa.Table, schema: pa.Schema) -> pa.Table:
+    """Return `rows` with `schema`. The columns that they lack are NULL."""
+    names = rows.column_names
+    columns = [rows[f.name] if f.name in names else pa.nulls(rows.num_rows, f.type) for f in schema]
+    return pa.table(columns, schema=schema)
 
 
 def build_deletes(keys: pa.Table, table: TableSchema) -> Changes:
-    """Return changes that delete `keys`, which has the primary key's columns."""
-    columns = [
-        keys[field.name] if field.name in table.primary_key else pa.nulls(keys.num_rows, field.type)
-        for field in table.arrow_schema
-    ]
-    return Changes.from_rows(pa.table(columns, schema=table.arrow_schema), Operation.DELETE)
+    """Return changes that delete `keys`, which has the columns `table.key_names`."""
+    rows = add_null_columns(keys.select(table.key_names), table.arrow_schema)
+    return Changes.from_rows(rows, Operation.DELETE)
 
 
 def concatenate_changes(parts: Sequence[Changes]) -> Changes:

@@ -40,6 +40,10 @@ class LogGapError(DataError):
     """A source's log does not continue from the stored checkpoint, or omits the effect of DDL."""
 
 
+class TableRedefinedError(LogGapError):
+    """DDL on one table has ended the session. The next one continues the log, with a gap in that table."""
+
+
 class TransientError(CrossfeedError):
     """A source, store or node is unavailable. The same operation may succeed later."""
 

@@ -16,8 +16,8 @@ class RowError(msgspec.Struct, frozen=True):
     key: str
 
     def __str__(self) -> str:
-        row = f" in the row of {self.table} with {self.key}" if self.table else ""
-        return f"{self.column}{row}: {self.cause}"
+        row = f" in the row of {self.table} with {self.key}" if self.key else f" in a row of {self.table}"
+        return f"{self.column}{row if self.table else ''}: {self.cause}"
 
 
 class ErrorSample(msgspec.Struct, frozen=True):

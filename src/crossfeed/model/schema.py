@@ -26,6 +26,10 @@ class Column(msgspec.Struct, frozen=True, omit_defaults=True):
     source_type: SourceType | None = None
 
 
+RAW_KEY_COLUMN = Column(get_error_column_name(f"{HIDDEN_COLUMN_PREFIX}key"), "VARCHAR")
+"""The error column of the whole primary key. See `cell_errors`."""
+
+
 def build_arrow_schema(columns: Iterable[Column]) -> pa.Schema:
     """Return the Arrow schema that carries `columns`."""
     return pa.schema([(column.name, get_arrow_type(column.type)) for column in columns])
@@ -38,7 +42,8 @@ class TableSchema(msgspec.Struct, frozen=True):
         source: The source's name in the configuration.
         name: The connector's canonical name for the table, such as `orders` or `billing.invoices`.
         columns: Always includes the primary key's columns.
-        primary_key: Column names. The key is unique within one shard and never NULL.
+        primary_key: Column names. The key is unique within one shard, and NULL only where it has an error.
+            Empty for a *keyless* table, which is a multiset of rows.
         predicate: Rows that fail it are not needed. A connector may leave them out, or any of them.
         null_on_error: The columns in which views read a value that does not fit as NULL.
     """
@@ -54,6 +59,14 @@ class TableSchema(msgspec.Struct, frozen=True):
     def label(self) -> str:
         """The table's name in messages."""
         return f"{self.source}.{self.name}"
+
+    @property
+    def key_names(self) -> tuple[str, ...]:
+        """The columns that identify a row if NULLs count as equal: the key and its error columns."""
+        if RAW_KEY_COLUMN not in self.columns:
+            return self.primary_key
+        error_names = map(get_error_column_name, filter(self.has_error_column, self.primary_key))
+        return (*self.primary_key, *error_names, RAW_KEY_COLUMN.name)
 
     @property
     def value_names(self) -> list[str]:
@@ -73,17 +86,15 @@ class TableSchema(msgspec.Struct, frozen=True):
 
     def select_columns(self, names: Collection[str]) -> "TableSchema":
         """Return the schema with only the primary key, `names` and their error columns, in table order."""
-        selected = {*map(get_value_column_name, names), *self.primary_key}
+        # An Arrow table without columns has no row count, so a keyless table keeps at least one.
+        selected = {*map(get_value_column_name, [*names, *self.key_names])} or {self.columns[0].name}
         columns = tuple(c for c in self.columns if get_value_column_name(c.name) in selected)
         return msgspec.structs.replace(self, columns=columns)
 
     def add_error_columns(self, names: Collection[str]) -> "TableSchema":
-        """Return the schema with an error column for each of its non-key columns that is in `names`."""
-        added = (
-            Column(get_error_column_name(column.name), ERROR_COLUMN_TYPE)
-            for column in self.value_columns
-            if column.name in names and column.name not in self.primary_key
-        )
+        """Return the schema with an error column for each of its columns that is in `names`."""
+        added = [Column(get_error_column_name(n), ERROR_COLUMN_TYPE) for n in self.value_names if n in names]
+        added += [RAW_KEY_COLUMN] if set(self.primary_key).intersection(names) else []
         return msgspec.structs.replace(self, columns=tuple(dict.fromkeys([*self.columns, *added])))
 
 

@@ -63,7 +63,7 @@ def _is_key(plan: Plan, relation: str, names: Sequence[str]) -> bool:
     """Return whether the columns `names` would identify a row of `relation` if each table had one shard."""
     for mirror in plan.mirrors:
         if mirror.name == relation:
-            return ROW_ID_COLUMN.name in names or set(names) >= set(mirror.table.primary_key)
+            return ROW_ID_COLUMN.name in names or set(names) >= set(mirror.table.primary_key) > set()
     stage = plan.get_stage(relation)
     if not isinstance(stage, Stage):
         return has_unique_key(stage) and set(names) >= set(stage.partition_by)

@@ -10,6 +10,7 @@ from dataclasses import KW_ONLY, dataclass, replace
 from typing import ClassVar, Literal
 
 from crossfeed.model.operations import Operation
+from crossfeed.model.plan import ROW_ID_COLUMN
 from crossfeed.model.schema import TableDescription
 from crossfeed.planner.scalar import Scalar, Variable
 
@@ -29,13 +30,17 @@ class Scan:
     variables: dict[str, Variable]
     is_projected: bool = False
 
+    def __post_init__(self) -> None:
+        if not self.primary_key:
+            self.variables.setdefault(ROW_ID_COLUMN.name, Variable(ROW_ID_COLUMN.name, ROW_ID_COLUMN.type))
+
     @property
     def primary_key(self) -> tuple[Variable, ...]:
         return tuple(self.variables[name] for name in self.table.schema.primary_key)
 
     @property
     def indicator(self) -> Variable:
-        return self.primary_key[0]
+        return self.primary_key[0] if self.primary_key else self.variables[ROW_ID_COLUMN.name]
 
     @property
     def estimated_row_count(self) -> int:

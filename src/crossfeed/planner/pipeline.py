@@ -77,7 +77,7 @@ class Pipeline:
 
     @staticmethod
     def from_scan(scan: Scan | Derived) -> "Pipeline":
-        is_identified = isinstance(scan, Scan) or (
+        is_identified = (isinstance(scan, Scan) and scan.primary_key) or (
             isinstance(scan, Applied) and has_unique_key(scan.operation)
         )
         # A source may hold both 0.0 and -0.0 as keys, which a join treats as equal.
@@ -114,7 +114,8 @@ def build_pipeline(node: LogicalNode) -> Pipeline:
     assert not isinstance(node, Block)
     pipeline = Pipeline.from_scan(node)
     if node.is_projected:
-        return replace(pipeline, inputs=(Exchange(pipeline, {}, node.primary_key, cancels_updates=True),))
+        key = node.primary_key or (node.indicator,)
+        return replace(pipeline, inputs=(Exchange(pipeline, {}, key, cancels_updates=True),))
     return pipeline
 
 

@@ -22,12 +22,14 @@ class ReductionFinder:
         self._partitioning |= {stage.name: stage.partition_by for stage in plan.stages}
 
     def find_predicate(self, mirror: Mirror) -> Predicate:
+        if not mirror.table.primary_key:  # Only a full mirror can count a row's copies.
+            return ()
         return unite_predicates(self._find_input_predicate(*use) for use in self._uses[mirror.name])
 
     def find_semijoins(self, mirror: Mirror) -> list[Semijoin]:
         """Return the semijoins, each of which holds by itself. The join that reads the mirror is first."""
         names = [column.name for column in mirror.table.columns if column.type not in ("FLOAT", "DOUBLE")]
-        return list(self._follow_columns(mirror.name, {name: name for name in names}))
+        return list(self._follow_columns(mirror.name, {n: n for n in names if mirror.table.primary_key}))
 
     def _find_input_predicate(self, stage: Stage, index: int) -> Predicate:
         """Return a predicate that holds for every row of one input that affects the stage's output."""

@@ -16,6 +16,11 @@ table is exact from there on. A `MOVE` with `unchanged` columns is the exception
 key's row, which may be missing or newer. While the table is being backfilled, a connector must follow such
 a change with an upsert of the complete row, and delay `SourceSession.try_end_backfill` until that is exact.
 
+A keyless table's changes are not blind writes, so its backfill must equal the table at exactly `start`. It is
+one `TableSnapshot`, minus the logged changes after `start` that the snapshot includes. Sums of multisets do
+not depend on their order, so that holds even if the snapshot is no prefix of the log. A consumer applies it
+only once it is complete, and applies each later change exactly once.
+
 Predicates
 ----------
 `TableSchema.predicate` is a permission, not a duty. Chunks and lookups may omit any row that fails it, and
@@ -121,6 +126,20 @@ class Page:
     next_token: bytes | None
 
 
+class TableSnapshot(ABC):
+    """One read of a keyless table, by either of the first two methods. It includes the backfill's start."""
+
+    @abstractmethod
+    def read_rows(self) -> Iterator[pa.Table]: ...
+
+    @abstractmethod
+    def create_checksums(self) -> TableChecksums: ...
+
+    @abstractmethod
+    def read_included_changes(self) -> Iterator[Changes]:
+        """Wait until the log has passed the read, and yield the changes since the start that it included."""
+
+
 @dataclass(frozen=True)
 class SessionRequest:
     """What a session captures, and where it resumes.
@@ -194,7 +213,8 @@ class SourceSession(ABC):
         """Return the rows whose columns equal one of the distinct `keys`, exactly as of `position`.
 
         `position` is that of a durable checkpoint, possibly of an earlier session. `keys` has columns of
-        `table` in their own types, no NULL, and any number of rows. The result may have further rows, if
+        `table` in their own types, and any number of rows. Only a primary key has a NULL, which stands for
+        any error. The result may have further rows, if
         they are as exact, but no primary key twice. Raises `TransientError` if the history of `position`
         is gone, with a message that names the setting which extends it.
         """
@@ -214,6 +234,10 @@ class SourceSession(ABC):
         None makes `diff.diff_table` read all chunks instead.
         """
         return None
+
+    def create_snapshot(self, table: TableSchema, start: Checkpoint) -> TableSnapshot:
+        """Replaces chunks and checksums for a keyless `table`. `start` is the session's first checkpoint."""
+        raise NotImplementedError
 
     def try_end_backfill(self, table: TableSchema) -> bool:
         """Return whether `table` is exact from the last returned checkpoint on.

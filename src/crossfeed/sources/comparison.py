@@ -8,10 +8,13 @@ from typing import IO
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import assign_group_ids, compare_arrays, get_arrays
 from crossfeed.columnar.hashing import hash_columns
+from crossfeed.model.changes import Changes
 from crossfeed.model.schema import TableSchema
+from crossfeed.sources.multisets import add_weights, build_weighted_schema, consolidate_rows
 from crossfeed.storage.temporary_files import open_temporary_file
 
 MAX_BUFFER_BYTES = 32 << 20
@@ -37,11 +40,16 @@ class RowDifferences:
 
 
 class RowComparison:
-    """Collects rows from any thread, then compares them. Of two source rows with one key, either is used."""
+    """Collects rows from any thread, then compares them. Of two source rows with one key, either is used.
+
+    Attributes:
+        table: The schema of the differences. For a keyless table, whose copies all count, it has weights.
+    """
 
     def __init__(self, table: TableSchema, max_buffer_bytes: int = MAX_BUFFER_BYTES) -> None:
-        self._table = table
-        self._rows = _SpillingPartitioner(table.primary_key, max_buffer_bytes)
+        self._is_keyless = not table.primary_key
+        self.table = build_weighted_schema(table) if self._is_keyless else table
+        self._rows = _SpillingPartitioner(self.table.primary_key, max_buffer_bytes)
         self._lock = threading.Lock()
 
     def add_stored_rows(self, rows: pa.Table) -> None:
@@ -63,13 +71,17 @@ class RowComparison:
 
     def _add_rows(self, rows: pa.Table, is_stored: bool) -> None:
         if rows.num_rows:
+            rows = consolidate_rows(add_weights(Changes.from_rows(rows))) if self._is_keyless else rows
             with self._lock:
                 self._rows.add(rows.append_column(_IS_STORED, pa.repeat(is_stored, rows.num_rows)))
 
     def _compare_partition(self, rows: pa.Table) -> RowDifferences:
+        if self._is_keyless:
+            sides = (rows.filter(pc.field(_IS_STORED) == side) for side in (False, True))
+            rows = pa.concat_tables(map(consolidate_rows, sides))
         is_stored = rows[_IS_STORED].to_numpy()
         rows = rows.drop_columns(_IS_STORED)
-        key_ids, key_count = assign_group_ids(get_arrays(rows, self._table.primary_key))
+        key_ids, key_count = assign_group_ids(get_arrays(rows, self.table.key_names))
         stored_indexes, source_indexes = np.full((2, key_count), -1)
         stored_indexes[key_ids[is_stored]] = np.flatnonzero(is_stored)
         source_indexes[key_ids[~is_stored]] = np.flatnonzero(~is_stored)

@@ -51,7 +51,7 @@ class Compensation:
 
     def remove_changed_rows(self, snapshot_rows: pa.Table) -> pa.Table:
         """Return those of `snapshot_rows` that are the same at the position."""
-        indexes = find_key_indexes(self.changes.rows, snapshot_rows.select(self._table.primary_key))
+        indexes = find_key_indexes(self.changes.rows, snapshot_rows.select(self._table.key_names))
         is_kept = np.full(snapshot_rows.num_rows, not self.changes.truncate)
         is_kept[indexes[indexes >= 0]] = False
         return snapshot_rows.filter(is_kept)
@@ -70,7 +70,7 @@ class Compensation:
         written = self.changes.take(
             np.flatnonzero(is_selected & (self.changes.operations != Operation.DELETE))
         )
-        rows, key_names = written.rows, self._table.primary_key
+        rows, key_names = written.rows, self._table.key_names
         partial_indexes = np.flatnonzero(sum(written.unchanged.values()))
         if not len(partial_indexes):
             return rows

@@ -11,13 +11,15 @@ from contextlib import closing
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.model.changes import Changes, build_deletes, concatenate_changes
+from crossfeed.model.changes import Changes, Operation, build_deletes, concatenate_changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.positions import Checkpoint, LogOffset
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source, SourceSession, TableReader
 from crossfeed.sources.checksums import ReadRows, TableChecksums, select_differing_rows
 from crossfeed.sources.comparison import RowComparison
+from crossfeed.sources.multisets import expand_rows, get_weights
+from crossfeed.sources.warehouse import coalesce_tables
 
 
 def diff_table(
@@ -48,6 +50,28 @@ def diff_table(
             yield concatenate_changes([build_deletes(part.extra, table), upserts]), high_offset
         if is_empty:
             yield Changes(table.arrow_schema.empty_table(), np.empty(0, np.uint8)), high_offset
+
+
+def diff_keyless_table(
+    session: SourceSession, table: TableSchema, start: Checkpoint, read_stored_rows: ReadRows | None
+) -> Iterator[tuple[Changes, LogOffset]]:
+    """Like `diff_table`, but the result is `table` at exactly `start`. None means that no rows are stored."""
+    snapshot = session.create_snapshot(table, start)
+    with closing(RowComparison(table)) as comparison:
+        if read_stored_rows:
+            collect_rows(snapshot.create_checksums(), read_stored_rows, comparison, thread_count=1)
+        else:
+            for rows in coalesce_tables(snapshot.read_rows()):
+                yield Changes.from_rows(rows), start.position.log_offset
+        for changes in snapshot.read_included_changes():
+            comparison.add_stored_rows(changes.rows.filter(changes.operations == Operation.UPSERT))
+            comparison.add_source_rows(changes.rows.filter(changes.operations == Operation.DELETE))
+        for part in comparison.read_differences():
+            surpluses = get_weights(part.changed) - get_weights(part.changed_stored)
+            weights = np.concatenate([-get_weights(part.extra), get_weights(part.missing), surpluses])
+            for changes in expand_rows(pa.concat_tables([part.extra, part.missing, part.changed]), weights):
+                yield changes, start.position.log_offset
+    yield Changes.from_rows(table.arrow_schema.empty_table()), session.fetch_head()
 
 
 def collect_rows(

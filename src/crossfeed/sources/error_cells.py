@@ -6,11 +6,12 @@ from typing import NamedTuple
 import duckdb
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Mask
 from crossfeed.model.cell_errors import CellError, get_error_column_name, is_error_column
 from crossfeed.model.errors import DataError
-from crossfeed.model.schema import Column, TableSchema
+from crossfeed.model.schema import RAW_KEY_COLUMN, Column, TableSchema
 
 
 class Cells(NamedTuple):
@@ -47,11 +48,15 @@ def convert_cells(stored: pa.Array, convert: Callable[[pa.Array], pa.Array], car
 
 
 def build_rows(
-    table: TableSchema, cells: Mapping[str, Cells], build_error: Callable[[Column, int, str], DataError]
+    table: TableSchema,
+    cells: Mapping[str, Cells],
+    build_error: Callable[[Column, int, str], DataError],
+    read_raw_value: Callable[[str, int], pa.Scalar],
 ) -> pa.Table:
     """Return the rows of `table` from the `cells` of each of its value columns.
 
     An error in a column without an error column raises `build_error(column, row_index, cause)`.
+    `read_raw_value(name, row_index)` returns a key's error cell as the source stores it.
     """
     arrays, schema = {}, table.arrow_schema
     for column in table.value_columns:
@@ -60,7 +65,39 @@ def build_rows(
         if errors.null_count < len(errors) and error_name not in schema.names:
             index = errors.is_valid().index(True).as_py()
             raise build_error(column, index, CellError(errors[index].as_py()).describe_cause(column.type))
+    if RAW_KEY_COLUMN in table.columns:
+        arrays[RAW_KEY_COLUMN.name] = _build_raw_keys(
+            {n: cells[n] for n in table.primary_key}, read_raw_value
+        )
     return pa.table(arrays, schema=schema)
+
+
+def _build_raw_keys(keys: Mapping[str, Cells], read_raw_value: Callable[[str, int], pa.Scalar]) -> pa.Array:
+    def format_key(index: int) -> str:
+        key = {
+            name: read_raw_value(name, index) if errors[index].is_valid else values[index]
+            for name, (values, errors) in keys.items()
+        }
+        return ", ".join(f"{name} = {_format_value(value)}" for name, value in key.items())
+
+    has_error = pc.coalesce(*(cells.errors for cells in keys.values())).is_valid()
+    raw_keys = pa.nulls(len(has_error), pa.large_string())
+    if not has_error.true_count:
+        return raw_keys
+    texts = pa.array(map(format_key, pc.indices_nonzero(has_error).to_pylist()), raw_keys.type)
+    return pc.replace_with_mask(raw_keys, has_error, texts)
+
+
+def _format_value(value: pa.Scalar) -> str:
+    """Return a text that no other value of the type has. It is part of the stored format."""
+    if not value.is_valid:
+        return "NULL"
+    if isinstance(value, pa.BinaryScalar):
+        return repr(value.as_buffer().to_pybytes()).removeprefix("b")
+    if isinstance(value, pa.ListScalar | pa.StructScalar):
+        children = value.values if isinstance(value, pa.ListScalar) else value.values()
+        return f"[{', '.join(map(_format_value, children))}]"
+    return str(value.value if pa.types.is_temporal(value.type) else value.as_py())
 
 
 def find_rows_with_errors(rows: pa.Table) -> Mask:

@@ -22,12 +22,12 @@ def filter_changes(table: TableSchema, changes: Changes, is_insert: Mask) -> Cha
     kept_indexes = np.flatnonzero(~(is_failing & is_insert))
     changes, is_failing = changes.take(kept_indexes), is_failing[kept_indexes]
     indexes = np.arange(len(changes))
-    keys = changes.rows.select(table.primary_key)
+    keys = changes.rows.select(table.key_names)
     if changes.old_keys is not None:
         is_old_key = is_failing & (changes.operations == Operation.MOVE)
         keys = pa.concat_tables([keys, changes.old_keys]).take(indexes + len(changes) * is_old_key)
     values = changes.rows.take(pa.array(indexes, mask=is_failing))
-    columns = [(keys if name in table.primary_key else values)[name] for name in values.column_names]
+    columns = [(keys if name in table.key_names else values)[name] for name in values.column_names]
     operations = np.where(is_failing, np.uint8(Operation.DELETE), changes.operations)
     return replace(
         changes,

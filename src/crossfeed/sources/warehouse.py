@@ -16,7 +16,7 @@ from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.errors import ConfigError, CrossfeedError, InvalidKeyError
 from crossfeed.model.names import match_name
 from crossfeed.model.private_database import Optimizer, open_database
-from crossfeed.model.schema import TableSchema
+from crossfeed.model.schema import RAW_KEY_COLUMN, TableSchema
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.base import LogBatch, ShardContext, SourceSession
 
@@ -88,16 +88,24 @@ def join_identifiers(names: Iterable[str]) -> str:
     return ", ".join(map(quote_identifier, names))
 
 
+def format_key_match(table: TableSchema, left_name: str, right_name: str) -> str:
+    """Return the SQL condition under which rows of two relations have the same key."""
+    names = map(quote_identifier, table.key_names)
+    return " AND ".join(f"{left_name}.{name} IS NOT DISTINCT FROM {right_name}.{name}" for name in names)
+
+
 def check_unique_keys(
     connection: duckdb.DuckDBPyConnection, relation_name: str, table: TableSchema, label: str
 ) -> None:
     """Raise `InvalidKeyError` if a key in the relation is NULL or occurs twice. `label` names the table."""
     key_columns = [quote_identifier(name) for name in table.primary_key]
     has_null = " OR ".join(f"{column} IS NULL" for column in key_columns)
+    if RAW_KEY_COLUMN in table.columns:
+        has_null = f"({has_null}) AND {quote_identifier(RAW_KEY_COLUMN.name)} IS NULL"
     key_texts = ", ".join(f"coalesce({column}::VARCHAR, 'NULL')" for column in key_columns)
     violation = connection.execute(
         f"SELECT {has_null}, count(*), {key_texts} FROM {relation_name} "
-        f"GROUP BY {', '.join(key_columns)} HAVING count(*) > 1 OR {has_null} LIMIT 1"
+        f"GROUP BY {join_identifiers(table.key_names)} HAVING count(*) > 1 OR {has_null} LIMIT 1"
     ).fetchone()
     if violation is None:
         return

@@ -170,8 +170,8 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         if mirror.name not in self.donors:
             return None if self.get_estimate(mirror).path == "lookup" else mirror.table
         donated = {name for donor in self.donors[mirror.name] for name in donor.columns}
-        table = mirror.table.select_columns({column.name for column in mirror.table.columns} - donated)
-        return table if len(table.columns) > len(table.primary_key) else None
+        missing = {column.name for column in mirror.table.columns}.difference(donated, mirror.table.key_names)
+        return mirror.table.select_columns(missing) if missing else None
 
     def has_single_origin(self, mirror: Mirror) -> bool:
         """Return whether one donor supplies all of `mirror`, which then needs no backfill."""
@@ -312,6 +312,11 @@ class ViewRecord(msgspec.Struct, frozen=True):
             return latest
         return msgspec.structs.replace(self, epoch=latest.epoch, errors=NO_ERRORS, unpublished=latest)
 
+    def is_in_first_load(self, shard_id: ShardId) -> bool:
+        """Return whether the shard's tables that are not in repair still need their backfills and seeds."""
+        pending_count = int(shard_id.key in self.repair_causes)
+        return self.version is None and self.repair_counts.get(shard_id.key, 0) == pending_count
+
     def is_in_repair(self, shard_id: ShardId, table_name: str) -> bool:
         names = self.repair_tables.get(shard_id.key)
         return shard_id.key in self.repair_causes and (names is None or table_name in names)
@@ -337,10 +342,10 @@ class Backfill(msgspec.Struct, frozen=True):
     Attributes:
         start: The checkpoint from which the log must be replayed, which is just before `start_sequence`.
         stream: Object 0 holds the chunk descriptors, and the following ones are the chunks.
-        chunk_count: None until the scan has been planned.
+        chunk_count: None until the scan has been planned or, unless it `is_resumable`, until it is stored.
         exact_from: Where the replayed table becomes exact. None until that is known.
-        repair_number: If not 0, the chunks are the differences between one build's mirror and the table,
-            and `chunk_count` is None until the last of them.
+        repair_number: If not 0, the chunks are the differences between one build's mirror and the table.
+            The repairs of several builds may share one `stream`.
     """
 
     table: TableSchema
@@ -361,7 +366,14 @@ class Backfill(msgspec.Struct, frozen=True):
     def is_stored(self) -> bool:
         return self.stored_chunk_count == self.chunk_count
 
+    @property
+    def is_resumable(self) -> bool:
+        """A comparison and a keyless table's snapshot end with their session, and then start again."""
+        return bool(self.table.primary_key) and not self.repair_number
+
     def list_chunk_names(self) -> list[str]:
+        if not (self.is_resumable or self.is_stored):
+            return []
         return [self.stream.get_name(sequence) for sequence in range(1, self.stream.next_sequence)]
 
     def matches(self, build: int, table_name: str, repair_number: int) -> bool:

@@ -45,6 +45,16 @@ class Lake:
             rows, name, "error", configuration={FEED_PROPERTY: "true", **(properties or {})}, **options
         )
 
+    def append_file(self, rows, name):
+        """Append `rows` without the library, which would refuse invalid values."""
+        version = self.open_table(name).version() + 1
+        path = Path(self.url, name, f"{version}.parquet")
+        pq.write_table(rows, path, write_statistics=False)
+        file = {"path": path.name, "partitionValues": {}, "size": path.stat().st_size}
+        action = {"add": file | {"modificationTime": 1, "dataChange": True}}
+        (commit_path := path.with_suffix(".json")).write_text(json.dumps(action))
+        commit_path.rename(self.get_commit_path(version, name))
+
     def create_from_actions(self, delta_type, stored=None, partition=None, features=(), properties=None):
         """Write the rows 1 and 2 without the library. The column `value` is `stored`, or is a `partition`."""
         self.declared_tables["rates"] = {"primary_key": ["id"]}

@@ -107,7 +107,7 @@ def test_added_column_is_null_in_older_files(lake, replica):
     assert replica.rows["rates"][(11,)]["note"] == "a"
 
 
-def test_mapped_column_replaced_under_the_same_name_stops_capture(lake):
+def test_mapped_column_replaced_under_the_same_name_is_a_gap_in_its_table(lake):
     lake.create(build_rates(range(3)), properties={"delta.columnMapping.mode": "name"})
     with lake.follow() as replica:
         (metadata,) = lake.read_actions(0, "metaData")
@@ -115,6 +115,10 @@ def test_mapped_column_replaced_under_the_same_name_stops_capture(lake):
         schema["fields"][1]["metadata"]["delta.columnMapping.physicalName"] = "col-new"
         lake.commit_actions([{"metaData": metadata | {"schemaString": json.dumps(schema)}}])
         assert_stopped(replica, DataError, "'rate' was replaced")
+        replica.table_gaps = {}
+        replica.reopen()
+        replica.catch_up()
+        assert (list(replica.table_gaps), replica.checkpoint.position.generation) == (["rates"], 1)
 
 
 def test_truncated_data_file_is_a_data_error(lake, replica):

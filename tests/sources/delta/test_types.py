@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from crossfeed.model.cell_errors import CellError
+from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.errors import DataError
 from tests.sources.replica import Replica, describe_with_errors
 
@@ -102,7 +102,8 @@ def test_value_that_does_not_fit_is_an_error_cell(lake, delta_type, options, exp
     source = lake.create_source()
     with Replica(source, [describe_with_errors(source, "rates")]) as replica:
         replica.backfill()
-        assert [tuple(row.values())[1:] for row in replica.rows["rates"].values()] == expected
+        error_name = get_error_column_name("value")
+        assert [(row["value"], row[error_name]) for row in replica.rows["rates"].values()] == expected
         lake.get_commit_path(1).write_text(json.dumps({"remove": lake.read_actions(0, "add")[0]}))
         replica.catch_up()
         assert replica.rows["rates"] == {}

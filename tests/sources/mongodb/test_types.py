@@ -242,6 +242,27 @@ def locate_values(documents):
     return reply.find_fields(["batch"])[0].list_documents().find_fields(["v"])[0]
 
 
+def test_id_with_invalid_utf8_is_kept_as_its_bytes(database):
+    def encode_document(number, **fields):
+        return RawBSONDocument(bson.encode({"_id": f"??{number}"} | fields).replace(b"??", b"\xff\xfe"))
+
+    def run_write(name, **options):
+        database.command(name, "shipments", **options)
+
+    run_write("insert", documents=[encode_document(number, items=[number]) for number in range(40)])
+    with build_replica(get_url(database), {"items": "JSON"}, chunk_row_count=10) as replica:
+        replica.backfill()
+        run_write("update", updates=[{"q": encode_document(1), "u": {"$push": {"items": 2}}}])
+        run_write("delete", deletes=[{"q": encode_document(0), "limit": 1}])
+        replica.catch_up()
+        assert sorted(get_rows(replica).values()) == sorted((f"[{n}]",) for n in ["1,2", *range(2, 40)])
+        table = replica.tables["shipments"]
+        rows = replica.read_pages(table)
+        keys = rows.select(table.primary_key)[:1]
+        assert replica.session.look_up_rows(table, keys, replica.checkpoint.position) == rows[:1]
+        assert count_selected_rows(replica.session.create_checksums(table, None), rows) == (39, 39)
+
+
 def test_invalid_utf8_is_reported_for_its_row():
     values = locate_values([{"v": "ok"}, {"v": "??"}])
     data = np.frombuffer(values.data.tobytes().replace(b"??", b"\xff\xfe"), np.uint8)

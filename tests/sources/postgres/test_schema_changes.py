@@ -136,9 +136,43 @@ def test_change_without_row_events_stops_before_the_next_checkpoint(database, re
     with pytest.raises(DataError, match=cause):
         replica.catch_up()
     assert replica.checkpoint.position.log_offset <= lsn_before_change
+    try:
+        database.source.check_prerequisites(list(replica.tables.values()))
+    except ConfigError:  # The views must be planned again first.
+        with pytest.raises(ConfigError):
+            replica.reopen()
+        return
     with pytest.raises(DataError, match=cause):
         replica.reopen()
         replica.catch_up()
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE orders ALTER amount TYPE text",
+        "ALTER TABLE orders DROP amount, ADD amount int DEFAULT 9",
+        "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (unused)",
+        "ALTER TABLE orders RENAME TO old_orders; CREATE TABLE orders (LIKE old_orders INCLUDING ALL)",
+        "ALTER TABLE orders RENAME amount TO total; UPDATE orders SET total = 5;"
+        "ALTER TABLE orders RENAME total TO amount",
+        "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (orders)",
+        "ALTER PUBLICATION {name} DROP TABLE orders",
+        RENAME_ENUM_VALUE,
+    ],
+)
+def test_log_of_the_other_tables_continues_through_ddl(database, replica, statement):
+    replica.session.close()
+    for text in ("UPDATE orders SET amount = 3", INSERT_ROW, statement, "UPDATE orders SET amount = 4"):
+        database.execute(text.format(name=database.object_name))
+    replica.tables["orders"] = database.describe("orders")
+    replica.table_gaps = {}
+    replica.reopen()
+    replica.catch_up()
+    assert replica.table_gaps.keys() == {"orders"}
+    database.execute("TRUNCATE orders; INSERT INTO orders (id, unused, amount) VALUES (8, 8, 8)")
+    database.assert_replicated(replica)
+    assert replica.checkpoint.position.generation == 1
 
 
 @pytest.mark.parametrize(

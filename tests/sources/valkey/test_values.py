@@ -1,13 +1,12 @@
 """Key patterns and type conversion."""
 
-from contextlib import suppress
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
 
 import pyarrow as pa
 import pytest
 
-from crossfeed.model.cell_errors import CellError
+from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.errors import DataError
 from crossfeed.model.types import get_arrow_type, normalize_type
 from crossfeed.sources.valkey.conversion import convert_values
@@ -19,7 +18,6 @@ from tests.sources.valkey.support import (
     run_commands,
     start_replica,
 )
-from tests.waiting import wait_until
 
 UUID = "123e4567-e89b-12d3-a456-426614174000"
 
@@ -128,12 +126,6 @@ def test_one_key_can_be_a_row_of_two_tables(server, client):
         assert replica.rows == {"a": {(1,): {"id": 1, "a": 1}}, "b": {(1,): {"id": 1, "b": 2}}}
 
 
-def try_catch_up(replica):
-    with suppress(DataError):  # Checkpoints before the correction report the key.
-        replica.catch_up()
-        return True
-
-
 @pytest.mark.parametrize(
     ("command", "correction", "message"),
     [
@@ -154,14 +146,15 @@ def test_invalid_row_stops_the_log_until_it_is_corrected(server, client, command
         client.set("padding", bytes(1_000_000))
         run_commands(client, correction)
         replica.reopen()
-        wait_until(lambda: try_catch_up(replica))
         assert_converges(replica, client)
 
 
 def test_value_that_does_not_fit_is_an_error_cell_until_it_is_corrected(server, client):
     def list_cells():
         replica.catch_up()
-        return [tuple(row.values())[2::2] for _, row in sorted(replica.rows["tiers"].items())]
+        return [
+            (row["points"], row[get_error_column_name("points")]) for row in replica.rows["tiers"].values()
+        ]
 
     run_commands(client, "HSET tier:1 points 12kg")
     source = build_source(server.url)

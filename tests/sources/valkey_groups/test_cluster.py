@@ -1,9 +1,8 @@
 """A cluster of two primaries, each with half of the slots."""
 
 import random
-import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 import valkey
@@ -12,6 +11,8 @@ from valkey.crc import key_slot
 from crossfeed.model.errors import TransientError
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.valkey_groups import ValkeyClusterNode
+from tests.background import run_repeatedly
+from tests.rebuild.support import ObservedPipeline
 from tests.sources.valkey.support import build_source, connect, count_calls, run_commands, start_replica
 from tests.waiting import wait_until
 
@@ -40,7 +41,7 @@ def list_keys(pair):
 class Cluster:
     def __init__(self, directory, stack):
         self.directory, self.stack = directory, stack
-        self.nodes = []
+        self.nodes, self.replicas = [], []
         self.counts = {}
         for first_slot in (0, 8192):
             run_commands(self.add_node().client, f"CLUSTER ADDSLOTSRANGE {first_slot} {first_slot + 8191}")
@@ -82,7 +83,7 @@ class Cluster:
         run_commands(source.client, f"CLUSTER SETSLOT {slot} MIGRATING {target.node_id}")
         for key in list_keys(pair):
             run_commands(source.client, f"MIGRATE 127.0.0.1 {target.port} {key} 0 60000")
-        for node in dict.fromkeys([target, *self.nodes]):
+        for node in dict.fromkeys([target, *(node for node in self.nodes if node not in self.replicas)]):
             run_commands(node.client, f"CLUSTER SETSLOT {slot} NODE {target.node_id}")
         self.owners[pair] = target
 
@@ -92,20 +93,15 @@ class Cluster:
         wait_until(lambda: not source.client.execute_command("CLUSTER", "COUNTKEYSINSLOT", slot))
         self.owners[pair] = target
 
-    @contextmanager
     def write_continuously(self, choose_pair):
-        def write_until_stopped():
-            while not stop.is_set():
-                self.try_transfer(choose_pair())
+        return run_repeatedly(lambda: self.try_transfer(choose_pair()), 0)
 
-        stop = threading.Event()
-        with ThreadPoolExecutor(1) as executor:
-            writer = executor.submit(write_until_stopped)
-            try:
-                yield
-            finally:
-                stop.set()
-            writer.result()
+    def add_replica(self, primary):
+        self.replicas.append(standby := self.add_node())
+        self.wait_until_ready()
+        run_commands(standby.client, f"CLUSTER REPLICATE {primary.node_id}")
+        wait_until(lambda: standby.client.info("replication").get("master_link_status") == "up")
+        return standby
 
 
 @pytest.fixture
@@ -229,10 +225,7 @@ def test_keys_of_a_primary_that_was_removed_during_an_outage_stay(cluster):
 
 
 def test_replica_of_the_only_configured_node_continues_without_a_scan(cluster):
-    primary, standby = cluster.nodes[0], cluster.add_node()
-    cluster.wait_until_ready()
-    run_commands(standby.client, f"CLUSTER REPLICATE {primary.node_id}")
-    wait_until(lambda: standby.client.info("replication").get("master_link_status") == "up")
+    standby = cluster.add_replica(primary := cluster.nodes[0])
     with start_replica(primary.url, TABLES) as replica:
         offset = primary.client.info("replication")["master_repl_offset"]
         wait_until(lambda: standby.client.info("replication")["master_repl_offset"] >= offset)
@@ -242,3 +235,80 @@ def test_replica_of_the_only_configured_node_continues_without_a_scan(cluster):
             wait_until(lambda pair=pair: cluster.try_transfer(pair))
         follow_until(replica, lambda: get_counts(replica) == cluster.counts)
         assert (replica.checkpoint.position.generation, count_calls(standby.client, "scan")) == (1, 0)
+
+
+PIPELINE_CONFIG = """
+storage.url = "data"
+views.ledger.sql = "SELECT pair, side, balance, count FROM crm.accounts FULL JOIN crm.counts USING (pair)"
+[sources.crm]
+type = "valkey"
+urls = ["URL"]
+[sources.crm.tables.accounts]
+key_pattern = "account:{{{pair}}}:{side}"
+columns = { pair = "BIGINT", side = "BIGINT", balance = "BIGINT" }
+[sources.crm.tables.counts]
+key_pattern = "count:{{{pair}}}"
+columns = { pair = "BIGINT", count = "BIGINT" }
+value_column = "count"
+"""
+
+
+def try_planned_failover(client):
+    """The server abandons an attempt after 5 seconds."""
+    with suppress(valkey.ResponseError, AssertionError):
+        client.execute_command("CLUSTER", "FAILOVER")
+        wait_until(lambda: client.info("replication")["role"] == "master", timeout=6)
+    return client.info("replication")["role"] == "master"
+
+
+def test_every_served_version_is_whole_through_resharding_and_failovers(cluster, tmp_path):
+    generator, served_counts = random.Random(1), {}
+
+    def check_view():
+        rows = connection.execute("SELECT * FROM ledger ORDER BY pair, side").fetchall()
+        counts = {pair: count for pair, _, _, count in rows}
+        assert rows == [
+            (pair, side, counts[pair] * (2 * side - 1), counts[pair])
+            for pair in range(PAIR_COUNT)
+            for side in (0, 1)
+        ]
+        assert all(counts[pair] >= count for pair, count in served_counts.items())
+        served_counts.update(counts)
+
+    def wait_for_new_writes():
+        counts = dict(cluster.counts)
+        pipeline.wait_for(lambda: all(served_counts.get(pair, 0) > counts[pair] for pair in counts))
+
+    (tmp_path / "crossfeed.toml").write_text(PIPELINE_CONFIG.replace("URL", cluster.nodes[0].url))
+    with ObservedPipeline(tmp_path / "crossfeed.toml", worker_count=1) as pipeline:
+        standbys = [cluster.add_replica(node) for node in cluster.nodes[:2]]
+        pipeline.wait_until_served("ledger")
+        with (
+            pipeline.connect() as connection,
+            run_repeatedly(check_view, 0.05),
+            run_repeatedly(lambda: cluster.try_transfer(generator.randrange(PAIR_COUNT)), 0.001),
+        ):
+            target = cluster.add_node()
+            cluster.wait_until_ready()
+            for pair in range(20):
+                (cluster.migrate_keys if pair < 15 else cluster.migrate_atomically)(pair, target)
+                if pair == 10:
+                    pipeline.kill_role("capture")
+            wait_for_new_writes()
+            wait_until(lambda: try_planned_failover(standbys[1].client))
+            wait_for_new_writes()
+
+        # The only configured node dies. A failover loses what its replica has not received.
+        offset = cluster.nodes[0].client.info("replication")["master_repl_offset"]
+        wait_until(lambda: standbys[0].client.info("replication")["master_repl_offset"] >= offset)
+        cluster.nodes.pop(0).kill()
+        pipeline.wait_for_status("ledger", "stale")
+        run_commands(standbys[0].client, "CLUSTER FAILOVER TAKEOVER")
+        for pair in range(PAIR_COUNT):
+            wait_until(lambda pair=pair: cluster.try_transfer(pair))
+        with pipeline.connect() as connection:
+            pipeline.wait_for(lambda: check_view() or served_counts == cluster.counts)
+        pipeline.wait_for_status("ledger", "fresh")
+        pipeline.config_path.write_text(PIPELINE_CONFIG.replace("URL", standbys[0].url))
+        assert pipeline.reload()
+        pipeline.run_command("verify")

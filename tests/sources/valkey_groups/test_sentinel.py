@@ -1,3 +1,4 @@
+import itertools
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -5,6 +6,7 @@ import valkey
 
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.testbed.servers.valkey_groups import SentinelServer
+from tests.background import run_repeatedly
 from tests.rebuild.support import ObservedPipeline
 from tests.sources.valkey.support import (
     assert_converges,
@@ -40,29 +42,59 @@ def service(tmp_path):
         yield primary, standby, sentinel, url
 
 
+def wait_for_promotion(sentinel, standby):
+    """The Sentinel closes the connections of `standby` as it promotes it, so only the Sentinel is asked."""
+    command = ("SENTINEL", "GET-MASTER-ADDR-BY-NAME", "main")
+    wait_until(lambda: int(connect(sentinel).execute_command(*command)[1]) == standby.port, timeout=120)
+
+
 def test_view_follows_the_promoted_replica_after_the_primary_dies(service, tmp_path):
-    primary, standby, _, url = service
+    primary, standby, sentinel, url = service
     (tmp_path / "crossfeed.toml").write_text(CONFIG.format(url=url))
     with ObservedPipeline(tmp_path / "crossfeed.toml", worker_count=1) as pipeline:
         pipeline.wait_for(lambda: pipeline.query("SELECT * FROM tiers") == [(1, 1)])
         primary.kill()
         pipeline.wait_for_status("tiers", "stale")
-        wait_until(lambda: connect(standby).info("replication")["role"] == "master", timeout=120)
+        wait_for_promotion(sentinel, standby)
         run_commands(connect(standby), "HINCRBY tier:1 points 1")
         pipeline.wait_for(lambda: pipeline.query("SELECT * FROM tiers") == [(1, 2)])
 
 
+def start_failover(sentinel):
+    with suppress(valkey.ResponseError):  # The Sentinel does not know the replica yet.
+        return connect(sentinel).execute_command("SENTINEL", "FAILOVER", "main")
+
+
+def test_view_drops_the_writes_that_a_failover_loses(service, tmp_path):
+    """The old primary accepts writes until the Sentinel demotes it."""
+    primary, standby, sentinel, url = service
+
+    def write_to_old_primary():
+        with suppress(valkey.ReadOnlyError, valkey.ConnectionError):
+            client.hset(f"tier:{next(numbers)}", "points", 1)
+
+    def read_new_primary():
+        return [(len(connect(standby).keys("tier:*")),)]
+
+    client, numbers = connect(primary), itertools.count(2)
+    (tmp_path / "crossfeed.toml").write_text(CONFIG.format(url=url))
+    with ObservedPipeline(tmp_path / "crossfeed.toml", worker_count=1) as pipeline:
+        pipeline.wait_until_served("tiers")
+        with run_repeatedly(write_to_old_primary, 0.005):
+            wait_until(lambda: start_failover(sentinel))
+            wait_for_promotion(sentinel, standby)
+            run_commands(connect(standby), "HSET tier:0 points 5")
+            pipeline.wait_for(lambda: pipeline.query("SELECT points FROM tiers WHERE id = 0") == [(5,)])
+        assert pipeline.query("SELECT count(*) FROM tiers") == read_new_primary()
+        pipeline.run_command("verify")
+
+
 def test_primary_that_still_runs_is_left_after_a_failover(service):
     _, standby, sentinel, url = service
-
-    def start_failover():
-        with suppress(valkey.ResponseError):  # The Sentinel does not know the replica yet.
-            return connect(sentinel).execute_command("SENTINEL", "FAILOVER", "main")
-
     with pytest.raises(ConfigError, match="sentinel_service"):
         build_source(sentinel.url).describe_table(["tiers"])
     with start_replica(url) as replica:
-        wait_until(start_failover)
+        wait_until(lambda: start_failover(sentinel))
         with pytest.raises(TransientError):
             replica.read_until(lambda: not replica.session.fetch_head())
         run_commands(connect(standby), "HINCRBY tier:1 points 1")

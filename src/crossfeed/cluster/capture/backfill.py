@@ -1,23 +1,25 @@
 """Reading of a session's unfinished backfills, beside its log."""
 
+import logging
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import chain
 
-import pyarrow as pa
 from msgspec.structs import replace
 
-from crossfeed.cluster.mirrors import read_mirror_rows
+from crossfeed.cluster.capture.shared_mirrors import SharedMirrors
 from crossfeed.model.changes import Changes
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import DataError
-from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.positions import LogOffset
 from crossfeed.sources.base import Source, SourceSession
-from crossfeed.sources.diff import diff_table
+from crossfeed.sources.diff import diff_keyless_table, diff_table
 from crossfeed.storage.encoding import encode_header, read_header
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.records import Backfill, ViewSnapshot
 from crossfeed.storage.segments import write_segment
+
+_logger = logging.getLogger(__name__)
 
 
 class BackfillError(DataError):
@@ -77,24 +79,23 @@ def store_remaining_chunks(
 def store_differences(
     source: Source, session: SourceSession, store: ObjectStore, backfill: Backfill, views: ViewSnapshot
 ) -> Iterator[StoredObject]:
-    """Store the changes that turn a build's mirror into a backfill. `views` must show the pending repair."""
-    stream, table, [build] = backfill.stream, backfill.table, backfill.builds
-    definition = next(item for item in views.catalog.definitions if item.build == build)
-    mirror, manifest, shard = (
-        definition.find_mirror(table),
-        views.records[build].manifest,
-        source.context.shard,
-    )
-    assert mirror is not None
-
-    def read_stored_rows() -> Iterator[pa.Table]:
-        if views.records[build].get_access_path(mirror) == "lookup":
-            return iter(())  # Its repair begins by removing all rows.
-        batches = read_mirror_rows(store, definition.plan, manifest, mirror.name, PartitionRange())
-        return (batch[shard].select(table.arrow_schema.names) for batch in batches if shard in batch)
-
+    """Store a `backfill` that is not resumable. `views` must show the pending repairs of its builds."""
+    stream, table = backfill.stream, backfill.table
+    builds = backfill.builds if backfill.repair_number else ()
+    mirrors = SharedMirrors(store, views, builds, table, source.context.shard)
+    if builds:
+        _logger.info(
+            "comparing %s with its mirrors in %s", table.label, [views.records[b].name for b in builds]
+        )
+    parts: Iterator[tuple[Changes, LogOffset]]
+    if table.primary_key:
+        deletes = ((changes, backfill.start.position.log_offset) for changes in mirrors.delete_other_keys())
+        parts = chain(deletes, diff_table(source, session, table, backfill.start, mirrors.read_agreed_rows))
+    else:
+        parts = diff_keyless_table(
+            session, table, backfill.start, mirrors.read_agreed_rows if builds else None
+        )
     last = StoredObject(stream.prefix, None)  # Object 0 does not exist, since there are no descriptors.
-    parts = diff_table(source, session, table, backfill.start, read_stored_rows)
     chunk_count = 0
     for chunk_count, (changes, high_offset) in enumerate(parts, start=1):
         yield last

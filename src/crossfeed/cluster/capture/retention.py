@@ -28,6 +28,13 @@ class BackfillRequest:
     is_scanned: bool = True
     is_shared: bool = True
 
+    def get_sharing_key(self) -> object:
+        """Return a value that is equal for the requests which one read of the source can serve."""
+        # The differences of a keyless table are not blind writes, so they fit only one mirror.
+        if not (self.is_scanned and self.is_shared) or (self.repair_number and not self.table.primary_key):
+            return self
+        return self.table.name, self.table.predicate if self.repair_number else None
+
     def is_served_by(self, backfill: Backfill) -> bool:
         return backfill.matches(self.build, self.table.name, self.repair_number)
 
@@ -41,14 +48,15 @@ def list_backfill_requests(views: ViewSnapshot, shard_id: ShardId) -> list[Backf
     requests = []
     for definition in views.catalog.definitions:
         build, record = definition.build, views.records.get(definition.build)
-        repair_number = record.repair_counts.get(shard_id.key, 0) if record else 0
+        is_loading = record is None or record.is_in_first_load(shard_id)
         for mirror in () if definition.is_frozen else definition.get_captured_mirrors(shard_id):
             if record and record.is_in_repair(shard_id, mirror.table.name):
-                path = record.get_access_path(mirror)
+                path, repair_number = record.get_access_path(mirror), record.repair_counts[shard_id.key]
                 scanned: TableSchema | None = replace(
                     mirror.table, predicate=() if path == "mirror" else mirror.predicate
                 )
-            elif not (repair_number or views.is_published(build) or definition.has_single_origin(mirror)):
+            elif is_loading and not definition.has_single_origin(mirror):
+                repair_number = 0
                 path, scanned = definition.get_estimate(mirror).path, definition.get_scanned_table(mirror)
             else:
                 continue
@@ -71,26 +79,46 @@ def _select_key_errors(mirror: Mirror) -> TableSchema | None:
 def add_backfills(
     record: CaptureRecord, shard_id: ShardId, requests: Iterable[BackfillRequest]
 ) -> CaptureRecord:
-    """Start a backfill at the record's checkpoint for each request that has none. Scans are shared."""
+    """Start a backfill at the record's checkpoint for each request that has none. Reads are shared."""
     assert record.checkpoint is not None
-    groups: dict[tuple[str, int | None], list[BackfillRequest]] = {}
+    groups: dict[object, list[BackfillRequest]] = {}
     for request in requests:
         if not any(map(request.is_served_by, record.backfills)):
-            is_shared = request.is_scanned and request.is_shared and not request.repair_number
-            groups.setdefault((request.table.name, None if is_shared else request.build), []).append(request)
+            groups.setdefault(request.get_sharing_key(), []).append(request)
     added = [
         Backfill(
             merge_columns(request.table for request in group)[0],
-            tuple(request.build for request in group),
+            tuple(request.build for request in members),
             record.checkpoint,
             record.log.next_sequence,
             Stream(f"{shard_id.key}/backfill-{record.writer}-{index}").assign_writer(record.writer),
             chunk_count=None if group[0].is_scanned else 0,
-            repair_number=group[0].repair_number,
+            repair_number=members[0].repair_number,
         )
         for index, group in enumerate(groups.values())
+        for members in ([[request] for request in group] if group[0].repair_number else [group])
     ]
     return replace(record, backfills=(*record.backfills, *added))
+
+
+def list_unfinished_reads(
+    backfills: Iterable[Backfill], requests: Collection[BackfillRequest]
+) -> list[Backfill]:
+    """Return one backfill for each unfinished stream, with the builds and the columns that still need it."""
+    groups: dict[str, tuple[Backfill, list[BackfillRequest]]] = {}
+    for backfill in backfills:
+        if not backfill.is_stored and (served := [item for item in requests if item.is_served_by(backfill)]):
+            groups.setdefault(backfill.stream.prefix, (backfill, []))[1].extend(served)
+    reads = [
+        replace(
+            backfill,
+            table=backfill.table.select_columns([n for item in served for n in item.table.value_names]),
+            builds=tuple(item.build for item in served),
+        )
+        for backfill, served in groups.values()
+    ]
+    # Views are stale during a repair, and a keyless table's changes are spooled until it has been read.
+    return sorted(reads, key=lambda item: (not item.repair_number, item.is_resumable))
 
 
 def list_tables_being_copied(record: CaptureRecord, views: ViewSnapshot, shard_id: ShardId) -> set[str]:
@@ -108,10 +136,10 @@ def list_tables_being_copied(record: CaptureRecord, views: ViewSnapshot, shard_i
 def assign_next_writer(record: CaptureRecord) -> CaptureRecord:
     """Return the record for a new session. Objects that earlier sessions did not register become garbage.
 
-    So does an unfinished comparison, which cannot be resumed.
+    So does an unfinished backfill that cannot be resumed.
     """
     writer = record.writer + 1
-    backfills = [item for item in record.backfills if item.is_stored or not item.repair_number]
+    backfills = [item for item in record.backfills if item.is_stored or item.is_resumable]
     return replace(
         record,
         writer=writer,

@@ -14,6 +14,7 @@ from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.lookups import LookupService
+from crossfeed.cluster.capture.repair_groups import RepairGroups
 from crossfeed.cluster.capture.retention import (
     BackfillRequest,
     abandon_log,
@@ -39,6 +40,7 @@ from crossfeed.model.errors import (
     DataError,
     FencedError,
     LogGapError,
+    TableRedefinedError,
     TransientError,
 )
 from crossfeed.model.schema import TableSchema
@@ -92,6 +94,7 @@ class _ActiveCapture:
         self._config = self._seen_config = node.config
         self._source = self._create_source()
         self._suspensions = Suspensions()
+        self._repair_groups = RepairGroups(shard_id)
         self._gap_backoff = Backoff(*_GAP_BACKOFF_DELAYS)
         self._errors = RepeatedErrorLog("capture")
         self._is_blocked = False
@@ -124,6 +127,8 @@ class _ActiveCapture:
                     self._run_session(views)
                 except FencedError:
                     raise
+                except TableRedefinedError as error:
+                    _logger.warning("%s", error)
                 except BackfillError as error:
                     self._suspensions.add(error, list_backfill_requests(self._views, self._shard_id))
                 except ObjectStoreError as error:
@@ -203,6 +208,7 @@ class _ActiveCapture:
 
     def _list_runnable_requests(self, views: ViewSnapshot) -> list[BackfillRequest]:
         requests = self._suspensions.select_runnable(list_backfill_requests(views, self._shard_id))
+        requests = self._repair_groups.select_complete(requests, views, self._record.value, time.monotonic())
         return [item for item in requests if item.table.name not in self._record.value.table_errors]
 
     @contextmanager

@@ -28,8 +28,8 @@ from crossfeed.cluster.capture.retention import (
     abandon_log,
     add_backfills,
     assign_next_writer,
-    is_requested,
     list_tables_being_copied,
+    list_unfinished_reads,
     register_table_events,
     release_consumed,
 )
@@ -259,10 +259,9 @@ class CaptureSession:
             self._is_closed.wait(_HEAD_PROBE_INTERVAL)
 
     def _run_backfills(self, backfills: Sequence[Backfill]) -> None:
-        # Repairs come first, because their views are stale meanwhile.
-        for backfill in sorted(backfills, key=lambda item: not item.repair_number):
-            if backfill.is_stored or not is_requested(backfill, self.requests) or self._is_closed.is_set():
-                continue
+        for backfill in list_unfinished_reads(backfills, self.requests):
+            if self._is_closed.is_set():
+                return
             started_at = time.monotonic()
             try:
                 with self._totals.meter.attribute_to("repair" if backfill.repair_number else "backfill"):
@@ -273,7 +272,7 @@ class CaptureSession:
                 raise BackfillError(error, backfill, started_at) from error
 
     def _run_backfill(self, backfill: Backfill) -> None:
-        if backfill.repair_number:
+        if not backfill.is_resumable:
             objects = store_differences(
                 self._source, self.source_session, self._store, backfill, self._first_views
             )

@@ -10,7 +10,8 @@ differences, and the new log up to where they are exact, are one version, so no 
 An expression fails on a row, even if a later change corrects that row, unless both are in one step. So a
 *netted* schedule puts as much of the log into one step as fits in memory. While chunks are being loaded it
 applies the log early. That is harmless, because the replay writes the same values again, provided that no
-change reads another row, and that the view is not published before the replay has passed that point.
+change reads another row or is to a keyless table, and that the view is not published before the replay has
+passed that point.
 """
 
 import time
@@ -20,7 +21,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.coordinator.gaps import Gap, find_gap
+from crossfeed.cluster.coordinator.gaps import Gap, ReplayStart, find_gap, find_replay_start
 from crossfeed.cluster.coordinator.segment_cache import SegmentCache
 from crossfeed.engine.routing import Channel
 from crossfeed.model.plan import Mirror
@@ -54,14 +55,6 @@ class _Limits(NamedTuple):
 
 
 _NETTED_LIMITS = _Limits(256 << 20, 4000)
-
-
-class _ReplayStart(NamedTuple):
-    """Where the replay over one table's chunks begins, and where the table becomes exact, if known."""
-
-    sequence: int
-    position: Position
-    exact_from: LogOffset | None
 
 
 @dataclass
@@ -213,26 +206,15 @@ class Scheduler:
         repair_number = record.repair_counts.get(shard_id.key, 0)
         return self.captures[shard_id].find_backfill(record.build, mirror.table.name, repair_number)
 
-    def _find_starts(self, record: ViewRecord, shard_id: ShardId) -> dict[str, _ReplayStart]:
+    def _find_starts(self, record: ViewRecord, shard_id: ShardId) -> dict[str, ReplayStart]:
         """Return, by mirror name, the starts that are known of the shard's backfills or pending repair."""
-        is_repaired = shard_id.key in record.repair_counts
-        if (is_repaired or record.version is not None) and shard_id.key not in record.repair_causes:
+        if not (record.is_in_first_load(shard_id) or shard_id.key in record.repair_causes):
             return {}
-        starts = {}
-        for mirror in self._definition.get_captured_mirrors(shard_id):
-            if not is_repaired and (seed := record.seeds.get(mirror.name)) and seed.cursors:
-                cursor = seed.cursors[shard_id.shard]
-                starts[mirror.name] = _ReplayStart(
-                    cursor.sequence, cursor.position, cursor.position.log_offset
-                )
-            elif is_repaired and not record.is_in_repair(shard_id, mirror.table.name):
-                cursor = record.get_cursor(shard_id)
-                starts[mirror.name] = _ReplayStart(
-                    cursor.sequence, cursor.position, cursor.position.log_offset
-                )
-            elif item := self.find_backfill(record, mirror, shard_id):
-                starts[mirror.name] = _ReplayStart(item.start_sequence, item.start.position, item.exact_from)
-        return starts
+        return {
+            mirror.name: start
+            for mirror in self._definition.get_captured_mirrors(shard_id)
+            if (start := find_replay_start(record, mirror, shard_id, self.captures[shard_id]))
+        }
 
     def _find_exact_offset(self, record: ViewRecord, shard_id: ShardId) -> LogOffset | None:
         offsets = [
@@ -240,7 +222,7 @@ class Scheduler:
         ]
         return max(offsets) if len(offsets) == len(self._definition.get_captured_mirrors(shard_id)) else None
 
-    def _create_first_cursor(self, shard_id: ShardId, starts: Mapping[str, _ReplayStart]) -> Cursor:
+    def _create_first_cursor(self, shard_id: ShardId, starts: Mapping[str, ReplayStart]) -> Cursor:
         first = min(starts.values(), key=lambda start: (start.position.log_offset, start.sequence))
         return self._create_cursor(shard_id, first.sequence, first.position, 0.0)
 
@@ -301,12 +283,13 @@ class Scheduler:
         previewed_sequences = dict(record.previewed_sequences)
         for shard_id, capture in self.captures.items():
             mirrors = self._definition.get_captured_mirrors(shard_id)
+            keyless_names = {mirror.name for mirror in mirrors if not mirror.table.primary_key}
             channels = {(mirror.name, shard_id.shard) for mirror in mirrors}
             group = [read for read in chunks if read[0] in channels]
             starts = {
                 name: start
                 for name, start in self._find_starts(record, shard_id).items()
-                if start.position.generation >= capture.first_generation
+                if start.position.generation >= capture.first_generation and name not in keyless_names
             }
             if starts:
                 first = self._create_first_cursor(shard_id, starts)
@@ -389,7 +372,7 @@ class Scheduler:
     def _read_log(
         self,
         cursor: Cursor,
-        starts: Mapping[str, _ReplayStart],
+        starts: Mapping[str, ReplayStart],
         limits: _Limits,
         minimum_offset: LogOffset | None = None,
     ) -> tuple[list[Read], Cursor]:

@@ -28,6 +28,7 @@ from crossfeed.sources.base import Source
 from crossfeed.sources.checksums import ReadRows
 from crossfeed.sources.comparison import RowComparison, RowDifferences
 from crossfeed.sources.diff import collect_rows
+from crossfeed.sources.multisets import add_weights, build_weighted_schema
 from crossfeed.sources.warehouse import coalesce_tables
 from crossfeed.storage.records import Cursor
 
@@ -50,13 +51,14 @@ class MirrorCheck:
 
     def __init__(self, database: duckdb.DuckDBPyConnection, source: Source, needed_rows: NeededRows) -> None:
         table = needed_rows.table
+        table = table if table.primary_key else build_weighted_schema(table)
         self._needed_rows = needed_rows
         self._database = database
         self._source = source
         self._table = table
         self._names = table.arrow_schema.names
         self._indexes = range(len(self._names))
-        self._key_indexes = [self._names.index(name) for name in table.primary_key]
+        self._key_indexes = [self._names.index(name) for name in table.key_names]
         self._keys = ", ".join(f"c{index}" for index in self._key_indexes)
 
     def find_differences(
@@ -85,13 +87,13 @@ class MirrorCheck:
             *(f"d{index} BOOLEAN" for index in self._indexes),
         ]
         self._database.execute(f"CREATE OR REPLACE TABLE latest ({', '.join(columns)})")
-        with closing(RowComparison(self._table)) as comparison:
-            with self._source.open_table_reader(self._table) as reader:
+        with closing(RowComparison(self._needed_rows.table)) as comparison:
+            with self._source.open_table_reader(self._needed_rows.table) as reader:
                 thread_count = self._source.context.config.backfill_parallelism
                 collect_rows(reader, read_mirror_rows, comparison, thread_count)
             parts = (rows for part in comparison.read_differences() for rows in self._build_suspects(part))
             insert_rows(self._database, "latest", coalesce_tables(parts))
-        earlier = "" if is_first_read else f"SEMI JOIN suspects USING ({self._keys})"
+        earlier = "" if is_first_read else f"SEMI JOIN suspects ON {self._format_key_match('latest')}"
         self._database.execute(
             f"CREATE OR REPLACE TABLE suspects AS SELECT * FROM latest {earlier} "
             f"WHERE kind NOT IN ('missing', 'extra') OR ({self._needed_rows.condition})"
@@ -129,8 +131,8 @@ class MirrorCheck:
             f"""
             CREATE OR REPLACE TABLE suspects AS SELECT * FROM (
                 SELECT suspects.* REPLACE ({remaining})
-                FROM suspects LEFT JOIN (SELECT {self._keys}, {written} FROM writes GROUP BY ALL)
-                USING ({self._keys})
+                FROM suspects LEFT JOIN (SELECT {self._keys}, {written} FROM writes GROUP BY ALL) AS written
+                ON {self._format_key_match("written")}
             ) WHERE kind = 'repeated' OR {" OR ".join(f"d{index}" for index in self._indexes)}
             """
         )
@@ -140,13 +142,18 @@ class MirrorCheck:
         for changes in log:
             if changes.truncate:
                 self._database.execute("DELETE FROM suspects")
+            if not self._needed_rows.table.primary_key:
+                changes = Changes.from_rows(add_weights(changes.conform_to(self._needed_rows.table)))
             is_move = changes.operations == Operation.MOVE
             is_update = changes.operations == Operation.UPSERT
             is_kept = [is_update & changes.unchanged.get(name, False) for name in self._names]
-            yield _build_table([*changes.rows.select(self._table.primary_key).columns, *~np.array(is_kept)])
+            yield _build_table([*changes.rows.select(self._table.key_names).columns, *~np.array(is_kept)])
             if changes.old_keys is not None:
-                old_keys = changes.old_keys.select(self._table.primary_key).filter(is_move)
+                old_keys = changes.old_keys.select(self._table.key_names).filter(is_move)
                 yield _build_table([*old_keys.columns, *np.ones((len(self._names), len(old_keys)), np.bool_)])
+
+    def _format_key_match(self, name: str) -> str:
+        return " AND ".join(f"suspects.c{i} IS NOT DISTINCT FROM {name}.c{i}" for i in self._key_indexes)
 
     def _count_suspects(self, condition: str = "true") -> int:
         return self._database.sql(f"SELECT count(*) FROM suspects WHERE {condition}").fetchall()[0][0]
@@ -163,11 +170,14 @@ class MirrorCheck:
         examples = []
         for row in rows:
             key_indexes = [
-                i for i in self._key_indexes if not self._names[i].startswith(HIDDEN_COLUMN_PREFIX)
+                index
+                for index in (self._key_indexes if self._needed_rows.table.primary_key else self._indexes)
+                if not self._names[index].startswith(HIDDEN_COLUMN_PREFIX)
             ]
             key = ", ".join(f"{self._names[index]} = {row[index][0]}" for index in key_indexes)
             values = "; ".join(
-                f"{name} is {stored} in the mirror and {source} in the source"
+                f"{name.removeprefix(HIDDEN_COLUMN_PREFIX)} is {stored} in the mirror "
+                f"and {source} in the source"
                 for name, (source, stored, differs) in zip(self._names, row, strict=True)
                 if differs and kind == "changed"
             )

@@ -71,7 +71,7 @@ class MirrorOperator(Operator):
             raise DataError(f"the columns of {table.label} have changed since the view was planned")
         changes = delete_changed_keys(changes, table, self._evaluator)
         # Even if its log is not filtered, a repair deletes a partial mirror's rows that fail the predicate.
-        return collapse_changes(changes, table.primary_key, is_filtered=is_partial)
+        return collapse_changes(changes, table.key_names, is_filtered=is_partial)
 
     def _complete_moves(
         self, changes: _ShardChanges, step: Step

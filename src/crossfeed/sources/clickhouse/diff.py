@@ -34,6 +34,7 @@ from crossfeed.sources.clickhouse.state import IndexUpdate, RowIndex
 from crossfeed.sources.warehouse import (
     check_unique_keys,
     coalesce_tables,
+    format_key_match,
     join_identifiers,
     open_cursor,
 )
@@ -122,7 +123,8 @@ class TableDiff:
             cursor.register("entries", entries)
             check_unique_keys(cursor, "entries", self._table, self._queries.label)
             cursor.register("removed", self.index.entries.take(update.removed_indexes))
-            deleted_keys = cursor.sql(f"SELECT {keys} FROM removed ANTI JOIN entries USING ({keys})")
+            match = format_key_match(self._table, "removed", "entries")
+            deleted_keys = cursor.sql(f"SELECT {keys} FROM removed ANTI JOIN entries ON {match}")
             return deleted_keys.to_arrow_table().cast(self._key_table.arrow_schema)
 
 

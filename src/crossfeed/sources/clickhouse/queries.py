@@ -95,7 +95,7 @@ class TableQueries:
 
         names = (column.name for column in table.value_columns)
         cells = {name: self._mappings[name].decode_cells(result[self._aliases[name]]) for name in names}
-        return build_rows(table, cells, build_error)
+        return build_rows(table, cells, build_error, lambda name, index: result[self._aliases[name]][index])
 
     def _build_row_query(self, column_names: Iterable[str]) -> str:
         columns = ", ".join(f"{self._build_value(name)} AS {self._aliases[name]}" for name in column_names)

@@ -66,10 +66,13 @@ class ClickHouseSession(PollingSession):
         self._indexes = {
             table.name: index
             for table in request.tables
-            if (index := stored_indexes.get(table.name))
-            and index.entries.schema == RowIndex.create_empty(table).entries.schema
+            if table.name in stored_indexes and (index := stored_indexes[table.name].conform_to(table))
         }
         is_state_current = stored_indexes.keys() == self._indexes.keys() == {t.name for t in request.tables}
+        is_state_current &= all(
+            index.entries.schema == stored_indexes[name].entries.schema
+            for name, index in self._indexes.items()
+        )
         self._state_sizes = [len(data) for data in request.state] if is_state_current else []
         self._stale_hashes: dict[str, NDArray[np.uint64]] = {}
         # Guards `_checkpoint`, `_indexes`, `_stale_hashes` and `_started_poll_number`.

@@ -9,6 +9,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from crossfeed.model.cell_errors import is_error_column
+from crossfeed.model.changes import add_null_columns
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.clickhouse.queries import ROW_HASH, SLOT
 
@@ -43,6 +45,15 @@ class RowIndex:
     @cached_property
     def digest(self) -> int:
         return int(self.row_hashes.sum(dtype=np.uint64))
+
+    def conform_to(self, table: TableSchema) -> "RowIndex | None":
+        """Return the index with the error columns of `table`, or None if it is of another primary key."""
+        schema = RowIndex.create_empty(table).entries.schema
+        stored, expected = (
+            [field for field in item if not is_error_column(field.name)]
+            for item in (self.entries.schema, schema)
+        )
+        return RowIndex(add_null_columns(self.entries, schema)) if stored == expected else None
 
     def apply_update(self, update: IndexUpdate) -> "RowIndex":
         is_kept = np.ones(self.entries.num_rows, np.bool_)

@@ -32,6 +32,7 @@ from crossfeed.sources.warehouse import (
     check_unique_keys,
     coalesce_tables,
     connect_duckdb,
+    format_key_match,
     join_identifiers,
     open_cursor,
 )
@@ -59,8 +60,8 @@ def read_net_changes(
     # Positional names cannot collide with `weight`.
     aliases = {column.name: f"c{index}" for index, column in enumerate(table.columns)}
     columns = join_identifiers(aliases.values())
-    keys = join_identifiers(aliases[name] for name in table.primary_key)
-    named_keys = ", ".join(f"{aliases[name]} AS {join_identifiers([name])}" for name in table.primary_key)
+    keys = join_identifiers(aliases[name] for name in table.key_names)
+    named_keys = ", ".join(f"{aliases[name]} AS {join_identifiers([name])}" for name in table.key_names)
     # GROUP BY treats 0.0 and -0.0 as equal, but an update from one to the other is a change.
     float_aliases = [aliases[c.name] for c in table.columns if c.type in ("FLOAT", "DOUBLE")]
     groups = ", ".join([columns, *(f"signbit({alias})" for alias in float_aliases)])
@@ -83,7 +84,7 @@ def read_net_changes(
         )
         if checks_keys and connection.execute("SELECT 1 FROM added_keys LIMIT 1").fetchone():
             _check_keys(connection, snapshot, table, "added_keys")
-        key_schema = pa.schema([table.arrow_schema.field(name) for name in table.primary_key])
+        key_schema = pa.schema([table.arrow_schema.field(name) for name in table.key_names])
         for rows in _fetch_tables(connection, f"SELECT {keys} FROM net_keys WHERE weight < 0", key_schema):
             yield build_deletes(rows, table)
         query = f"SELECT {columns} FROM net_rows WHERE weight > 0"
@@ -112,10 +113,10 @@ def _check_keys(
     query, conditions = "SELECT * FROM batch", []
     if key_relation:
         check_unique_keys(connection, key_relation, table, label)
-        query += f" SEMI JOIN {key_relation} USING ({join_identifiers(table.primary_key)})"
+        query += f" SEMI JOIN {key_relation} ON {format_key_match(table, 'batch', key_relation)}"
         conditions = [
             [item]
-            for column in key_table.columns
+            for column in key_table.value_columns
             for item in _describe_values(connection, key_relation, column)
         ]
     reader = DataFileReader(snapshot.directory, key_table, snapshot.columns, conditions)
@@ -132,6 +133,8 @@ def _describe_values(
     def fetch_values(relation: duckdb.DuckDBPyRelation) -> pa.Array:
         return relation.to_arrow_table()[0].combine_chunks().cast(get_arrow_type(column.type))
 
+    if values.filter("value IS NULL").limit(1).fetchall():
+        return []  # Statistics do not show where an error cell is.
     if len(listed := fetch_values(values.limit(_MAX_PRUNING_KEY_COUNT))) < _MAX_PRUNING_KEY_COUNT:
         return [Condition(column, "IN", listed)]
     return [

@@ -148,15 +148,25 @@ class DataFileReader:
                     else convert_values(kept[stored_names[name]], column)
                     for name, column in self._columns.items()
                 }
-                yield self._build_rows(file, cells), kept, indexes[is_kept]
+                yield self._build_rows(file, cells, kept, stored_names), kept, indexes[is_kept]
                 if offset >= stop:
                     break
 
-    def _build_rows(self, file: DataFile, cells: Mapping[str, Cells]) -> pa.Table:
+    def _build_rows(
+        self,
+        file: DataFile,
+        cells: Mapping[str, Cells],
+        stored: pa.RecordBatch,
+        stored_names: Mapping[str, str],
+    ) -> pa.Table:
         def build_error(column: Column, index: int, cause: str) -> DataError:
             return DataError(f"{self._directory.label}: in column {column.name!r} of {file.path}, {cause}")
 
-        return build_rows(self._table, cells, build_error)
+        def read_raw_value(name: str, index: int) -> pa.Scalar:
+            partition_value = (file.partition_values or {}).get(self._columns[name].physical_name)
+            return pa.scalar(partition_value) if partition_value else stored[stored_names[name]][index]
+
+        return build_rows(self._table, cells, build_error, read_raw_value)
 
     def _read_deleted_indexes(self, vector: DeletionVector | None) -> NDArray[np.int64]:
         if vector is None:

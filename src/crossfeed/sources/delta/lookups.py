@@ -73,6 +73,6 @@ def read_page(log: TableLog, table: TableSchema, token: bytes, version: int, pag
 
 def _match_keys(table: TableSchema, left: pa.Table, right: pa.Table) -> tuple[Mask, Mask]:
     """Return which rows of each side have a primary key that the other side has too."""
-    key_ids, _ = assign_group_ids(get_arrays(pa.concat_tables([left, right]), table.primary_key))
+    key_ids, _ = assign_group_ids(get_arrays(pa.concat_tables([left, right]), table.key_names))
     left_ids, right_ids = np.split(key_ids, [left.num_rows])
     return np.isin(left_ids, right_ids), np.isin(right_ids, left_ids)

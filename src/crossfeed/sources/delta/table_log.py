@@ -21,6 +21,10 @@ from crossfeed.sources.delta.snapshot import Snapshot
 _RECENT_SNAPSHOT_COUNT = 8
 
 
+class _ColumnReplacedError(LogGapError):
+    """A captured column has another type, or is another column of the same name."""
+
+
 class TableCursor(msgspec.Struct, frozen=True):
     """A version at which `primary_key` is known to be unique.
 
@@ -83,11 +87,17 @@ class TableLog:
             self._read_version = version
 
     def _advance_past_gap(self, version: int, fingerprint: str | None) -> Iterator[Changes]:
-        """Set `gap_cause` if the feed has lost a file while the table itself is intact."""
+        """Set `gap_cause` if the feed has lost a file or omits DDL, while the table itself is intact."""
         try:
             yield from self._advance_cursor(version, fingerprint, reads_feed=True)
-        except MissingFileError as error:
-            yield from self._advance_cursor(version, fingerprint, reads_feed=False)
+        except (MissingFileError, _ColumnReplacedError) as error:
+            cursor = self.cursor
+            self.cursor = cursor and msgspec.structs.replace(cursor, column_identities={})
+            try:
+                yield from self._advance_cursor(version, fingerprint, reads_feed=False)
+            except InvalidKeyError:
+                self.cursor = cursor  # The gap is found again once the keys are valid.
+                raise
             self.gap_cause = str(error)
 
     def _advance_cursor(self, version: int, fingerprint: str | None, reads_feed: bool) -> Iterator[Changes]:
@@ -145,7 +155,7 @@ class TableLog:
     def _check_identities(self, identities: dict[str, str]) -> None:
         for name, identity in identities.items():
             if self.cursor and self.cursor.column_identities.get(name, identity) != identity:
-                raise LogGapError(
+                raise _ColumnReplacedError(
                     f"{self.directory.label}: column {name!r} was replaced by another column of that name, "
                     "which changes its values without feed rows"
                 )

@@ -73,7 +73,7 @@ def plan_chunks(client: Client, collection_name: str, start_time: int, chunk_row
 
 def list_bounds(client: Client, command: dict[str, Any]) -> list[bytes]:
     """Return the results of `command`, which have only an `_id`, as bounds."""
-    return list(map(bson.encode, client.read_documents(command)))
+    return [batch.get_bytes(index) for batch in client.read_batches(command) for index in range(len(batch))]
 
 
 def read_chunk_rows(client: Client, layout: CollectionLayout, descriptor: bytes) -> pa.Table:

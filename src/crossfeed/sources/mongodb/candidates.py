@@ -4,7 +4,8 @@ Equality is the server's, under which numbers of all types compare by value. A c
 strings equal. So `$in` of the candidates finds every document that decodes to the value, and possibly others.
 """
 
-from collections.abc import Callable, Iterator
+import json
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from decimal import Decimal
 from typing import Any
@@ -21,13 +22,16 @@ from bson.raw_bson import RawBSONDocument
 from crossfeed.columnar.arrays import Indexes, get_arrays
 from crossfeed.sources.hash_inputs import evaluate_expression, get_lengths, join_bytes, pack_values
 from crossfeed.sources.mongodb import raw_bson
-from crossfeed.sources.mongodb.scalars import MILLISECONDS_PER_DAY, ConversionError, parse_json
+from crossfeed.sources.mongodb.scalars import MILLISECONDS_PER_DAY, RAW_KEY_FIELD, ConversionError, parse_json
 from crossfeed.sources.mongodb.strings import UUID_PATTERN, has_one_spelling
 
 _SCHEMA = pa.schema({"index": pa.int64(), "type": pa.uint8(), "value": pa.large_binary()})
 OBJECT_ID_PATTERN = "^[0-9a-f]{24}$"
 _INTEGER_PATTERN = "^-?[0-9]{1,18}$"
 _OTHER_NUMBER_PATTERN = r"(?i)^-?([0-9]{19,}|[0-9]+\.[0-9]+|[0-9]+(\.[0-9]+)?e[-+][0-9]+|s?nan|inf|infinity)$"
+_RAW_KEY_PATTERN = rf'^\{{"\{RAW_KEY_FIELD}":"([0-9a-f]{{2}}){{8,}}"\}}$'
+_RAW_KEY_TYPES = (raw_bson.STRING, raw_bson.DOCUMENT)
+_LENIENT_OPTIONS = bson.DEFAULT_CODEC_OPTIONS.with_options(unicode_decode_error_handler="replace")
 _JSON_KEY_PATTERN = r"^(\{|true$|false$|null$)"
 
 
@@ -49,7 +53,17 @@ def encode_candidates(
         parts.append(_encode_strings(values.cast(pa.large_string())))
     if is_id:
         parts.append(_encode_scalars(*_select_matches(values, _JSON_KEY_PATTERN), _list_json_keys))
+        indexes, raw_keys = _select_matches(values, _RAW_KEY_PATTERN)
+        encoded = [bytes.fromhex(json.loads(text)[RAW_KEY_FIELD]) for text in raw_keys.to_pylist()]
+        pairs = zip(indexes.tolist(), encoded, strict=True)
+        parts.append(build_candidates(pair for pair in pairs if _is_one_value(pair[1])))
     return pa.concat_tables(parts).sort_by("index")
+
+
+def build_candidates(encoded_values: Iterable[tuple[int, bytes]]) -> pa.Table:
+    """Return the candidates for pairs of an index and a result of `RawValues.get_encoded`."""
+    rows = [{"index": index, "type": data[4], "value": data[7:-1]} for index, data in encoded_values]
+    return pa.Table.from_pylist(rows, _SCHEMA)
 
 
 def build_in_condition(candidates: pa.Table, operator: str = "$in") -> RawBSONDocument:
@@ -59,6 +73,14 @@ def build_in_condition(candidates: pa.Table, operator: str = "$in") -> RawBSONDo
     elements = join_bytes([pack_values(types.to_numpy()), names, b"\0", values])
     array = _encode_document(elements.buffers()[2][: get_lengths(elements).sum()].to_pybytes())
     return RawBSONDocument(_encode_document(bytes([raw_bson.ARRAY]) + operator.encode() + b"\0" + array))
+
+
+def _is_one_value(encoded: bytes) -> bool:
+    """Another table can have any text as a key, and its bytes must not corrupt the query."""
+    try:
+        return list(bson.decode(encoded, _LENIENT_OPTIONS)) == ["v"] and encoded[4] in _RAW_KEY_TYPES
+    except BSONError:
+        return False
 
 
 def _encode_document(elements: bytes) -> bytes:
@@ -112,13 +134,12 @@ def _encode_integers(indexes: Indexes, values: pa.Array) -> pa.Table:
 
 
 def _encode_scalars(indexes: Indexes, values: pa.Array, list_values: Callable[[Any], list[Any]]) -> pa.Table:
-    rows = []
+    encoded_values = []
     for index, value in zip(indexes.tolist(), values.to_pylist(), strict=True):
         for candidate in list_values(value):
             with suppress(BSONError, OverflowError, ValueError):  # No document has such a value.
-                document = bson.encode({"": candidate})
-                rows.append({"index": index, "type": document[4], "value": document[6:-1]})
-    return pa.Table.from_pylist(rows, _SCHEMA)
+                encoded_values.append((index, bson.encode({"v": candidate})))
+    return build_candidates(encoded_values)
 
 
 def _list_numbers(value: str | int | float | Decimal) -> list[Any]:

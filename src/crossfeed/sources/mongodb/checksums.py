@@ -27,8 +27,8 @@ from crossfeed.sources.mongodb.client import Client, to_timestamp
 from crossfeed.sources.mongodb.hash_inputs import Expressions, format_fields, format_keys, format_shard_keys
 from crossfeed.sources.mongodb.layout import KEY_COLUMNS, SHARD_KEY_COLUMN, CollectionLayout
 from crossfeed.sources.mongodb.pipeline import Expression
-from crossfeed.sources.mongodb.raw_bson import RawValues
-from crossfeed.sources.mongodb.scalars import KeyType, convert_key
+from crossfeed.sources.mongodb.raw_bson import RawValues, decode_value
+from crossfeed.sources.mongodb.scalars import KeyType, convert_encoded_key, convert_key
 
 _BINARY_CONVERSION_WIRE_VERSION = 25  # MongoDB 8.0.
 _STRING_HEADER = struct.pack("<ii", 0, 15)
@@ -120,13 +120,13 @@ class MongoChecksums(TableChecksums):
         name = self._layout.table.name
         descriptors = plan_chunks(self._client, name, self._start_time, range_row_count)[1:]
         documents = (msgspec.msgpack.decode(data, type=ChunkDescriptor).lower for data in descriptors)
-        bounds = [RawValues.from_document(document).get_python(0)["_id"] for document in documents]
-        key_type = statistics.mode([convert_key(bound)[1] for bound in bounds] or [KeyType.JSON])
+        bounds = [RawValues.from_document(item).find_fields(["_id"])[0].get_encoded(0) for item in documents]
+        key_type = statistics.mode([convert_encoded_key(bound)[1] for bound in bounds] or [KeyType.JSON])
         if key_type in (KeyType.JSON, KeyType.DECIMAL):
             return key_type, []
         if key_type == KeyType.STRING and self._layout.collation:
             return key_type, []
-        return key_type, [bound for bound in bounds if convert_key(bound)[1] == key_type]
+        return key_type, [decode_value(item) for item in bounds if convert_encoded_key(item)[1] == key_type]
 
     def _build_hash(self, texts: Sequence[Expression]) -> Expression:
         # Local texts always start with the salt, so the hash of null matches none of them.

@@ -22,7 +22,7 @@ from crossfeed.sources.mongodb.scalars import (
     MILLISECONDS_PER_DAY,
     ConversionError,
     KeyType,
-    convert_key,
+    convert_encoded_key,
     convert_scalar,
 )
 
@@ -53,14 +53,14 @@ def convert_column(values: RawValues, sql_type: str) -> tuple[pa.Array, dict[int
 
 
 def convert_keys(values: RawValues) -> tuple[pa.Array, pa.Array]:
-    """Return the text and the `KeyType` of each `_id` in `values`. Raises `InvalidBSON` for invalid UTF-8."""
+    """Return the text and the `KeyType` of each `_id` in `values`."""
     key_types = np.empty(len(values), np.uint8)
     parts = []
     for key_type, part in _read_texts(values):
         key_types[part[0]] = key_type
         parts.append(part)
     remaining = _find_remaining(parts, np.ones(len(values), np.bool_))
-    keys = [convert_key(values.get_python(index)) for index in remaining.tolist()]
+    keys = [convert_encoded_key(values.get_encoded(index)) for index in remaining.tolist()]
     key_types[remaining] = [key_type for _, key_type in keys]
     parts.append((remaining, pa.array([text for text, _ in keys], pa.large_string())))
     return _merge_parts(parts, len(values)), pa.array(key_types)

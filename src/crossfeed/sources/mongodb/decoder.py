@@ -156,12 +156,9 @@ def _build_rows(
     fields: dict[Column, RawValues],
 ) -> tuple[pa.Table, dict[Column, list[int]]]:
     """Also return the indexes of the values that do not fit, and that no error column reports."""
-    try:
-        arrays = dict(zip((column.name for column in KEY_COLUMNS), convert_keys(keys), strict=True))
-        if SHARD_KEY_COLUMN in layout.table.columns:
-            arrays[SHARD_KEY_COLUMN.name] = convert_shard_keys(shard_keys, len(keys))
-    except InvalidBSON as error:
-        raise DataError(f"{layout.label}: an _id or shard key cannot be converted to text: {error}") from None
+    arrays = dict(zip((column.name for column in KEY_COLUMNS), convert_keys(keys), strict=True))
+    if SHARD_KEY_COLUMN in layout.table.columns:
+        arrays[SHARD_KEY_COLUMN.name] = convert_shard_keys(shard_keys, len(keys))
     invalid_indexes, schema = {}, layout.table.arrow_schema
     for column, values in fields.items():
         array, causes = convert_column(values, column.type)

@@ -17,11 +17,11 @@ import pyarrow as pa
 from crossfeed.model.changes import Changes
 from crossfeed.model.errors import DataError
 from crossfeed.sources.mongodb.backfill import find_rows
+from crossfeed.sources.mongodb.candidates import build_candidates, build_in_condition
 from crossfeed.sources.mongodb.client import Client, SnapshotUnavailableError, build_snapshot_concern
 from crossfeed.sources.mongodb.decoder import RowEvents
 from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.lookups import split_requests
-from crossfeed.sources.mongodb.raw_bson import decode_value
 
 _logger = logging.getLogger(__name__)
 
@@ -81,9 +81,9 @@ class PendingReads:
 
     def _read_rows(self, table_name: str, keys: Collection[bytes], read_concern: dict[str, Any]) -> pa.Table:
         layout = self._layouts[table_name]
-        values = list(map(decode_value, keys))
+        values = build_candidates(enumerate(keys))
         ranges = split_requests(np.ones(len(keys)), np.array(list(map(len, keys))), self._client.config)
-        filters = ({"_id": {"$in": values[start:end]}} for start, end in ranges)
+        filters = ({"_id": build_in_condition(values[start:end])} for start, end in ranges)
         return pa.concat_tables(
             find_rows(self._client, layout, {"filter": query, "readConcern": read_concern})
             for query in filters

@@ -106,11 +106,14 @@ class RawValues:
         buffers = [None, pa.py_buffer(ends), pa.py_buffer(output)]
         return pa.Array.from_buffers(pa.large_binary(), len(self), buffers)
 
+    def get_bytes(self, index: int) -> bytes:
+        start = self.offsets[index]
+        return self.data[start : _skip_value(self.data, self.types[index], start)].tobytes()
+
     def get_encoded(self, index: int) -> bytes:
         """Return one value as a BSON document for `decode_value`."""
-        start, type_code = self.offsets[index], self.types[index]
-        value = self.data[start : _skip_value(self.data, type_code, start)].tobytes()
-        return (len(value) + 8).to_bytes(4, "little") + bytes([type_code]) + b"v\0" + value + b"\0"
+        value = self.get_bytes(index)
+        return (len(value) + 8).to_bytes(4, "little") + bytes([self.types[index]]) + b"v\0" + value + b"\0"
 
     def get_python(self, index: int) -> Any:
         return decode_value(self.get_encoded(index))

@@ -13,16 +13,19 @@ import numpy as np
 import pyarrow as pa
 from bson import Binary, Code, DatetimeConversion, DatetimeMS, Decimal128, ObjectId, json_util
 from bson.binary import UUID_SUBTYPE
-from bson.errors import BSONError
+from bson.errors import BSONError, InvalidBSON
 
 from crossfeed.model.cell_errors import CellError
 from crossfeed.model.types import get_arrow_type
+from crossfeed.sources.mongodb.raw_bson import decode_value
 from crossfeed.sources.mongodb.strings import parse_string
 
 MILLISECONDS_PER_DAY = 86_400_000
 MAX_DATE_MILLISECONDS = 9 * 10**15
 """About 285,000 years, within which the microseconds of a `TIMESTAMP` fit in 64 bits."""
 
+RAW_KEY_FIELD = "$bson"
+"""No `_id` has this field, since the server refuses its name."""
 _DECIMAL_CONTEXT = Context(prec=800)  # Holds every double exactly.
 _JSON_OPTIONS = json_util.RELAXED_JSON_OPTIONS
 _PARSE_OPTIONS = _JSON_OPTIONS.with_options(datetime_conversion=DatetimeConversion.DATETIME_MS)
@@ -73,6 +76,14 @@ def parse_json(text: str) -> Any:
 
 def _parse_integer(text: str) -> int | float:
     return int(text) if -(2**63) <= int(text) < 2**63 else float(text)
+
+
+def convert_encoded_key(encoded: bytes) -> tuple[str, KeyType]:
+    """Like `convert_key`, for `RawValues.get_encoded`. A value with invalid UTF-8 keeps its bytes as hex."""
+    try:
+        return convert_key(decode_value(encoded))
+    except InvalidBSON:
+        return format_json({RAW_KEY_FIELD: encoded.hex()}), KeyType.JSON
 
 
 def convert_key(value: Any) -> tuple[str, KeyType]:

@@ -252,6 +252,10 @@ class CatalogTable(msgspec.Struct, frozen=True):
         """Return the indexes that keep `local_key` unique in `relation`."""
         return {index.oid for index in relation.indexes if set(index.columns) == set(self.local_key)}
 
+    def can_identify_rows(self, relation: CatalogRelation) -> bool:
+        """Return whether `relation` has the key or, in a keyless table, logs its old rows in full."""
+        return bool(self.get_key_index_oids(relation)) if self.local_key else relation.replica_identity == "f"
+
     def list_path_to_root(self, oid: int) -> list[CatalogRelation]:
         """Return the relation `oid`, followed by its known ancestors."""
         relation = next(item for item in self.relations if item.oid == oid)

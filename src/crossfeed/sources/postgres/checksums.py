@@ -5,12 +5,13 @@ field a type and a length, which is -1 for NULL, and it does not depend on the s
 starts with a random salt, so that a collision cannot be prepared and does not repeat.
 
 If the first key column is an integer or a UUID, its order is known here, and each query reads one key range.
-Otherwise the table is a single range.
+Otherwise the table is a single range. A keyless table's buckets are those of all of its columns.
 """
 
 import secrets
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 
 import msgspec
 import numpy as np
@@ -35,7 +36,7 @@ from crossfeed.sources.hash_inputs import (
 )
 from crossfeed.sources.postgres import backfill
 from crossfeed.sources.postgres.catalog import fetch_catalog
-from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, ConnectionPool
+from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.key_arrays import encode_fixed_width
 from crossfeed.sources.postgres.names import quote_column_name, quote_table_name
@@ -66,8 +67,16 @@ _TIMEOUT_SECONDS_PER_ROW = 50e-6
 class PostgresChecksums(TableChecksums):
     max_bucket_count = 1 << 23
 
-    def __init__(self, pool: ConnectionPool, table: TableSchema, range_row_count: int) -> None:
-        self._pool = pool
+    def __init__(
+        self,
+        pool: ConnectionPool,
+        table: TableSchema,
+        range_row_count: int,
+        acquire_connection: Callable[[], AbstractContextManager[Connection]] | None = None,
+    ) -> None:
+        """`acquire_connection` lends the connection on which one range is summed and fetched."""
+        self._acquire_connection = acquire_connection or pool.acquire
+        self._key_names = table.primary_key or table.value_names
         self._table = table
         self._salt = secrets.token_hex(4)
         with pool.acquire() as connection:
@@ -78,12 +87,12 @@ class PostgresChecksums(TableChecksums):
             check_column_types(f"{pool.context.label}: table {table.name!r}", table, sql_types, DataError)
             self._range_table = msgspec.structs.replace(table, primary_key=table.primary_key[:1])
             self._ranges = [backfill.KeyRange(1, None, None)]
-            if self._types[table.primary_key[0]].wire_format in _ORDERED_FORMATS:
+            if table.primary_key and self._types[table.primary_key[0]].wire_format in _ORDERED_FORMATS:
                 descriptors = backfill.plan_chunks(connection, self._range_table, catalog, range_row_count)
                 self._ranges = [msgspec.json.decode(data, type=backfill.KeyRange) for data in descriptors]
         self.range_count = len(self._ranges)
         self._has_integer_key = all(
-            self._types[name].wire_format in INTEGER_FORMATS for name in table.primary_key
+            self._types[name].wire_format in INTEGER_FORMATS for name in self._key_names
         )
 
     def assign_ranges(self, rows: pa.Table) -> Indexes:
@@ -95,9 +104,9 @@ class PostgresChecksums(TableChecksums):
 
     def hash_keys(self, rows: pa.Table) -> Hashes:
         if not self._has_integer_key:
-            return self._hash_columns(rows, self._table.primary_key)
+            return self._hash_columns(rows, self._key_names)
         hashes = np.zeros(rows.num_rows, np.int64)
-        for column in get_arrays(rows, self._table.primary_key):
+        for column in get_arrays(rows, self._key_names):
             keys = column.cast(pa.int64()).to_numpy()
             hashes = (hashes + ((keys ^ (keys >> 31)) & _MODULUS)) * _MULTIPLIER % _MODULUS
         return hashes.astype(np.uint64)
@@ -110,7 +119,7 @@ class PostgresChecksums(TableChecksums):
         bucket = f"mod({self._format_key_hash()}, {len(sums)})"
         timeout = LONG_TIMEOUT_SECONDS + len(sums) * BUCKET_ROW_COUNT * _TIMEOUT_SECONDS_PER_ROW
         packed_sums = (sums % np.uint64(1 << SUM_BITS)).astype(">u8").tobytes()
-        with self._pool.acquire() as connection:
+        with self._acquire_connection() as connection:
             in_range = backfill.format_range(connection, self._range_table, self._ranges[range_index])
             in_range += f" AND {format_predicate(connection, table, self._types)}"
             [[packed_buckets]] = connection.query_binary(
@@ -132,16 +141,16 @@ class PostgresChecksums(TableChecksums):
                 differs[np.frombuffer(packed_buckets, ">i4")] = True
                 bitmap = np.packbits(differs, bitorder="little").tobytes().hex()
                 condition = f"{in_range} AND get_bit(decode('{bitmap}', 'hex'), {bucket}) = 1"
-                decoder = RowDecoder(self._pool.context.label, table, self._types)
+                decoder = RowDecoder(connection.context.label, table, self._types)
                 for rows in backfill.copy_rows(connection, decoder, condition, timeout):
                     add_rows(rows)
         return differs
 
     def _format_key_hash(self) -> str:
         if not self._has_integer_key:
-            return self._format_hash(self._table.primary_key)
+            return self._format_hash(self._key_names)
         text = "0"
-        for name in self._table.primary_key:
+        for name in self._key_names:
             key = f"{quote_column_name(name)}::int8"
             text = f"mod(({text} + (({key} # ({key} >> 31)) & {_MODULUS})) * {_MULTIPLIER}, {_MODULUS})"
         return text

@@ -92,11 +92,16 @@ class RowDecoder:
     def decode(self, fields_by_column: dict[str, Fields]) -> pa.Table:
         """Return the table's rows. The result shares no memory with `fields_by_column`."""
         cells = {name: self._decode_cells(name, fields) for name, fields in fields_by_column.items()}
-        return build_rows(self.table, cells, lambda column, _, cause: self._build_error(column.name, cause))
+        return build_rows(
+            self.table,
+            cells,
+            lambda column, _, cause: self._build_error(column.name, cause),
+            lambda name, index: _read_raw_value(fields_by_column[name], index, self.column_types[name]),
+        )
 
     def decode_keys(self, fields_by_column: dict[str, Fields]) -> pa.Table:
         keys = replace(self, table=self.table.select_columns(())).decode(fields_by_column)
-        return keys.select(self.table.primary_key)
+        return keys.select(self.table.key_names)
 
     def _decode_cells(self, name: str, fields: Fields) -> Cells:
         column_type, errors = self.column_types[name], pa.nulls(len(fields.starts), pa.uint8())
@@ -122,6 +127,14 @@ def is_fallible(column_type: ColumnType) -> bool:
     return column_type.wire_format in ("timestamp", "interval", "array") or is_decimal_type(
         column_type.sql_type
     )
+
+
+def _read_raw_value(fields: Fields, index: int, column_type: ColumnType) -> pa.Scalar:
+    """Return a number as its text, and any other value in its wire format."""
+    value = Fields.from_values([fields.get_value(index)])
+    if column_type.wire_format == "numeric":
+        return _decode_numeric(value, ColumnType("VARCHAR", "numeric"))[0]
+    return value.gather_binary()[0]
 
 
 def _reject_values(is_unfit: NDArray[np.bool_], cause: CellError) -> None:

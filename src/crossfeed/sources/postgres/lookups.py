@@ -98,7 +98,7 @@ class Lookups:
         history, basis = self._keeper.history, None
         is_captured = set(table.value_names) <= set(self._schema.columns.get(table.name, ()))
         if history and is_captured and position.generation == self._generation:
-            basis = history.find_basis(table.name, table.primary_key, position.offset)
+            basis = history.find_basis(table.name, table.key_names, position.offset)
         if history is None or basis is None:
             raise self._build_history_error(position)
         compensation, snapshot = Compensation(table, basis.net_changes), basis.snapshot
@@ -143,4 +143,4 @@ def _fetch_in_batches(
     if len(starts) == 1:
         return rows
     # Keys of two batches can be equal for the server, as in a citext column.
-    return rows.take(np.unique(find_key_indexes(rows, rows.select(table.primary_key))))
+    return rows.take(np.unique(find_key_indexes(rows, rows.select(table.key_names))))

@@ -32,6 +32,8 @@ def build_key_predicate(
     belonged to a default partition.
     """
     table, predicate = catalog.tables[table_name], list[tuple[Comparison, ...]]()
+    if not table.key:
+        return None
     if table.children:
         return ((Comparison(TABLE_OID_COLUMN, "IN", (str(oid),)),),)
     path = table.list_path_to_root(oid)

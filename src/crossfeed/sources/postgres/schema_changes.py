@@ -11,7 +11,8 @@ That is sufficient for two reasons:
 A partition can be made unlogged, written and made logged again, which leaves only a new file. So a
 partition's new file counts as harmful unless it provably comes from VACUUM FULL, CLUSTER or TRUNCATE.
 
-A harmful change is a gap in its table alone if the log can still be decoded, and otherwise ends the log.
+A harmful change is a gap in its table alone, unless it affects the whole publication. If it changes how the
+table is decoded or published, it also ends the session, and the next one captures the table as a new one.
 Partitions that leave or join a table are left to `partition_log`.
 """
 
@@ -19,7 +20,7 @@ from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
 
-from crossfeed.model.errors import LogGapError
+from crossfeed.model.errors import LogGapError, TableRedefinedError
 from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.postgres.catalog import (
@@ -33,7 +34,7 @@ from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.partition_bounds import build_key_predicate
 from crossfeed.sources.postgres.pgoutput import Relation
 from crossfeed.sources.postgres.publication import is_published
-from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_source_types
+from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_source_types, check_table
 from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
 from crossfeed.sources.postgres.types import find_enum_type
 
@@ -130,6 +131,9 @@ class SchemaMonitor:
         self._label = connection.context.label
         self._tables = tables
         self._reading = fetch_catalog(connection, [table.name for table in tables])
+        for name, cause in self._find_redefinitions().items():
+            self.add_gap(name, cause)
+            del schema.columns[name]
         self._accept_catalog(connection)
 
     def capture_all_columns(self, connection: Connection) -> None:
@@ -171,15 +175,21 @@ class SchemaMonitor:
             current = [(name,) for (name,) in current if name in listed]
         for index, column in enumerate(relation.columns):
             if column.name in column_names and current[index : index + 1] != [(column.name,)]:
-                raise LogGapError(
-                    f"{connection.context.label}: table {relation.name} was altered, and another column "
-                    f"may have had the name {column.name!r}"
+                cause = (
+                    f"{relation.name} was altered, and another column may have had the name {column.name!r}"
                 )
+                self.skip_changes(connection, table_name, cause)
 
     def add_gap(self, table_name: str, cause: str) -> None:
         """Report a gap in one table. `min_checkpoint_lsn` or the log must have passed its `cause`."""
         self.gaps.setdefault(table_name, self._describe_gap(table_name, cause))
         self.has_unlogged_changes = True
+
+    def skip_changes(self, connection: Connection, table_name: str, cause: str) -> None:
+        """Report a gap that covers all of a table's changes so far, since one has another layout."""
+        self.min_checkpoint_lsn = fetch_head_lsn(connection)
+        self.add_gap(table_name, cause)
+        check_table(connection, self.schema.catalog, table_name)
 
     def build_truncation_predicate(self, table_name: str, oid: int) -> Predicate | None:
         """Return the keys of the truncated partition `oid`. Report a gap if they are unknown."""
@@ -228,16 +238,31 @@ class SchemaMonitor:
                 yield table.membership.xmax
             yield from (child.membership.xmax for child in table.children if child.membership)
 
+    def _list_monitored_columns(self, table: TableSchema) -> list[str]:
+        return [name for name in table.value_names if name in self.schema.columns[table.name]]
+
+    def _find_redefinitions(self) -> dict[str, str]:
+        """Return, by table name, the first DDL after which the table counts as a new one."""
+        old, new, causes = self.schema.catalog, self._reading.catalog, {}
+        for table in (item for item in self._tables if item.name in self.schema.columns):
+            if not (old.publication and new.publication and old.publication.xmin == new.publication.xmin):
+                raise LogGapError(self._describe_gap(table.name, "its publication was dropped or altered"))
+            if cause := next(
+                _list_redefinitions(old, new, table.name, self._list_monitored_columns(table)), ""
+            ):
+                causes[table.name] = cause
+        return causes
+
     def _accept_catalog(self, connection: Connection) -> None:
         old, new = self.schema.catalog, self._reading.catalog
         if old is new:
             return
+        for name, cause in self._find_redefinitions().items():
+            raise TableRedefinedError(self._describe_gap(name, cause))
         for table in self._tables:
             if table.name not in self.schema.columns:
                 continue
-            column_names = [c.name for c in table.value_columns if c.name in self.schema.columns[table.name]]
-            if cause := next(_find_log_breaks(old, new, table.name, column_names), None):
-                raise LogGapError(self._describe_gap(table.name, cause))
+            column_names = self._list_monitored_columns(table)
             self._accept_partitions(connection, table.name, old, new)
             for cause in _find_table_gaps(old.tables[table.name], new.tables[table.name], column_names):
                 self.min_checkpoint_lsn = fetch_head_lsn(connection)
@@ -325,18 +350,20 @@ def _find_table_gaps(old: CatalogTable, new: CatalogTable, column_names: list[st
             yield f"column {name!r} was altered and the table rewritten, as by ALTER COLUMN TYPE ... USING"
     previous = {relation.oid: old.get_key_index_oids(relation) for relation in (old.root, *old.children)}
     kept = (relation for relation in (new.root, *new.children) if relation.oid in previous)
-    if any(previous[relation.oid].isdisjoint(new.get_key_index_oids(relation)) for relation in kept):
+    if old.key and any(
+        previous[relation.oid].isdisjoint(new.get_key_index_oids(relation)) for relation in kept
+    ):
         yield "its key was dropped and created again, so it may have had duplicates"
 
 
-def _find_log_breaks(old: Catalog, new: Catalog, table_name: str, column_names: list[str]) -> Iterator[str]:
-    """Yield a description of each change after which the log cannot go on. Only the first is meaningful."""
+def _list_redefinitions(
+    old: Catalog, new: Catalog, table_name: str, column_names: list[str]
+) -> Iterator[str]:
+    """Describe each change to how a table is decoded or published. Only the first is meaningful."""
     old_table, new_table = old.tables[table_name], new.tables.get(table_name)
     if new_table is None or new_table.root.oid != old_table.root.oid:
         yield "it was dropped or renamed" + (", and another table has its name" if new_table else "")
         return
-    if not (old.publication and new.publication and old.publication.xmin == new.publication.xmin):
-        yield "its publication was dropped or altered"
     if (
         not new_table.membership
         or old.get_filter(table_name).first_oid != new.get_filter(table_name).first_oid
@@ -348,7 +375,7 @@ def _find_log_breaks(old: Catalog, new: Catalog, table_name: str, column_names: 
         yield "its last inheritance child has left it"
     old_memberships = {child.oid: child.membership.oid for child in old_table.children if child.membership}
     for child in new_table.children:
-        if not new_table.get_key_index_oids(child):
+        if not new_table.can_identify_rows(child):
             yield f"its child {child.name} lacks its key"
         if child.oid in old_memberships and old_memberships[child.oid] != (
             child.membership and child.membership.oid
@@ -359,6 +386,8 @@ def _find_log_breaks(old: Catalog, new: Catalog, table_name: str, column_names: 
     for relation in new_table.leaves:
         if relation.kind != "r" or relation.persistence != "p":
             yield f"{relation.name} is unlogged or foreign"
+        if not (old_table.key or new_table.can_identify_rows(relation)):
+            yield f"the replica identity of {relation.name} is not FULL"
     for name in column_names:
         old_column, column = old_table.columns[name], new_table.columns.get(name)
         if column is None or column.number != old_column.number:

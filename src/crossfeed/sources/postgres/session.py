@@ -1,5 +1,6 @@
 """A session: the log of one slot, and the reads that are tied to its positions."""
 
+import functools
 import time
 from collections.abc import Iterable
 from contextlib import ExitStack, closing
@@ -27,6 +28,7 @@ from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits, SnapshotKeeper
+from crossfeed.sources.postgres.keyless import ChangeSpool, KeylessSnapshot
 from crossfeed.sources.postgres.log_reader import LogReader
 from crossfeed.sources.postgres.lookups import Lookups
 from crossfeed.sources.postgres.moved_rows import Key, MovedRows
@@ -90,6 +92,7 @@ class PostgresSession(SourceSession):
         self._last_begin = b""
         self._stored_state = request.state[-1] if request.state else b""
         self._moved_rows: dict[str, MovedRows] = {}
+        self._spools: dict[str, ChangeSpool] = {}
         self._resources = ExitStack()
         self._keeper = SnapshotKeeper(self._pool, history_limits)
         try:
@@ -122,6 +125,8 @@ class PostgresSession(SourceSession):
                 return LogBatch({}, self._checkpoint)
             changes, logged = self._decode_changes(part.messages, snapshot)
             self._lsn = part.lsn or self._lsn
+            for name, spool in self._spools.items():
+                spool.add_changes(logged.get(name), self._lsn)
             min_lsn = max(self._first_checkpoint_lsn, self._monitor.min_checkpoint_lsn)
             if part.lsn is None or self._lsn < min_lsn or self._monitor.attachments:
                 self._checkpoint = None
@@ -146,7 +151,7 @@ class PostgresSession(SourceSession):
             )
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
-        decoder = RowDecoder(self._context.label, table, self._table_logs[table.name].decoder.column_types)
+        decoder = self._create_scan_decoder(table)
         with self._context.meter.attribute_to("backfill"), self._pool.acquire() as connection:
             rows = backfill.read_rows(connection, decoder, descriptor)
             return Chunk(rows, (self._generation, fetch_head_lsn(connection)))
@@ -169,12 +174,19 @@ class PostgresSession(SourceSession):
             wait_until_visible(connection, _decode_token(start).invisible_xids)
         return PostgresChecksums(self._pool, table, self._request.chunk_row_count)
 
+    def create_snapshot(self, table: TableSchema, start: Checkpoint) -> KeylessSnapshot:
+        with self._pool.acquire() as connection:
+            wait_until_visible(connection, _decode_token(start).invisible_xids)
+        oids = [leaf.oid for leaf in self._monitor.schema.catalog.tables[table.name].leaves]
+        return KeylessSnapshot(self._pool, self._create_scan_decoder(table), oids, self._spools[table.name])
+
     def try_end_backfill(self, table: TableSchema) -> bool:
         moved_rows = self._moved_rows.get(table.name)
         with translate_errors(self._context):
             if moved_rows and not moved_rows.try_end_backfill(self._pool, self._invisible_xids):
                 return False
         self._partition_log.backfilling_tables.discard(table.name)
+        self._spools.pop(table.name, None)
         return True
 
     def close(self) -> None:
@@ -194,6 +206,7 @@ class PostgresSession(SourceSession):
         )
         self._first_checkpoint_lsn = self._lsn
         new_names = {name for name, _ in _list_membership_oids(state.schema) - stored_oids}
+        new_names |= state.schema.columns.keys() - stored_columns  # The monitor removes redefined tables.
         if new_names or state.schema.columns != stored_columns:
             # The log lacks what open transactions wrote before their table was published, and older tuples
             # may lack a new column. So the first checkpoint must come after both.
@@ -255,7 +268,15 @@ class PostgresSession(SourceSession):
         new_columns = {column.name for column in table.value_columns} - set(
             stored_columns.get(table.name, ())
         )
-        return TableLog(RowDecoder(self._context.label, table, column_types, self._print_values), new_columns)
+        decoder = RowDecoder(self._context.label, table, column_types, self._print_values)
+        return TableLog(decoder, new_columns, functools.partial(self._skip_changes, table.name))
+
+    def _create_scan_decoder(self, table: TableSchema) -> RowDecoder:
+        return RowDecoder(self._context.label, table, self._table_logs[table.name].decoder.column_types)
+
+    def _skip_changes(self, table_name: str, cause: str) -> None:
+        with self._pool.acquire_reserved() as connection:
+            self._monitor.skip_changes(connection, table_name, cause)
 
     def _print_values(self, values: pa.Array, type_oid: int) -> pa.Array:
         with self._pool.acquire_reserved() as connection:
@@ -285,7 +306,8 @@ class PostgresSession(SourceSession):
                 schema.catalog.types,
                 self._monitor.build_truncation_predicate,
             )
-            if wire_changes is None:
+            # No view reads a table's changes before its gap, and they may have other types.
+            if wire_changes is None or name in self._monitor.gaps:
                 continue
             if wire_changes.range_deletes:
                 self._check_moved_rows([name])
@@ -345,8 +367,13 @@ class PostgresSession(SourceSession):
             self._keeper.history = None  # No earlier snapshot can be compensated from the log.
         self._partition_log.update_empty_partitions(self._lsn)
         gaps = self._monitor.pass_checkpoint(self._lsn)
-        for table_log in self._table_logs.values():
+        for name, table_log in self._table_logs.items():
             table_log.new_columns = ()
+            is_spooled = (
+                name in self._partition_log.backfilling_tables and not table_log.decoder.table.primary_key
+            )
+            if is_spooled and name not in self._spools:
+                self._spools[name] = ChangeSpool(self._lsn)
         token = ResumeToken(_FORMAT_VERSION, self._log_identity, self._invisible_xids, self._last_begin)
         position = Position(self._generation, self._lsn, format_lsn(self._lsn))
         self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(token))

@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Mask
 from crossfeed.model.errors import TransientError
+from crossfeed.model.predicates import Comparison
 from crossfeed.model.schema import TableSchema
 from crossfeed.model.types import quote_identifier
 from crossfeed.sources.postgres.backfill import KeyRange, format_range
@@ -73,11 +74,19 @@ class SnapshotReader:
 
     def fetch_rows(self, keys: pa.Table, is_filtered: bool = False) -> pa.Table:
         """Return at least the rows that have one of `keys` and, if `is_filtered`, pass the predicate."""
-        names = [name for name in keys.column_names if is_key_type(self._decoder.column_types[name])]
-        arrays = KeyArrays(self._catalog, self._table.name, keys.select(names))
-        if not arrays.keys.num_rows:
+        types = self._decoder.column_types
+        keys = keys.select([name for name in keys.column_names if name in types and is_key_type(types[name])])
+        arrays = KeyArrays(self._catalog, self._table.name, keys.drop_null() if keys.num_columns else keys)
+        condition, parameters = (
+            arrays.format_match(self._connection) if arrays.keys.num_rows else ("false", [])
+        )
+        if errors := tuple(
+            Comparison(name, "IS ERROR") for name in keys.column_names if keys[name].null_count
+        ):
+            table = msgspec.structs.replace(self._table, predicate=(errors,))
+            condition = f"({condition} OR {format_predicate(self._connection, table, types)})"
+        elif not arrays.keys.num_rows:
             return self._table.arrow_schema.empty_table()
-        condition, parameters = arrays.format_match(self._connection)
         return self._select_rows(
             f"{condition} AND {self._predicate}" if is_filtered else condition, parameters
         )
@@ -150,7 +159,7 @@ def find_keys_in_range(
 ) -> Mask:
     """Return which of `rows` may be in `key_range`. Only the server knows the order of the keys."""
     types = catalog.resolve_column_types(table.name)
-    can_send_keys = all(is_key_type(types[name]) for name in table.primary_key)
+    can_send_keys = all(is_key_type(types[n]) and not rows[n].null_count for n in table.primary_key)
     if not (rows.num_rows and can_send_keys and (key_range.lower or key_range.upper)):
         return np.ones(rows.num_rows, np.bool_)
     arrays = KeyArrays(catalog, table.name, rows.select(table.primary_key))

@@ -8,14 +8,14 @@ from numpy.typing import NDArray
 
 from crossfeed.model.cell_errors import get_value_column_name
 from crossfeed.model.changes import Changes, Operation, RangeDelete
-from crossfeed.model.errors import LogGapError
 from crossfeed.model.predicates import Predicate
+from crossfeed.model.schema import RAW_KEY_COLUMN
 from crossfeed.sources.postgres import kernels
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder, list_distinct_texts
 from crossfeed.sources.postgres.kernels import Integers
 from crossfeed.sources.postgres.names import TABLE_OID_COLUMN
-from crossfeed.sources.postgres.pgoutput import DELETE, Messages, Relation
+from crossfeed.sources.postgres.pgoutput import DELETE, INSERT, Messages, Relation
 from crossfeed.sources.postgres.types import CatalogType, find_enum_type
 
 
@@ -45,6 +45,7 @@ class WireChanges:
         masks = {
             column.name: self.columns[get_value_column_name(column.name)].lengths == kernels.UNCHANGED
             for column in decoder.table.columns
+            if column != RAW_KEY_COLUMN
         }
         return Changes(
             decoder.decode(self.columns),
@@ -79,12 +80,16 @@ class TableLog:
         new_columns: Columns that need not be captured yet. They are NULL in tuples that predate them.
     """
 
-    def __init__(self, decoder: RowDecoder, new_columns: Collection[str]) -> None:
+    def __init__(
+        self, decoder: RowDecoder, new_columns: Collection[str], report_gap: Callable[[str], None]
+    ) -> None:
+        """`report_gap` gets the reason why the table's changes cannot be decoded."""
+        self._report_gap = report_gap
         self.decoder = decoder
         self.new_columns = new_columns
         table = decoder.table
-        other_names = [column.name for column in table.value_columns if column.name not in table.primary_key]
-        self._column_names = [*table.primary_key, *other_names]
+        self._identity_names = table.primary_key or table.value_names
+        self._column_names = list(dict.fromkeys([*self._identity_names, *table.value_names]))
         self._layouts: dict[int, list[int]] = {}
 
     def extract_changes(
@@ -135,10 +140,7 @@ class TableLog:
                 continue
             texts = list_distinct_texts(fields, self.decoder.column_types[name])
             if renamed := set(texts) - set(enum_type.enum_labels.values()):
-                raise LogGapError(
-                    f"{self.decoder.label}: enum value {min(renamed)!r} of column {name!r} of table "
-                    f"{table_name!r} was renamed"
-                )
+                self._report_gap(f"enum value {min(renamed)!r} of column {name!r} was renamed")
 
     def _assign_layouts(
         self,
@@ -175,13 +177,13 @@ class TableLog:
                 problem = "was dropped or renamed"
             elif not self.decoder.column_types[name].can_decode(column.type_oid, column.type_modifier, types):
                 problem = "changed its type"
-            elif name in self.decoder.table.primary_key and not column.is_identity:
-                problem = "is in the key, and no longer in the replica identity"
+            elif name in self._identity_names and not column.is_identity:
+                problem = "identifies rows, and is no longer in the replica identity"
             else:
                 layout[fields[name]] = column_index
                 continue
             if name not in self.new_columns:
-                raise LogGapError(f"{self.decoder.label}: column {name!r} of table {relation.name} {problem}")
+                self._report_gap(f"column {name!r} of table {relation.name} {problem}")
         return layout
 
     def _split(
@@ -193,7 +195,7 @@ class TableLog:
         truncation_index: int | None,
     ) -> WireChanges:
         table, column_count = self.decoder.table, len(self._column_names)
-        key_count = len(table.primary_key)
+        key_count = len(self._identity_names)
         starts = np.zeros((column_count + key_count, len(indexes)), np.int64)
         lengths = np.full_like(starts, kernels.NULL)
         is_move = np.zeros(len(indexes), np.bool_)
@@ -210,6 +212,15 @@ class TableLog:
         operations = np.full(len(indexes), Operation.UPSERT, np.uint8)
         operations[is_delete] = Operation.DELETE
         operations[is_move] = Operation.MOVE
+        if not table.primary_key:
+            # An update deletes its old row and inserts the new one, unless they are equal.
+            rows, is_new = np.nonzero(np.stack([is_delete, kinds == INSERT], axis=1) | is_move[:, None])
+            starts, lengths = (
+                np.where(is_new, array[:column_count].take(rows, 1), array[column_count:].take(rows, 1))
+                for array in (starts, lengths)
+            )
+            indexes = indexes[rows]
+            operations = np.where(is_new, Operation.UPSERT, Operation.DELETE).astype(np.uint8)
         fields = [Fields(messages.data, *pair) for pair in zip(starts, lengths, strict=True)]
         columns = {
             column.name: fields[self._column_names.index(column.name)] for column in table.value_columns

@@ -48,9 +48,7 @@ def describe_table(connection: Connection, name_parts: Sequence[str]) -> TableDe
         n for n, c in table.columns.items() if find_base_type(c.type_oid, catalog.types).oid == VARCHAR_OID
     )
     types = catalog.resolve_column_types(name)
-    fallible_columns = frozenset(
-        c.name for c in columns if is_fallible(types[c.name]) and c.name not in table.key
-    )
+    fallible_columns = frozenset(column.name for column in columns if is_fallible(types[column.name]))
     return TableDescription(
         schema,
         row_count,
@@ -86,14 +84,16 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
                 f"{prefix} has no change log, because {relation.name} is unlogged",
                 f"Run: ALTER TABLE {relation.name} SET LOGGED;",
             )
-    if not (key := table.local_key):
+    key = table.local_key
+    if not key and (unidentified := [leaf for leaf in table.leaves if not table.can_identify_rows(leaf)]):
         raise ConfigError(
             f"{prefix} has no primary key, or only a deferrable one",
             f"Run: ALTER TABLE {quote_table_name(name)} ADD PRIMARY KEY (...); or set REPLICA IDENTITY "
-            "USING INDEX to a unique index on NOT NULL columns.",
+            "USING INDEX to a unique index on NOT NULL columns. If rows can repeat, run: "
+            f"ALTER TABLE {unidentified[0].name} REPLICA IDENTITY FULL;",
         )
     for child in table.children:
-        if not table.get_key_index_oids(child):
+        if not table.can_identify_rows(child):
             raise ConfigError(
                 f"{prefix} has the inheritance child {child.name}, which lacks its primary key",
                 f"Run: ALTER TABLE {child.name} ADD PRIMARY KEY ({', '.join(map(quote_identifier, key))});",

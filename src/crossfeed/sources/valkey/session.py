@@ -13,7 +13,7 @@ import math
 import threading
 import zlib
 from collections import deque
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -52,7 +52,7 @@ class ValkeySession(SourceSession):
         self._layouts = {t.name: TableLayout(context, t.name, t.columns) for t in request.tables}
         self._batches: deque[LogBatch] = deque()
         self._has_skipped_to_head = False
-        # Guards `_committed_offset`, `_chunks`, `_invalid_keys` and the tables' committed values.
+        # Guards `_committed_offset`, `_chunks` and the tables' committed values.
         self._lock = threading.Lock()
         self._committed_offset: LogOffset = (0, 0)
         self._chunks: dict[tuple[str, bytes], tuple[np.ndarray, np.ndarray, LogOffset]] = {}
@@ -115,7 +115,7 @@ class ValkeySession(SourceSession):
 
     def _partition_keys(self, name: str, descriptor: ChunkDescriptor) -> None:
         """Assign the committed keys and values to all chunks of a plan. The log has any later change."""
-        committed = _remove_keys(self._servers.get_committed_values(name), self._invalid_keys[name])
+        committed = self._servers.get_committed_values(name)
         keys = np.fromiter(committed, object, len(committed))
         values = np.fromiter(committed.values(), object, len(committed))
         chunk_indexes = np.fromiter(map(zlib.crc32, committed), np.uint32) % descriptor.chunk_count
@@ -133,28 +133,15 @@ class ValkeySession(SourceSession):
         stored_names = {copy.layout.schema.name for copy in copies.values() if copy not in new_copies}
         self._new_names = self._layouts.keys() - stored_names
         self._redefined_names = {copy.layout.schema.name for copy in redefined_copies}
-        self._invalid_keys = {
-            name: layout.find_invalid_keys(list(self._servers.get_committed_values(name)))
-            for name, layout in self._layouts.items()
-        }
 
     def _commit(self) -> None:
         """Queue the batches that lead to the streams' offsets, at which the copies are exact."""
         differences = {copy: copy.compute_difference() for copy in self._servers.copies.values()}
         batches: list[dict[str, Changes]] = [{}]
-        invalid_keys = {}
         for name, layout in self._layouts.items():
             difference = self._servers.merge_differences(name, differences)
-            written = layout.find_invalid_keys(list(difference))
-            invalid_keys[name] = {
-                key: column
-                for key, column in (self._invalid_keys[name] | written).items()
-                if difference.get(key, b"") is not None
-            }
             # Converting a new table's rows keeps values that are not valid rows out of the copy.
-            for changes in _build_changes(
-                layout, _remove_keys(difference, written), name in self._redefined_names
-            ):
+            for changes in _build_changes(layout, difference, name in self._redefined_names):
                 if name not in self._new_names:
                     if name in batches[-1]:
                         batches.append({})
@@ -163,21 +150,12 @@ class ValkeySession(SourceSession):
             for copy, difference in differences.items():
                 copy.commit(difference)
             checkpoint = self._servers.commit_position()
-            self._committed_offset, self._invalid_keys = checkpoint.position.log_offset, invalid_keys
+            self._committed_offset = checkpoint.position.log_offset
         self._new_names.clear()
         self._redefined_names.clear()
         self._batches += [LogBatch(changes, None) for changes in batches[:-1]]
         state_update = self._state_log.build_update(differences)
-        errors = {
-            name: self._layouts[name].describe_invalid_key(*next(iter(keys.items())))
-            for name, keys in invalid_keys.items()
-            if keys
-        }
-        self._batches.append(LogBatch(batches[-1], checkpoint, state_update, table_errors=errors))
-
-
-def _remove_keys(values: dict, keys: Collection[bytes]) -> dict:
-    return {key: value for key, value in values.items() if key not in keys} if keys else values
+        self._batches.append(LogBatch(batches[-1], checkpoint, state_update))
 
 
 def _encode_descriptors(chunk_count: int, start_offset: LogOffset) -> list[bytes]:

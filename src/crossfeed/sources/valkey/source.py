@@ -34,7 +34,7 @@ class ValkeySource(Source[ValkeyConfig]):
         return TableDescription(
             layout.schema,
             key_count * match_count // max(len(sample), 1),
-            fallible_columns=frozenset(fallible).difference(layout.schema.primary_key),
+            fallible_columns=frozenset(fallible),
         )
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:

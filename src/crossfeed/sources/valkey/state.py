@@ -153,7 +153,7 @@ class StateLog:
         self._remaining_bytes = max(len(snapshot), _MIN_SNAPSHOT_BYTES)
 
     def _build_definition(self, layout: TableLayout) -> TableDefinition:
-        key_types = {column.name: column.type for column in layout.schema.select_columns(()).columns}
+        key_types = {column.name: column.type for column in layout.schema.select_columns(()).value_columns}
         return TableDefinition(self._database, layout.pattern.text, key_types, layout.is_hash)
 
     def _encode_tables(self, values: Mapping[TableCopy, dict]) -> bytes:

@@ -7,7 +7,6 @@ of a hash's captured fields.
 from collections.abc import Sequence
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from crossfeed.config.sources import ValkeyConfig
 from crossfeed.model.errors import ConfigError, DataError
@@ -79,22 +78,8 @@ class TableLayout:
             lambda column, index, _: self._build_error(
                 column, keys[index], raw_columns[column.name][index].as_py()
             ),
+            lambda name, index: raw_columns[name][index],
         )
-
-    def find_invalid_keys(self, keys: Sequence[bytes]) -> dict[bytes, Column]:
-        """Return those of `keys` that give no primary key, each with a column that it does not fit."""
-        raw_columns = self.pattern.split_keys(pa.array(keys, pa.large_binary())) if keys else {}
-        return {
-            keys[index]: column
-            for column in self.schema.columns
-            if column.name in raw_columns
-            for errors in [convert_values(raw_columns[column.name], column.type, is_key=True).errors]
-            for index in pc.indices_nonzero(errors.is_valid()).to_pylist()
-        }
-
-    def describe_invalid_key(self, key: bytes, column: Column) -> str:
-        raw_columns = self.pattern.split_keys(pa.array([key], pa.large_binary()))
-        return str(self._build_error(column, key, raw_columns[column.name][0].as_py()))
 
     def _build_error(self, column: Column, key: bytes, value: bytes) -> DataError:
         fallback_type = "VARCHAR" if value.decode(errors="ignore").encode() == value else "BLOB"

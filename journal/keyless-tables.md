@@ -1,0 +1,28 @@
+# Tables without a key
+
+Backfill, repair and the copying of mirrors replay the log over rows that may already have its effects. Without a key that
+duplicates rows, so such tables were refused. All options below were weighed by reasoning.
+
+## An exact start
+
+| Option | Problem |
+|---|---|
+| The snapshot that a temporary slot exports | It needs a free slot and waits for every open writer. The log must also be cut at exactly its LSN |
+| Skip the logged transactions that the snapshot includes | The log is shared, and running views need them |
+| **Subtract those transactions from the snapshot** (chosen) | Capture keeps the table's changes and xids in a file until the load ends |
+
+The result is the table at the backfill's start, so the scheduler replays from there as for any table. A snapshot cannot
+outlive its session. So workers load it only when it is complete, and an unfinished one is dropped, like a comparison.
+
+Repair keeps its checksums, because a sum of row hashes counts copies. Sums and rows are read in one transaction.
+
+## The mirror
+
+| Option | Problem |
+|---|---|
+| Capture numbers each row's copies, which makes changes blind writes | It needs a durable count of every distinct row |
+| One row with a count | Every operator would need weights |
+| An index on the row's digest | A view of one column with few values has millions of equal rows, and a delete would visit all |
+| **Workers number the copies** (chosen) | A change costs a binary search. All copies of a row are in one worker |
+
+Each worker computes the digest from the view's own columns, so views with other columns share one log.

@@ -1,0 +1,101 @@
+"""Snapshots of keyless tables, and the logged changes that they include. `sources.base` has the protocol.
+
+Commits become visible in another order than they are logged, so a change counts as included by its xid.
+"""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import numpy as np
+import pyarrow as pa
+from psycopg import pq
+
+from crossfeed.model.changes import Changes, decode_changes, encode_changes
+from crossfeed.model.errors import TransientError
+from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, TableSnapshot
+from crossfeed.sources.postgres.backfill import copy_rows
+from crossfeed.sources.postgres.checksums import PostgresChecksums
+from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
+from crossfeed.sources.postgres.decoding import RowDecoder
+from crossfeed.sources.postgres.names import quote_table_name
+from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn, fetch_snapshot
+from crossfeed.sources.snapshot_history import LoggedChanges
+from crossfeed.storage.encoding import compress_table, decompress_table
+from crossfeed.storage.temporary_files import open_temporary_file
+
+_XID_COLUMN = "xid"
+_POLL_INTERVAL_SECONDS = 0.02
+_REWRITTEN_QUERY = (
+    "SELECT 1 FROM pg_class WHERE oid = ANY(%s::oid[]) AND relfilenode <> pg_relation_filenode(oid)"
+)
+
+
+class ChangeSpool:
+    """One table's changes since the checkpoint `lsn`, in a temporary file. Thread-safe."""
+
+    def __init__(self, lsn: int) -> None:
+        self.lsn = lsn
+        self._file = open_temporary_file()
+        self._extents: list[tuple[int, int]] = []
+        self._lock = threading.Lock()
+
+    def add_changes(self, logged: LoggedChanges | None, lsn: int) -> None:
+        """Append the changes with which the log has reached `lsn`."""
+        if logged:
+            xids = pa.array(logged.transaction_ids[: len(logged.changes)])
+            data = compress_table(encode_changes(logged.changes).append_column(_XID_COLUMN, xids))
+            with self._lock:
+                self._extents.append((sum(self._extents[-1]) if self._extents else 0, self._file.write(data)))
+        self.lsn = lsn
+
+    def read_visible_changes(self, snapshot: Snapshot) -> Iterator[Changes]:
+        for offset, size in self._extents.copy():
+            with self._lock:
+                self._file.seek(offset)
+                rows = decompress_table(self._file.read(size))
+            is_visible = snapshot.is_visible(rows[_XID_COLUMN].to_numpy())
+            yield decode_changes(rows.drop_columns(_XID_COLUMN)).take(np.flatnonzero(is_visible))
+
+
+class KeylessSnapshot(TableSnapshot):
+    """`spool` begins at the backfill's start. `oids` are the relations that store the table's rows."""
+
+    def __init__(
+        self, pool: ConnectionPool, decoder: RowDecoder, oids: list[int], spool: ChangeSpool
+    ) -> None:
+        self._pool = pool
+        self._decoder = decoder
+        self._oids = oids
+        self._spool = spool
+
+    def read_rows(self) -> Iterator[pa.Table]:
+        with self._begin_transaction() as connection:
+            yield from copy_rows(connection, self._decoder, "true", LONG_TIMEOUT_SECONDS)
+
+    def create_checksums(self) -> PostgresChecksums:
+        table = self._decoder.table
+        return PostgresChecksums(self._pool, table, DEFAULT_CHUNK_ROW_COUNT, self._begin_transaction)
+
+    def read_included_changes(self) -> Iterator[Changes]:
+        with self._pool.acquire() as connection:
+            high_lsn = fetch_head_lsn(connection)
+        while self._spool.lsn < high_lsn:
+            if self._pool.cancelled.wait(_POLL_INTERVAL_SECONDS):
+                raise TransientError(f"{self._decoder.label}: the session is closed")
+        for changes in self._spool.read_visible_changes(self._snapshot):
+            yield changes.select_columns(self._decoder.table.arrow_schema.names)
+
+    @contextmanager
+    def _begin_transaction(self) -> Iterator[Connection]:
+        name = self._decoder.table.name
+        with self._pool.acquire() as connection:
+            connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+            connection.query(f"SELECT FROM {quote_table_name(name)} LIMIT 0")
+            # The snapshot precedes the lock, and a table that was rewritten in between appears empty.
+            if connection.query(_REWRITTEN_QUERY, [self._oids]):
+                raise TransientError(f"{self._decoder.label}: table {name!r} was rewritten as its scan began")
+            self._snapshot = fetch_snapshot(connection)
+            yield connection
+            if connection.info.transaction_status != pq.TransactionStatus.IDLE:
+                connection.query("COMMIT")
