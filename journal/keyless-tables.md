@@ -26,3 +26,9 @@ Repair keeps its checksums, because a sum of row hashes counts copies. Sums and 
 | **Workers number the copies** (chosen) | A change costs a binary search. All copies of a row are in one worker |
 
 Each worker computes the digest from the view's own columns, so views with other columns share one log.
+
+## Partitioned tables
+
+These worked, and were then refused. A publication of the root includes each new partition at once, and a partition does
+not inherit `REPLICA IDENTITY FULL`. So the application's next routine partition would have rejected its updates.
+Inheritance children are published one by one, and only once they have the setting.

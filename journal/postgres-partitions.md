@@ -46,4 +46,4 @@ child without a key is refused, and never published.
 - Workers scan the partition key in their mirror, since it has no ordered index. That part follows the table's size.
   The figures are in [docs/sources/postgres.md](../docs/sources/postgres.md#partitions).
 - Hash bounds need PostgreSQL's hash functions, and text ranges its collations. Both fall back to a table's repair.
-- A [table without a key](keyless-tables.md) need not mirror its partition key, so a removal repairs it.
+- A partitioned [table without a key](keyless-tables.md) is refused.

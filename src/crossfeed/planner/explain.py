@@ -19,7 +19,7 @@ def format_plan(plan: Plan) -> str:
 def _format_mirror(mirror: Mirror) -> list[str]:
     table = mirror.table
     shards = f" ({mirror.shard_count} shards)" if mirror.shard_count > 1 else ""
-    partitioning = _format_partitioning(table.primary_key)
+    partitioning = _format_partitioning(table.primary_key) if table.primary_key else "without a key"
     lines = [
         f"mirror {mirror.name}: {table.source}.{table.name}{shards}, {partitioning}",
         f"  columns {', '.join(_format_name(column.name) for column in table.columns)}",

@@ -136,19 +136,25 @@ def test_delete_that_was_logged_by_a_temporary_key_is_a_gap(database, replica):
         replica.catch_up()
 
 
-def test_attached_partition_is_read_once_and_a_removed_one_is_a_gap(database):
+def test_partitioned_table_is_refused_because_a_new_partition_would_reject_updates(database):
+    database.execute("CREATE TABLE events (kind int) PARTITION BY LIST (kind)")
+    database.execute("ALTER TABLE events REPLICA IDENTITY FULL")
+    with pytest.raises(ConfigError, match="does not inherit REPLICA IDENTITY FULL"):
+        database.describe("events")
+
+
+def test_added_child_is_read_once_and_a_removed_one_is_a_gap(database):
     database.execute("""
-        CREATE TABLE events (kind int) PARTITION BY LIST (kind);
-        CREATE TABLE ones PARTITION OF events FOR VALUES IN (1);
+        CREATE TABLE events (kind int);
+        ALTER TABLE events REPLICA IDENTITY FULL;
+        CREATE TABLE ones () INHERITS (events);
         CREATE TABLE twos AS SELECT 2 AS kind FROM generate_series(1, 3)""")
     with pytest.raises(ConfigError, match=r"ALTER TABLE (public.)?ones REPLICA IDENTITY FULL"):
         database.describe("events")
     database.execute("ALTER TABLE ones REPLICA IDENTITY FULL; ALTER TABLE twos REPLICA IDENTITY FULL")
     with MultisetReplica(database) as replica:
         replica.load()
-        database.execute(
-            "ALTER TABLE events ATTACH PARTITION twos FOR VALUES IN (2); INSERT INTO events VALUES (1), (2)"
-        )
+        database.execute("ALTER TABLE twos INHERIT events; INSERT INTO twos VALUES (1), (2)")
         replica.assert_exact()
         database.execute("DROP TABLE twos")
         with pytest.raises(LogGapError, match="twos was detached"):

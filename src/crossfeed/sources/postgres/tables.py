@@ -85,6 +85,12 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
                 f"Run: ALTER TABLE {relation.name} SET LOGGED;",
             )
     key = table.local_key
+    if not key and table.root.kind == "p":
+        raise ConfigError(
+            f"{prefix} is partitioned and has no primary key, or only a deferrable one. A new partition "
+            "does not inherit REPLICA IDENTITY FULL, so publishing would fail its updates and deletes",
+            f"Run: ALTER TABLE {quote_table_name(name)} ADD PRIMARY KEY (...); or read each partition.",
+        )
     if not key and (unidentified := [leaf for leaf in table.leaves if not table.can_identify_rows(leaf)]):
         raise ConfigError(
             f"{prefix} has no primary key, or only a deferrable one",
