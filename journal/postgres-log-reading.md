@@ -19,6 +19,38 @@ A C client received without decoding from PostgreSQL 18.6, on 6 shared cores.
 | LSN ranges on 2 / 4 / 8 copies | about 470 / 790 / 880 | 3.9 to 4.4 | | Hence the default of 4 |
 | Four slots split by key hash | 140 to 156 | 23 to 25 | 282 | Blocks migrations, and loses TOAST values when a key changes |
 | A publication's column list | 78 to 81 | 12.5 | 140 | Blocks migrations, and can fail the application's updates |
+| LSN ranges as streams from 2 / 4 / 8 copies | 127 to 145 / 205 to 211 / 207 to 235 | 12 to 20 | | Each still writes every message separately |
+| On a standby: plaintext stream; `get_binary_changes` | 186 to 207; 271 to 407 | | | Only moves the cost |
+
+These variants of one SQL call ran on loopback. Each cell is thousand changes/s; server µs; bytes.
+
+| Variant | 100 changes a transaction | One change a transaction |
+|---|---|---|
+| The TLS stream, for comparison | 96 to 106; 9.5 to 10.4; 269 | 33 to 57; 14 to 30; 419 |
+| Whole messages | 368 to 452; 2.2 to 2.7; 228 | 179 to 192; 5.2 to 5.6; 297 |
+| Concatenated by `string_agg` | 189 to 341; 2.7 to 4.7; 216 | 161 to 194; 4.7 to 6.0; 263 |
+| A fixed prefix | 369 to 418; 2.4 to 2.7; 81 | 159 to 213; 4.6 to 6.2; 150 |
+| Six fields, located with `get_byte` | 271 to 329; 3.0 to 3.7; 95 | 131 to 137; 7.3 to 7.6; 163 |
+| Each key's last change, which loses unchanged TOAST values | 309 to 340; 2.9 to 3.2; 97 | 144 to 156; 6.4 to 6.9; 124 |
+
+- With a round trip of 2 ms and of 40 ms, the TLS stream delivered at most 85,000 and 71,000 changes/s, and calls with the
+  prefix at least 304,000 and 204,000. A 4 MB receive buffer did not help the stream.
+- One transaction of 500,000 rows came at 64,000 to 87,000 rows/s, at 71,000 to 93,000 with `streaming`, at 91,000 to 94,000
+  with 1 GB of decoding memory, and at only 117,000 to 129,000 through SQL.
+- A slot for each table spends 2.7 to 3.2 µs on every change of the other tables.
+- Physical WAL has 405 to 1,100 B a change, and exposes every database. A scan by `xmin` read 150 s of changes in 2.2 s at
+  24 B each, but misses deletes and reads the whole table.
+- Only an event trigger let a column list survive all nine migrations that were tried. It needs a superuser, and runs inside
+  the application's DDL.
+- After a reconnection the first change came in 0.1 to 1.9 s, or in 0.06 to 0.22 s with `pg_log_standby_snapshot()` every
+  second. A write transaction that had been open for 90 s made it 7.7 s, and slowed calls to 188,000 to 209,000 changes/s. A
+  standby capture on a second slot would avoid the wait, for twice the egress and 12 to 13.5 µs a change.
+- A call writes 246 B of temporary files for each change.
+
+On PostgreSQL 14, 15 and 18, with long, aborted and prepared transactions, savepoints, TOAST values and DDL, 143 of 144
+concatenations of ranges equalled the stream byte for byte. In the other, a transaction was open while its table left the
+publication, and what is sent then depends on where decoding began. Under 40,000 changes/s, the prototype drained a
+backlog of 150 s in 33 to 35 s, against an estimated 118 s for the stream.
 
 ## What was built
 

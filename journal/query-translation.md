@@ -24,6 +24,20 @@ Five prototypes were compared before this work, as equal / error / silently diff
 In every design but the last, whatever nobody has thought of gets DuckDB's meaning. In the last it gets an error.
 That decided it. The price is a second server and a dependency on an internal format, so the major version is pinned.
 
+Of 916 regression queries that PostgreSQL rejects, the old gateway answered 105, the four rewriting designs 71 to 111, and
+the emitter 6. The others lost for reasons that more rules would not remove:
+
+- Macros cannot replace `=` or a cast, and an overload of `/` for integers also catches a `sum` of decimals.
+- DuckDB types both `sum(int)` and `sum(bigint)` as `HUGEINT`, while PostgreSQL divides them differently.
+- libpg_query's tree has no types, so it would need a second implementation of PostgreSQL's binder.
+- postgres_fdw in front of the old gateway fetched unaggregated rows for 60 of 143 aggregate queries, and 12 of 126 idioms
+  still differed.
+
+The prototype of the emitter took 1.3 ms at p95, and 8.8 ms on TPC-DS. 184 of its 352 queries called back into PostgreSQL, at
+about 1 ms a call and 0.8 to 3.3 µs a row, and TPC-H's first query ran 1.65 times slower. That is why there are so many
+[templates](function-templates.md). Of its 169, two differed on edge values, and six answered where PostgreSQL fails. Of
+random numeric queries, 711 in 2,000 differed on the old gateway, and none in 4,000 on the prototype.
+
 ## Decisions within the design
 
 **A tree of our own between the two.** `analysis` knows PostgreSQL's field names and nothing of DuckDB, and `emitter`

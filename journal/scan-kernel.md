@@ -7,7 +7,7 @@ stream. Memory delivers the 8 bytes that such a query reads in 0.3 to 0.7 ns.
 
 ## Options
 
-From the prototype, on 100M rows, in CPU milliseconds:
+From the [prototypes](serving-prototypes.md), on 100M rows, in CPU milliseconds:
 
 | Executor | Sum by tier | Cost by month and tier | Why not |
 |---|---|---|---|

@@ -16,7 +16,7 @@ for each version that a query node held. Commit f900417 is the last with those t
 
 ## Options
 
-These come from a prototype that preceded the implementation: 100M rows of ten columns, CPU milliseconds of one thread.
+These come from [prototypes](serving-prototypes.md) that preceded the implementation: 100M rows of ten columns, CPU milliseconds of one thread.
 Differences under 1.5 times are noise.
 
 | Store | Apply 2,490 changes | Sum by tier | `sum(amount * rate)` by month and tier |
