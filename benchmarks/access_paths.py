@@ -8,8 +8,7 @@ from typing import Annotated, NamedTuple
 import typer
 
 from crossfeed.model.errors import CrossfeedError
-from crossfeed.testbed.benchmark.report import BenchmarkReport, BenchmarkSettings
-from crossfeed.testbed.benchmark.runner import measure_pipeline
+from crossfeed.testbed.deployments.supervised import BenchmarkReport, BenchmarkScenario, run_benchmark
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.interrupts import create_command_directory
@@ -46,13 +45,12 @@ def measure_scenario(name: str, mode: str, duration: float, seed: int, timeout: 
     condition, burst_factor, budget, shard_count = SCENARIOS[name]
     shared = {"access": "lookup" if mode == "per-row" else mode, "egress_cost_per_gb": 0.09}
     limits = {"max_mirror_bytes": budget, "max_keys_per_query": 1 if mode == "per-row" else None}
-    settings = BenchmarkSettings(
-        SIZE,
-        LoadRates(2_000, 500, 2, 0.2, None, burst_factor=burst_factor),
-        duration,
+    scenario = BenchmarkScenario(
+        size=SIZE,
+        load=LoadRates(2_000, 500, 2, 0.2, None, burst_factor=burst_factor),
+        duration_seconds=duration,
         worker_count=2,
         sample_count=8,
-        analyst_count=0,
         seed=seed,
         backfill_timeout_seconds=timeout,
         catch_up_timeout_seconds=timeout,
@@ -63,7 +61,7 @@ def measure_scenario(name: str, mode: str, duration: float, seed: int, timeout: 
         has_order_id_index=True,
     )
     with create_command_directory() as directory:
-        return measure_pipeline(settings, directory, lambda message: None)
+        return run_benchmark(scenario, directory, lambda message: None)
 
 
 def format_row(report: BenchmarkReport) -> list[str]:

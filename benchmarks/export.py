@@ -5,7 +5,6 @@ python -m benchmarks.export cost|pipeline ROW_COUNT
 
 import sys
 import tempfile
-import threading
 import time
 from pathlib import Path
 
@@ -18,11 +17,14 @@ from crossfeed.columnar.arena import set_arena_directory
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.exporter import TableExporter
 from crossfeed.model.schema import Column
-from crossfeed.testbed.benchmark.clients import PositionPoller
-from crossfeed.testbed.benchmark.lag import find_seen_times, read_commits, summarize_latencies
 from crossfeed.testbed.freight.environment import FreightEnvironment
-from crossfeed.testbed.freight.tables import ORDERS, FreightSize
+from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
+from crossfeed.testbed.runner.clients import run_in_threads
+from crossfeed.testbed.runner.history import History
+from crossfeed.testbed.runner.lag import collect_observations, find_seen_times, summarize_latencies
+from crossfeed.testbed.runner.recorder import HistoryRecorder
+from crossfeed.testbed.runner.scenario import Scenario
 from tests.export.views import CommittedView, create_storage
 from tests.rebuild.support import ObservedPipeline
 
@@ -89,9 +91,9 @@ def measure_pipeline(order_count):
     size, rates = FreightSize(order_count, order_count * 3 // 10), LoadRates(20_000, 5000, 50, 1, None)
     with FreightEnvironment(size) as environment, ObservedPipeline(environment.config_path) as pipeline:
         pipeline.wait_until_served("freight")
-        poller, stop_event, windows = PositionPoller(pipeline), threading.Event(), []
-        threading.Thread(target=poller.run_requests, args=[stop_event], daemon=True).start()
-        with environment.create_load(rates):
+        history, windows = History(), []
+        readers = HistoryRecorder(Scenario(size=size, load=rates), [pipeline.url], history).list_readers()
+        with run_in_threads(readers), environment.create_load(rates):
             for index in range(6):
                 environment.write_config(f'[views.freight.export]\nurl = "table-{index}"' * (index % 2))
                 assert pipeline.reload()
@@ -102,10 +104,9 @@ def measure_pipeline(order_count):
                 cpu_seconds = sum(sum(process.cpu_times()[:2]) for process in processes)
                 windows.append((f"{commit_count} commits in {cpu_seconds:.1f} CPU-s", start_time))
             time.sleep(5)
-        stop_event.set()
-        with environment.record.connect() as connection:
-            commits = read_commits(connection, ORDERS, 0)
-        lags = find_seen_times(commits, poller.observations) - commits.times
+        with environment.open_oracle() as oracle:
+            commits = oracle.commits["erp"]
+        lags = find_seen_times(commits, collect_observations(history.reads)["freight"]) - commits.times
         for label, start_time in windows:
             is_in_window = (commits.times >= start_time) & (commits.times < start_time + WINDOW_SECONDS)
             print(f"{label}: {summarize_latencies(lags[is_in_window])}")

@@ -9,9 +9,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from typing import Self
 
-from crossfeed.testbed.benchmark.lag import Latencies, Observation, summarize_latencies
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.record import parse_position
+from crossfeed.testbed.runner.lag import Latencies, Observation, summarize_latencies
 
 TIMEOUT_SECONDS = 900
 _POLL_INTERVAL_SECONDS = 0.05

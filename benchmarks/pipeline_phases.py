@@ -16,10 +16,10 @@ import pymongo
 from lag_probe import TIMEOUT_SECONDS, LagProbe, repeat_in_thread
 from log_ceilings import copy_slot, time_mongo_log, time_postgres_log
 
-from crossfeed.testbed.benchmark.resources import MAINTENANCE_ROLES, ResourceMonitor
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.record import parse_position
+from crossfeed.testbed.runner.resources import MAINTENANCE_ROLES, ResourceMonitor
 
 WriteChanges = Callable[[], Mapping[str, int]]
 """Applies load, and returns the number of changes by source name."""
@@ -53,7 +53,7 @@ class PhaseTimer:
         self._urls = urls
         self._proxy = proxy
         self._started_at = time.monotonic()
-        self._monitor = ResourceMonitor(pipeline, None)
+        self._monitor = ResourceMonitor(pipeline.get_role_processes)
         if "erp" in urls:
             self._postgres = stack.enter_context(psycopg.connect(urls["erp"], autocommit=True))
         self._mongo = stack.enter_context(pymongo.MongoClient[dict](urls["tms"])) if "tms" in urls else None

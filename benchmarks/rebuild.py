@@ -5,7 +5,6 @@ python -m benchmarks.rebuild repair|delta-repair|new-view|large-transaction ROW_
 
 import sys
 import tempfile
-import threading
 import time
 from collections import defaultdict
 from contextlib import ExitStack, closing
@@ -19,14 +18,17 @@ import pymongo
 import valkey
 from deltalake import DeltaTable, write_deltalake
 
-from crossfeed.testbed.benchmark.clients import PositionPoller
-from crossfeed.testbed.benchmark.lag import find_seen_times, read_commits, summarize_latencies
 from crossfeed.testbed.freight.environment import FreightEnvironment
 from crossfeed.testbed.freight.tables import ORDERS, SHIPMENTS, TIERS, FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.oracle import read_sample
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.record import METADATA_COLUMNS, annotate_rows
+from crossfeed.testbed.runner.clients import run_in_threads
+from crossfeed.testbed.runner.history import History
+from crossfeed.testbed.runner.lag import collect_observations, find_seen_times, summarize_latencies
+from crossfeed.testbed.runner.recorder import HistoryRecorder
+from crossfeed.testbed.runner.scenario import Scenario
 from crossfeed.testbed.servers import MinioServer
 from crossfeed.testbed.stores import STORE_WRITERS
 from crossfeed.testbed.stores.base import Statement
@@ -179,7 +181,8 @@ def measure_new_view(order_count):
     size, rates = FreightSize(order_count, order_count * 3 // 10), LoadRates(5000, 1500, 50, 1, None)
     with FreightEnvironment(size) as environment, ObservedPipeline(environment.config_path) as pipeline:
         pipeline.wait_until_served("freight", timeout_seconds=TIMEOUT_SECONDS)
-        poller, stop_event, windows = PositionPoller(pipeline), threading.Event(), []
+        history, windows = History(), []
+        readers = HistoryRecorder(Scenario(size=size, load=rates), [pipeline.url], history).list_readers()
 
         def measure_window(label, run_window):
             start_time, start_bytes = (
@@ -198,20 +201,18 @@ def measure_new_view(order_count):
             for name in views:
                 pipeline.wait_until_served(name, timeout_seconds=TIMEOUT_SECONDS)
 
-        threading.Thread(target=poller.run_requests, args=[stop_event], daemon=True).start()
-        with environment.create_load(rates):
-            for index in range(3):
-                set_views()
-                time.sleep(5)
-                measure_window("no change", lambda: time.sleep(20))
-                measure_window("new view", lambda index=index: set_views(**{f"costs_{index}": _NEW_VIEW_SQL}))
-        with environment.open_oracle() as oracle:
-            pipeline.wait_until_served("freight", oracle.get_last_positions())
-        stop_event.set()
+        with run_in_threads(readers):
+            with environment.create_load(rates):
+                for name in ("costs_0", "costs_1", "costs_2"):
+                    set_views()
+                    time.sleep(5)
+                    measure_window("no change", lambda: time.sleep(20))
+                    measure_window("new view", lambda name=name: set_views(**{name: _NEW_VIEW_SQL}))
+            with environment.open_oracle() as oracle:
+                pipeline.wait_until_served("freight", oracle.get_last_positions())
+                commits = oracle.commits["erp"]
         check_view(environment, pipeline, "costs_2")
-        with environment.record.connect() as connection:
-            commits = read_commits(connection, ORDERS, 0)
-        lags = find_seen_times(commits, poller.observations) - commits.times
+        lags = find_seen_times(commits, collect_observations(history.reads)["freight"]) - commits.times
         for label, start_time, end_time, egress in windows:
             lag = summarize_latencies(lags[(commits.times >= start_time) & (commits.times < end_time)])
             print(

@@ -14,33 +14,32 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from decimal import Decimal
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import duckdb
 import numpy as np
 import psutil
 
-from crossfeed.testbed.benchmark.clients import Analyst
+from crossfeed.testbed.checks.answers import are_rows_equal
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.interrupts import create_command_directory
 from crossfeed.testbed.load.generator import LoadRates
-from crossfeed.testbed.mixes import MIXES, QueryMix
+from crossfeed.testbed.mixes import MIXES
 from crossfeed.testbed.oracle import SourceShard
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.progress import ProgressPrinter
 from crossfeed.testbed.record import parse_position
-from crossfeed.testbed.scale.analysts import run_clients
+from crossfeed.testbed.runner.clients import create_analysts, run_in_threads
+from crossfeed.testbed.runner.history import History
+from crossfeed.testbed.runner.scenario import Scenario
 
 ANALYST_COUNT = 300
 BACKFILL_TIMEOUT_SECONDS = 3600
 HISTORY_DAYS = 2300
 CONCURRENCY = 4
 CHECKED_QUERIES_PER_FAMILY = 8
-
-Rows = list[tuple[Any, ...]]
 
 
 class Usage(NamedTuple):
@@ -55,8 +54,13 @@ class Usage(NamedTuple):
 class ServingRun:
     """The phases that run under load, and what they have measured."""
 
-    def __init__(self, pipeline: Pipeline, mix: QueryMix, arguments: argparse.Namespace) -> None:
-        self._pipeline, self._mix, self._arguments = pipeline, mix, arguments
+    def __init__(self, pipeline: Pipeline, size: FreightSize, arguments: argparse.Namespace) -> None:
+        self._pipeline, self._arguments = pipeline, arguments
+        self._scenario = Scenario(
+            size=size, load=LoadRates(), seed=arguments.seed, analyst_count=ANALYST_COUNT, mix=arguments.mix
+        )
+        self.history = History()
+        mix = MIXES[arguments.mix](size, arguments.seed)
         generator = random.Random(f"families/{arguments.seed}")
         queries = dict.fromkeys(mix.generate_query(generator) for _ in range(200 * arguments.family_queries))
         self.families = {
@@ -68,9 +72,7 @@ class ServingRun:
         duration_seconds = self._arguments.duration
         self._read_answers()
         self.idle_usage = self._measure_period(duration_seconds / 3)
-        seeds = [f"{self._arguments.seed}/{index}" for index in range(ANALYST_COUNT)]
-        self.analysts = [Analyst(self._pipeline, seed, self._mix) for seed in seeds]
-        with run_clients(self.analysts):
+        with run_in_threads(create_analysts(self._scenario, [self._pipeline.url], self.history)):
             time.sleep(duration_seconds / 2)  # The analysts connect, and caches fill.
             self.start_time = time.time()
             start = self._read_usage()
@@ -134,38 +136,20 @@ def measure_duckdb(database: duckdb.DuckDBPyConnection, queries: list[str]) -> f
     return time.process_time() - start
 
 
-def are_rows_equal(expected: Rows, actual: Rows) -> bool:
-    """Values that DuckDB computes in doubles, such as averages, have a tolerance."""
-    float_indexes = {index for row in expected for index, value in enumerate(row) if isinstance(value, float)}
-
-    def split_row(row: tuple[Any, ...]) -> tuple[list[Any], list[float]]:
-        exact_values = [
-            (value is None, value) for index, value in enumerate(row) if index not in float_indexes
-        ]
-        numbers: list[float | Decimal | None] = [row[index] for index in float_indexes]
-        return exact_values, [-math.inf if number is None else float(number) for number in numbers]
-
-    return len(expected) == len(actual) and all(
-        left[0] == right[0] and all(map(math.isclose, left[1], right[1]))
-        for left, right in zip(sorted(map(split_row, expected)), sorted(map(split_row, actual)), strict=True)
-    )
-
-
 def print_report(run: ServingRun, database: duckdb.DuckDBPyConnection) -> bool:
     """Return whether every query succeeded and every checked answer is right."""
-    answered = [item for analyst in run.analysts for item in analyst.answered_queries]
-    answered = [item for item in answered if item.ended_at >= run.start_time]
-    errors = [error for analyst in run.analysts for error in analyst.errors]
+    answers, errors = run.history.answers, run.history.client_errors
+    answered = [item for item in answers if not item.read.error and item.read.completed_at >= run.start_time]
     print(f"Serving used {run.mix_usage.cores:.2f} cores, and {run.idle_usage.cores:.2f} without queries.\n")
     print("| Queries | Count | Crossfeed, CPU ms | DuckDB, CPU ms | Ratio | Latency p50, s | p95 | Maximum |")
     print("|---" * 8 + "|")
-    rows = [("whole mix", [item.query.sql for item in answered], run.mix_usage.cpu_seconds)]
+    rows = [("whole mix", [item.sql for item in answered], run.mix_usage.cpu_seconds)]
     rows += [(name, queries, run.family_cpu_seconds[name]) for name, queries in run.families.items()]
     for name, queries, cpu_seconds in rows:
         times = [
             1000 * seconds / len(queries) for seconds in (cpu_seconds, measure_duckdb(database, queries))
         ]
-        latencies = [item.latency_seconds for item in answered if name in ("whole mix", item.query.family)]
+        latencies = [item.latency_seconds for item in answered if name in ("whole mix", item.family)]
         numbers = [times[0] / times[1], *np.percentile(latencies or [math.nan], [50, 95, 100])]
         cells = itertools.chain((f"{value:.1f}" for value in times), (f"{value:.2f}" for value in numbers))
         print(f"| {name} | {len(queries)} | {' | '.join(cells)} |", flush=True)
@@ -189,7 +173,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> bool:
         history_days=HISTORY_DAYS,
         has_shuffled_keys=arguments.shuffled_keys,
     )
-    mix, report_progress = MIXES[arguments.mix](size, arguments.seed), ProgressPrinter(30).print_message
+    mix, report_progress = MIXES[arguments.mix], ProgressPrinter(30).print_message
     rates = LoadRates(
         0.8 * arguments.change_rate,
         0.2 * arguments.change_rate,
@@ -210,7 +194,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> bool:
         )
         pipeline = Pipeline(environment.config_path, arguments.workers, arguments.shards)
         pipeline.python_path = arguments.python or pipeline.python_path
-        run = ServingRun(pipeline, mix, arguments)
+        run = ServingRun(pipeline, size, arguments)
         with pipeline:
             pipeline.wait_until_served(FREIGHT_VIEW_NAME, None, BACKFILL_TIMEOUT_SECONDS, report_progress)
             with environment.create_load(rates) as load:
@@ -224,7 +208,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> bool:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--mix", choices=MIXES, default="fair")
+    parser.add_argument("--mix", choices=sorted(MIXES.keys() - {"basic"}), default="fair")
     parser.add_argument("--orders", type=int, default=10_000_000)
     parser.add_argument("--shuffled-keys", action="store_true", help="order ids are not in the order of time")
     parser.add_argument("--change-rate", type=float, default=50_000, help="changes a second")

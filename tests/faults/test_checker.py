@@ -4,12 +4,11 @@ import numpy as np
 import pytest
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.testbed.benchmark.lag import Commits
-from crossfeed.testbed.faults.checker import check_final_reads, check_monotonic_reads, check_versions
-from crossfeed.testbed.faults.freshness import check_reported_lags, check_statuses, measure_lags
-from crossfeed.testbed.faults.history import Contents, Fault, PositionRow, Read
+from crossfeed.testbed.checks.freshness import check_reported_lags, check_statuses, measure_lags
+from crossfeed.testbed.checks.reads import check_final_reads, check_monotonic_reads, check_versions
 from crossfeed.testbed.faults.matrix import FaultSpec
-from crossfeed.testbed.faults.recorder import FAILOVER_CLIENT, FINAL_CLIENT
+from crossfeed.testbed.record import Commits
+from crossfeed.testbed.runner.history import FAILOVER_CLIENT, FINAL_CLIENT, Contents, Fault, PositionRow, Read
 
 WARNING = 'source "erp" is 50 seconds behind'
 
@@ -23,7 +22,7 @@ def build_commits(times):
     """The commit at `times[index]` has the position `index + 1`."""
     count = len(times)
     arrays = np.zeros(count, int), np.arange(1, count + 1), np.array(times, float), np.zeros(count, bool)
-    return {"erp": Commits("erp", *arrays)}
+    return {"erp": Commits("erp", *arrays, np.ones(count, int))}
 
 
 def count_violations(violations):

@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 
 from crossfeed.model.addresses import Address
+from crossfeed.testbed.deployments.local_cluster import FaultScenario, run_fault_test
 from crossfeed.testbed.faults.cluster import ENTRY_POINT
 from crossfeed.testbed.faults.matrix import FaultSpec
 from crossfeed.testbed.faults.network import find_missing_prerequisite
-from crossfeed.testbed.faults.runner import FaultTestSettings, run_fault_test
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
 from crossfeed.testbed.servers.process import GuardedProcess
@@ -21,11 +21,16 @@ FAILOVER_SECONDS = 6  # Longer than both the lease and the silence after which a
 
 
 def check_faults(directory, faults, size=None, **options):
-    specs = [FaultSpec.parse(text, FAILOVER_SECONDS) for text in faults]
-    settings = FaultTestSettings(
-        specs, size or FreightSize(), LoadRates(), worker_count=2, log_directory=directory / "logs", **options
+    scenario = FaultScenario(
+        faults=[[FaultSpec.parse(text, FAILOVER_SECONDS)] for text in faults],
+        size=size or FreightSize(),
+        load=LoadRates(),
+        worker_count=2,
+        log_directory=directory / "logs",
+        **options,
     )
-    return run_fault_test(settings, directory).check
+    _, result = run_fault_test(scenario, directory)
+    return result
 
 
 def check_planted_bug(directory, bug_name, *faults):

@@ -81,3 +81,13 @@ def test_demo_stops_on_sigterm_during_set_up(start_command, step):
     process.terminate()
     assert process.wait() == 0
     assert not any(map(is_process_alive, descendants))
+
+
+@pytest.mark.parametrize(
+    "faults",
+    ["pause:worker+kill:third-of-workers", "cut:erp+delay-log:tms", "partition:worker+slow-link:gateway"],
+)
+def test_faults_whose_repairs_or_checks_conflict_cannot_overlap(start_command, faults):
+    process = start_command("fault-test", faults, stderr=subprocess.STDOUT)
+    read_until(process, "cannot overlap")
+    assert process.wait() == 2

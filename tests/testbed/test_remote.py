@@ -9,9 +9,9 @@ from contextlib import ExitStack
 
 import pytest
 
+from crossfeed.testbed.deployments.source_server import SourceName
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME
 from crossfeed.testbed.pipeline import Pipeline
-from crossfeed.testbed.remote.sources import SourceName
 from crossfeed.testbed.servers.ports import PortReservation
 
 COMMAND = [sys.executable, "-m", "crossfeed.testbed.remote"]
@@ -89,5 +89,5 @@ def test_recording_through_a_restart_is_checked_and_rereads_no_table(tmp_path, v
     assert violated_promises <= {"freshness", "availability"}, report  # These depend on the machine's speed.
     assert result.returncode == bool(violated_promises)
     backfill_megabytes = float(re.search(r"erp: .* in all, ([\d.]+) MB", report)[1])
-    excess_megabytes = float(re.findall(r"\| restart \| (\S+) \|", report)[-1])
+    excess_megabytes = float(re.findall(r"\| restart \| (\S+) +\|", report)[-1])
     assert abs(excess_megabytes) < backfill_megabytes / 2

@@ -10,8 +10,7 @@ from pathlib import Path
 import pytest
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.testbed.scale.report import CheckedSample, Measurements, format_checks
-from crossfeed.testbed.scale.scenario import assign_roles, read_scenario
+from crossfeed.testbed.deployments.hosts.layout import assign_roles, read_scenario
 
 SCENARIO = """
 duration_seconds = 25
@@ -51,9 +50,10 @@ def test_sharded_run_is_exact_through_a_rolling_restart(tmp_path):
             resources.callback(process.terminate)
         report, _ = processes[0].communicate(timeout=600)
         assert [process.wait(60) for process in processes] == [0, 0], report
-    assert "3 of 3 samples are exact" in report
+    assert "3 samples checked; 0 violations" in report
+    assert "0 of 15 sampled answers are wrong" in report
     assert "Failed queries: 0" in report
-    assert re.search(r"\| bucket \| 2 \|.* PutObject", report)
+    assert re.search(r"\| bucket +\| 2 +\|.* PutObject", report)
     assert all(any(path.rglob("builds/*/*")) for path in tmp_path.glob("*/bucket-*"))
 
 
@@ -79,10 +79,12 @@ def test_invalid_scenario_is_refused(tmp_path, old, new, message):
         assign_roles(read_scenario(tmp_path / "scenario.toml"), list("abcd"), 7400)
 
 
-@pytest.mark.parametrize(
-    ("expected", "sample_count", "has_passed"), [((5, 77), 1, True), ((5, 78), 1, False), ((5, 77), 2, False)]
-)
-def test_run_fails_unless_every_planned_sample_is_exact(expected, sample_count, has_passed):
-    measurements = Measurements(0, 0, 0, {}, {}, {}, {}, {}, [])
-    checks = [CheckedSample(1, (5, 77), expected)]
-    assert format_checks(measurements, checks, sample_count, [])[1] == has_passed
+def test_outage_of_one_node_has_a_lower_limit_than_outages_that_overlap(tmp_path):
+    limits = []
+    for stagger_seconds in (6, 0.5):
+        (tmp_path / "scenario.toml").write_text(
+            SCENARIO.replace("seconds = 6", f"seconds = {stagger_seconds}")
+        )
+        layout = assign_roles(read_scenario(tmp_path / "scenario.toml"), list("abcd"), 7400)
+        limits.append([fault.max_lag_seconds for fault in layout.list_faults(0)])
+    assert limits == [[10, 10], [60, 60]]

@@ -6,8 +6,9 @@ from typing import Annotated
 
 import typer
 
-from crossfeed.cli.testbed import OrderCount, OrderRate, ShipmentCount, ShipmentRate
+from crossfeed.cli.testbed import AnalystCount, Mix, OrderCount, OrderRate, ShipmentCount, ShipmentRate
 from crossfeed.model.addresses import parse_address
+from crossfeed.model.errors import ConfigError
 
 
 class Phase(StrEnum):
@@ -27,7 +28,8 @@ def run_fault_test(
         list[str] | None,
         typer.Argument(
             metavar="[KIND:TARGET[:SECONDS]]...",
-            help="Such as pause:coordinator or cut:tms:600. The default is every kind on every role.",
+            help="Such as pause:coordinator or cut:tms:600. A+B injects B in the middle of A. "
+            "The default is every kind on every role.",
         ),
     ] = None,
     phase: Annotated[Phase, typer.Option(help="What the pipeline is doing when a fault begins.")] = (
@@ -53,6 +55,9 @@ def run_fault_test(
     access: Annotated[
         Access, typer.Option(help="Unless auto, test two filtered views on this path of erp and tms.")
     ] = Access.AUTO,
+    extra_views: Annotated[bool, typer.Option(help="Add three views of two sources each.")] = False,
+    analysts: AnalystCount = 0,
+    mix: Mix = "fair",
     seed: Annotated[int, typer.Option(min=0, help="Seed of the data, the load and the faults.")] = 1,
     sample_interval: Annotated[
         float, typer.Option(min=1, help="Seconds between a gateway's samples for the oracle.")
@@ -65,23 +70,35 @@ def run_fault_test(
 
     Partitions and faults of one MinIO node need root and nftables. The exit code is 1 after a violation.
     """
-    from crossfeed.testbed.faults import runner
+    from crossfeed.testbed.deployments import local_cluster
     from crossfeed.testbed.faults.matrix import FaultSpec, build_matrix
     from crossfeed.testbed.freight.tables import FreightSize
     from crossfeed.testbed.interrupts import create_command_directory
     from crossfeed.testbed.load.generator import LoadRates
     from crossfeed.testbed.progress import ProgressPrinter
+    from crossfeed.testbed.runner.report import format_report
+    from crossfeed.testbed.runner.scenario import EXTRA_VIEWS
 
     is_backfill = phase is Phase.BACKFILL
-    specs = [FaultSpec.parse(text, duration) for text in faults or ()]
-    specs = specs or build_matrix(duration, seed, ["query"] * bool(query_shards) + ["exporter"] * export)
+    if analysts and (is_backfill or (access is not Access.AUTO and mix != "basic")):
+        raise ConfigError(
+            "--analysts cannot be used with --phase backfill, and needs --mix basic with --access."
+        )
+    matrix = build_matrix(duration, seed, ["query"] * bool(query_shards) + ["exporter"] * export)
+    groups = [[FaultSpec.parse(part, duration) for part in text.split("+")] for text in faults or ()]
+    groups = groups or [[spec] for spec in matrix]
     has_violations = False
     with create_command_directory() as directory:
-        for index, run_specs in enumerate([[spec] for spec in specs] if is_backfill else [specs]):
-            settings = runner.FaultTestSettings(
-                faults=run_specs,
+        for index, run_groups in enumerate([[group] for group in groups] if is_backfill else [groups]):
+            scenario = local_cluster.FaultScenario(
+                faults=run_groups,
                 size=FreightSize(orders, shipments),
-                rates=LoadRates(order_rate, shipment_rate, tiers=20, rates=0.5, fanout_interval_seconds=60),
+                load=LoadRates(order_rate, shipment_rate, tiers=20, rates=0.5, fanout_interval_seconds=60),
+                extra_views=EXTRA_VIEWS if extra_views else {},
+                analyst_count=analysts,
+                mix=mix if analysts else "basic",
+                checks="clients" if analysts else "history",
+                baseline_seconds=60 if analysts else 0,
                 phase=phase.value,
                 worker_count=workers,
                 query_shard_count=query_shards,
@@ -94,9 +111,11 @@ def run_fault_test(
                 settle_seconds=5,
                 log_directory=log_directory and log_directory / f"run-{index}",
             )
-            report = runner.run_fault_test(settings, directory, ProgressPrinter(1).print_message)
-            print(report.format_text(), flush=True)
-            has_violations |= bool(report.check.violations)
+            report, check = local_cluster.run_fault_test(
+                scenario, directory, ProgressPrinter(1).print_message
+            )
+            print(format_report(report), check.format_text(), sep="\n", flush=True)
+            has_violations |= bool(check.violations)
     if has_violations:
         raise typer.Exit(1)
 
@@ -108,7 +127,7 @@ def serve_fault_test_sources(
 
     The stores have no passwords, so use a private network.
     """
-    from crossfeed.testbed.faults.source_host import serve_datasets
+    from crossfeed.testbed.deployments.source_host import serve_datasets
     from crossfeed.testbed.interrupts import create_command_directory
     from crossfeed.testbed.progress import ProgressPrinter
 

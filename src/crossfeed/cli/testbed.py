@@ -14,6 +14,11 @@ ShipmentCount = Annotated[int, typer.Option(min=1, help="Initial shipments, in M
 OrderRate = Annotated[float, typer.Option(min=0, help="Changes per second to orders.")]
 ShipmentRate = Annotated[float, typer.Option(min=0, help="Changes per second to shipments.")]
 ShardCount = Annotated[int, typer.Option(min=1, help="Number of shards.")]
+AnalystCount = Annotated[int, typer.Option(min=0, help="SQL clients, each with a query per 15 s on average.")]
+Mix = Annotated[
+    Literal["basic", "fair", "rich", "reports"],
+    typer.Option(help="The analysts' queries. With analysts, it also sets the view."),
+]
 
 
 def run_demo(
@@ -90,13 +95,8 @@ def run_benchmark(
     valkey_shards: ShardCount = 1,
     delta_shards: ShardCount = 1,
     samples: Annotated[int, typer.Option(min=0, help="Versions to sample under load for the oracle.")] = 24,
-    analysts: Annotated[
-        int, typer.Option(min=0, help="SQL clients, each with a query per 15 s on average.")
-    ] = 0,
-    mix: Annotated[
-        Literal["fair", "rich"],
-        typer.Option(help="The analysts' queries. With analysts, it also sets the view."),
-    ] = "fair",
+    analysts: AnalystCount = 0,
+    mix: Mix = "fair",
     seed: Annotated[int, typer.Option(min=0, help="Seed of the data and the load.")] = 1,
     pipeline_cpus: Annotated[
         str | None,
@@ -115,18 +115,15 @@ def run_benchmark(
     """
     import msgspec
 
-    from crossfeed.testbed.benchmark.report import BenchmarkSettings, print_report
-    from crossfeed.testbed.benchmark.runner import measure_pipeline
-    from crossfeed.testbed.freight.environment import FREIGHT_VIEW_SQL
+    from crossfeed.testbed.deployments import supervised
     from crossfeed.testbed.freight.tables import FreightSize
     from crossfeed.testbed.interrupts import create_command_directory
     from crossfeed.testbed.load.generator import LoadRates
-    from crossfeed.testbed.mixes import MIXES
     from crossfeed.testbed.progress import ProgressPrinter
 
-    settings = BenchmarkSettings(
+    scenario = supervised.BenchmarkScenario(
         size=FreightSize(orders, shipments, large_customer_share=fanout_share),
-        rates=LoadRates(
+        load=LoadRates(
             order_rate,
             shipment_rate,
             tier_change_rate,
@@ -150,8 +147,8 @@ def run_benchmark(
         load_during_backfill=load_during_backfill,
         backfill_timeout_seconds=backfill_timeout,
         catch_up_timeout_seconds=catch_up_timeout,
-        view_sql=sql or (MIXES[mix].view_sql if analysts else FREIGHT_VIEW_SQL),
-        mix=mix,
+        view_sql=sql or "",
+        mix=mix if analysts else "basic",
         view_count=views,
         config_settings=parse_assignments(assignments or []),
         mongo_history_seconds=mongodb_history,
@@ -161,12 +158,9 @@ def run_benchmark(
         resyncs_valkey=resync_valkey,
     )
     with create_command_directory() as directory:
-        report = measure_pipeline(settings, directory, ProgressPrinter(interval_seconds=10).print_message)
-    if print_json:
-        print(msgspec.json.encode(report).decode())
-    else:
-        print_report(report)
-    if not report.verdict.is_passed:
+        report = supervised.run_benchmark(scenario, directory, ProgressPrinter(10).print_message)
+    print(msgspec.json.encode(report).decode() if print_json else report.format_text())
+    if report.check.violations:
         raise typer.Exit(1)
 
 

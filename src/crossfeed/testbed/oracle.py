@@ -5,23 +5,27 @@ positions come from the stores, not from Crossfeed (see `crossfeed.testbed.store
 one commit too many or too few is a mismatch. DuckDB then runs the view's SQL as the user wrote it.
 """
 
+import functools
+from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import duckdb
+import numpy as np
 import psycopg
 import pyarrow as pa
 
 from crossfeed.model.errors import DataError
 from crossfeed.model.types import quote_identifier
 from crossfeed.testbed.freight.tables import TABLES, FreightTable
-from crossfeed.testbed.record import METADATA_COLUMNS, CommitRecord, parse_position
+from crossfeed.testbed.record import METADATA_COLUMNS, CommitRecord, Commits, parse_position
 
 SourceShard = tuple[str, int]
 TextRow = tuple[str | None, ...]
+Rows = list[tuple[Any, ...]]
 
 # DuckDB combines the hashes of a row's columns with XOR. The second hash makes the sum depend on whole rows.
 DIALECT_SQL = "SET LOCAL crossfeed.dialect = 'duckdb'"
@@ -60,64 +64,47 @@ def read_sample(connection: psycopg.Connection, view_name: str, fetch_rows: bool
     return ViewSample(view_name, versions.pop(), positions, row_count, checksum, rows)
 
 
-class Oracle:
-    """A context manager that evaluates `views`, SQL by name, at any positions within `record`.
+def run_queries(database: duckdb.DuckDBPyConnection, queries: Sequence[str]) -> list[Rows]:
+    """Return the rows of analysts' `queries`, in which NULLs sort as in PostgreSQL."""
+    database.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
+    try:
+        return [database.execute(sql).fetchall() for sql in queries]
+    finally:
+        database.execute("RESET default_null_order")
 
-    `other_tables` has, by name, the rows of each table that `record` lacks.
-    """
 
-    def __init__(
-        self, record: CommitRecord, views: Mapping[str, str], other_tables: Mapping[str, pa.Table] = {}
-    ) -> None:
-        self._tables = record.list_tables()
-        self._connection = record.connect()
-        self._connection.execute(
-            "CREATE TABLE sampled_positions (source VARCHAR, shard BIGINT, position BIGINT)"
-        )
-        for table in self._tables:
-            self._create_source_view(table)
-        if other_tables:
-            # DuckDB would otherwise build a hash table of all orders, at seven times the memory.
-            self._connection.execute("SET disabled_optimizers = 'build_side_probe_side'")
-        for name, rows in other_tables.items():
-            source = TABLES[name].source
-            self._connection.register(f"{name}_rows", rows)
-            self._connection.execute(
-                f"CREATE SCHEMA {source}; CREATE VIEW {source}.{name} AS FROM {name}_rows"
-            )
-        for name, sql in views.items():
-            self._connection.execute(f"CREATE VIEW {quote_identifier(name)} AS {sql}")
+class BaseOracle(ABC):
+    """A context manager that knows every commit, and the views' rows at any positions."""
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self._connection.close()
+    def __exit__(self, *exception_info: object) -> None:  # noqa: B027
+        pass
 
+    @functools.cached_property
+    @abstractmethod
+    def commits(self) -> dict[str, Commits]:
+        """By source, the commits that followed the initial rows."""
+
+    @abstractmethod
     def get_last_positions(self) -> dict[SourceShard, int]:
         """Return the position of each shard's last recorded commit, or 0 if it has only initial rows."""
-        return {
-            (table.source, shard): position
-            for table in self._tables
-            for shard, position in self._connection.execute(
-                f"SELECT _shard, max(_position) FROM history.{table.name} GROUP BY _shard"
-            ).fetchall()
-        }
+
+    @abstractmethod
+    def compute_checksum(self, view_name: str, positions: Mapping[SourceShard, int]) -> tuple[int, str]:
+        """Return the view's row count and checksum at `positions`. Both are sums over its rows."""
+
+    @abstractmethod
+    def compute_answers(
+        self, queries: Sequence[str], view_name: str, positions: Mapping[SourceShard, int]
+    ) -> list[Rows]:
+        """Return the rows of each of `queries`, which read the view `view_name` at `positions`."""
 
     def compute_rows(self, view_name: str, positions: Mapping[SourceShard, int]) -> Counter[TextRow]:
         """Return the view's rows at `positions`, with each value as text."""
-        return Counter(self._query_view(_ROWS_SQL, view_name, positions).fetchall())
-
-    def compute_checksum(self, view_name: str, positions: Mapping[SourceShard, int]) -> tuple[int, str]:
-        """Return the view's row count and checksum at `positions`. Both are sums over its rows."""
-        [(row_count, checksum)] = self._query_view(CHECKSUM_SQL, view_name, positions).fetchall()
-        return row_count, checksum
-
-    def compute_table(self, view_name: str, positions: Mapping[SourceShard, int]) -> pa.Table:
-        return self._query_view("FROM {view}", view_name, positions).to_arrow_table()
-
-    def write_parquet(self, view_name: str, positions: Mapping[SourceShard, int], path: Path) -> None:
-        self._query_view("FROM {view}", view_name, positions).write_parquet(str(path))
+        sql = _ROWS_SQL.format(view=quote_identifier(view_name))
+        return Counter(self.compute_answers([sql], view_name, positions)[0])
 
     def find_mismatch(self, sample: ViewSample) -> str | None:
         """Describe how `sample` differs from the join at its positions, or return None if it is equal."""
@@ -151,6 +138,74 @@ class Oracle:
         if mismatch := self.find_mismatch(sample):
             raise DataError(mismatch)
 
+
+class Oracle(BaseOracle):
+    """Evaluates `views`, SQL by name, at any positions within `record`.
+
+    `other_tables` has, by name, the rows of each table that `record` lacks.
+    """
+
+    def __init__(
+        self, record: CommitRecord, views: Mapping[str, str], other_tables: Mapping[str, pa.Table] = {}
+    ) -> None:
+        self._tables = record.list_tables()
+        self._connection = record.connect()
+        self._connection.execute(
+            "CREATE TABLE sampled_positions (source VARCHAR, shard BIGINT, position BIGINT)"
+        )
+        for table in self._tables:
+            self._create_source_view(table)
+        if other_tables:
+            # DuckDB would otherwise build a hash table of all orders, at seven times the memory.
+            self._connection.execute("SET disabled_optimizers = 'build_side_probe_side'")
+        for name, rows in other_tables.items():
+            source = TABLES[name].source
+            self._connection.register(f"{name}_rows", rows)
+            self._connection.execute(
+                f"CREATE SCHEMA {source}; CREATE VIEW {source}.{name} AS FROM {name}_rows"
+            )
+        for name, sql in views.items():
+            self._connection.execute(f"CREATE VIEW {quote_identifier(name)} AS {sql}")
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._connection.close()
+
+    @functools.cached_property
+    def commits(self) -> dict[str, Commits]:
+        commits = {}
+        for table in self._tables:
+            columns = self._connection.execute(
+                f"SELECT _shard, _position, _committed_at, _is_fanout, count(*) FROM history.{table.name} "
+                "WHERE _sequence > 0 GROUP BY ALL ORDER BY _committed_at"
+            ).fetchnumpy()
+            commits[table.source] = Commits(table.source, *map(np.asarray, columns.values()))
+        return commits
+
+    def get_last_positions(self) -> dict[SourceShard, int]:
+        return {
+            (table.source, shard): position
+            for table in self._tables
+            for shard, position in self._connection.execute(
+                f"SELECT _shard, max(_position) FROM history.{table.name} GROUP BY _shard"
+            ).fetchall()
+        }
+
+    def compute_checksum(self, view_name: str, positions: Mapping[SourceShard, int]) -> tuple[int, str]:
+        [(row_count, checksum)] = self._query_view(CHECKSUM_SQL, view_name, positions).fetchall()
+        return row_count, checksum
+
+    def compute_answers(
+        self, queries: Sequence[str], view_name: str, positions: Mapping[SourceShard, int]
+    ) -> list[Rows]:
+        self._set_positions(positions)
+        return run_queries(self._connection, queries)
+
+    def compute_table(self, view_name: str, positions: Mapping[SourceShard, int]) -> pa.Table:
+        return self._query_view("FROM {view}", view_name, positions).to_arrow_table()
+
+    def write_parquet(self, view_name: str, positions: Mapping[SourceShard, int], path: Path) -> None:
+        self._query_view("FROM {view}", view_name, positions).write_parquet(str(path))
+
     def _create_source_view(self, table: FreightTable) -> None:
         """Define the table, under its name in view SQL, as of `sampled_positions`."""
         self._connection.execute(
@@ -175,7 +230,10 @@ class Oracle:
     def _query_view(
         self, sql: str, view_name: str, positions: Mapping[SourceShard, int]
     ) -> duckdb.DuckDBPyRelation:
+        self._set_positions(positions)
+        return self._connection.sql(sql.format(view=quote_identifier(view_name)))
+
+    def _set_positions(self, positions: Mapping[SourceShard, int]) -> None:
         self._connection.execute("DELETE FROM sampled_positions")
         rows = [(*source_shard, position) for source_shard, position in positions.items()]
         self._connection.executemany("INSERT INTO sampled_positions VALUES (?, ?, ?)", rows)
-        return self._connection.sql(sql.format(view=quote_identifier(view_name)))

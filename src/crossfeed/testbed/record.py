@@ -11,6 +11,7 @@ Each row is the whole image of one source row after a change, or a tombstone, pl
 import uuid
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import duckdb
 import numpy as np
@@ -56,6 +57,21 @@ def annotate_rows(
     ):
         rows = rows.append_column(name, pa.array(np.full(len(rows), values)))
     return rows
+
+
+class Commits(NamedTuple):
+    """One source's commits as parallel arrays, in the order of their Unix `times`."""
+
+    source: str
+    shards: np.ndarray
+    positions: np.ndarray
+    times: np.ndarray
+    is_fanout: np.ndarray
+    row_counts: np.ndarray
+
+    def select_since(self, start_time: float) -> "Commits":
+        first_index = self.times.searchsorted(start_time)
+        return Commits(self.source, *(array[first_index:] for array in self[1:]))
 
 
 class CommitRecord:

@@ -1,1 +1,1 @@
-"""Fault injection, and a check of what SQL clients saw against each of Crossfeed's promises."""
+"""A cluster on one machine, and the faults that can be injected into it."""

@@ -7,8 +7,8 @@ from typing import NamedTuple, Self
 from msgspec.structs import replace
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.testbed.faults.freshness import STALE_DETECTION_SECONDS
-from crossfeed.testbed.faults.history import Fault
+from crossfeed.testbed.checks.freshness import STALE_DETECTION_SECONDS
+from crossfeed.testbed.runner.history import ONE_NODE_MAX_LAG_SECONDS, Fault
 
 SOURCES = ("erp", "tms", "crm")
 """The sources that are reached over the network."""
@@ -39,7 +39,6 @@ _MATRIX_KINDS = ("kill", "pause", "partition", "drop-sent", "drop-received", "em
 _MATRIX_TARGETS = ("coordinator", "worker", "compactor", "gateway", "capture-erp", "etcd", "minio")
 _SLOW_KINDS = ("slow", "slow-link")
 _SLOW_TARGETS = ("coordinator", "worker", "compactor", "capture-erp")
-_ONE_NODE_MAX_LAG_SECONDS = 10.0
 _DELAYED_LOG_MAX_LAG_SECONDS = 5.0
 _DELAYED_DELIVERY_SHARE = 0.15
 
@@ -97,7 +96,7 @@ class FaultSpec(NamedTuple):
         if self.target in OUTAGE_TARGETS:
             return [replace(fault, stops_all_views=True)]
         if self.target in NODE_TARGETS and not (self.kind in _SLOW_KINDS and self.target == "gateway"):
-            return [replace(fault, max_lag_seconds=_ONE_NODE_MAX_LAG_SECONDS)]
+            return [replace(fault, max_lag_seconds=ONE_NODE_MAX_LAG_SECONDS)]
         return [fault]
 
 

@@ -302,7 +302,9 @@ def build_server(source: str, directory: Path, size: FreightSize, shard_count: i
 
 
 def format_toml(value: object) -> str:
-    """Format an inline table, or a scalar or list, whose JSON form is also valid TOML."""
+    """Format an inline table, a list, or a scalar, whose JSON form is also valid TOML."""
     if isinstance(value, Mapping):
         return "{" + ", ".join(f"{key} = {format_toml(child)}" for key, child in value.items()) + "}"
+    if isinstance(value, list):
+        return f"[{', '.join(map(format_toml, value))}]"
     return json.dumps(value, ensure_ascii=False)

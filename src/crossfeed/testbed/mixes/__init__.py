@@ -3,11 +3,17 @@
 from typing import Literal
 
 from crossfeed.testbed.mixes.base import Query, QueryMix
+from crossfeed.testbed.mixes.basic import BasicMix
 from crossfeed.testbed.mixes.fair import FairMix
 from crossfeed.testbed.mixes.reports import ReportsMix
 from crossfeed.testbed.mixes.rich import RichMix
 
-MixName = Literal["fair", "rich", "reports"]
-MIXES: dict[str, type[QueryMix]] = {"fair": FairMix, "rich": RichMix, "reports": ReportsMix}
+MixName = Literal["basic", "fair", "rich", "reports"]
+MIXES: dict[str, type[QueryMix]] = {
+    "basic": BasicMix,
+    "fair": FairMix,
+    "rich": RichMix,
+    "reports": ReportsMix,
+}
 
 __all__ = ["MIXES", "MixName", "Query", "QueryMix"]

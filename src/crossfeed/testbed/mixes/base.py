@@ -25,6 +25,7 @@ _Choice = TypeVar("_Choice")
 class Query(NamedTuple):
     family: str
     sql: str
+    parameters: Mapping[str, int] | None = None
 
 
 def draw_choice(random: Random, shares: Mapping[_Choice, float]) -> _Choice:

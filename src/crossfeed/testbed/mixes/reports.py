@@ -65,7 +65,7 @@ class ReportsMix(QueryMix):
     view_sql = RichMix.view_sql
 
     def _generate_shape(self, random: Random) -> Query:
-        family, template = random.choice(_SHAPES)
+        family, template, _ = random.choice(_SHAPES)
         first, second = random.sample(_DIMENSIONS, 2)
         sql = template.format(
             rows=f"freight WHERE {self._generate_condition(random, _FILTERS)}",

@@ -1,1 +1,0 @@
-"""Measures a pipeline under load on the freight scenario, and checks its versions."""

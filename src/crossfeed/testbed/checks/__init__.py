@@ -1,0 +1,1 @@
+"""The checks of a recorded history against each of Crossfeed's promises."""

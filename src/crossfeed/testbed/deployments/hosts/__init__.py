@@ -1,0 +1,1 @@
+"""A scenario on many machines, each of which runs the same command. See docs/scaling.md."""

@@ -1,1 +1,0 @@
-"""The parts of a fault test on separate machines. The caller starts the nodes and injects the faults."""

@@ -1,0 +1,1 @@
+"""The scenario runner: what a run does, records and reports, on any deployment."""

@@ -1,1 +1,0 @@
-"""A benchmark on many machines, each of which runs the same command. See docs/scaling.md."""
