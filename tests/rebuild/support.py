@@ -20,6 +20,8 @@ from tests.waiting import wait_until
 class ObservedPipeline(Pipeline):
     """A pipeline whose status and stored records the test reads."""
 
+    _has_started = False
+
     def reload(self):
         """Send SIGHUP, and return whether the configuration was accepted."""
 
@@ -42,8 +44,17 @@ class ObservedPipeline(Pipeline):
             return None
 
     def wait_for(self, predicate):
+        """The timeout excludes the first start, which can take a minute on a busy machine."""
+
+        def check_during_start():
+            nonlocal value
+            self._has_started = self._has_started or bool(self.query("SELECT 1"))
+            return self._has_started or (value := predicate())
+
+        value = None
         try:
-            return wait_until(predicate, timeout=60)
+            wait_until(check_during_start, timeout=300)
+            return value or wait_until(predicate, timeout=60)
         except AssertionError:
             raise self._build_error(
                 f"Timeout. Views: {self.query('SELECT * FROM crossfeed.views')}"
