@@ -75,7 +75,7 @@ def measure_freight(
     ] = None,
     time_limit: Annotated[float, typer.Option(help="The seconds after which no event starts.")] = math.inf,
 ) -> None:
-    """Load the freight data once, backfill its view, and run the events in turn, all under load.
+    """Load the freight data once, backfill its view, and then run the events in turn under load.
 
     \b
     steady=SECONDS      Only the load.
@@ -98,15 +98,13 @@ def measure_freight(
         mongo_directory=synced_directory,
         order_partition_bounds=bounds,
     ) as environment:
-        with (
-            EventRunner(environment, workers, cgroup, synced_directory) as runner,
-            environment.create_load(scale_peak_rates(load_factor)) as load,
-        ):
+        with EventRunner(environment, workers, cgroup, synced_directory) as runner:
             runner.start_backfill()
-            for event in events:
-                if time.monotonic() < deadline and load.is_running():
-                    runner.run_event(event)
-            loads = load.stop().values()
+            with environment.create_load(scale_peak_rates(load_factor)) as load:
+                for event in events:
+                    if time.monotonic() < deadline and load.is_running():
+                        runner.run_event(event)
+                loads = load.stop().values()
         runner.timer.print_result(
             "load",
             per_second=round(sum(item.achieved_changes_per_second for item in loads)),

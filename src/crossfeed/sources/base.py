@@ -63,7 +63,7 @@ TableReader = TableChecksums | Iterator[pa.Table]
 """A table's checksums or, where the store cannot compute any, all of its rows."""
 
 DEFAULT_CHUNK_ROW_COUNT = 250_000
-CHUNK_BYTE_COUNT = 32 << 20
+CHUNK_BYTE_COUNT = 16 << 20
 
 
 def limit_chunk_row_count(row_count: int, row_size: float) -> int:

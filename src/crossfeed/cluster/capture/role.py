@@ -32,6 +32,7 @@ from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.source_catalog import merge_tables
 from crossfeed.cluster.view_relay import ViewFollower
+from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.config.definitions import UNKNOWN_URL
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import (
@@ -357,6 +358,7 @@ def prepare_capture(config: Config, shard_id: ShardId) -> None:
             f"the configuration has no shard {shard_id.shard} of source {shard_id.source!r}",
             f"Use one of: {'; '.join(choices)}.",
         )
+    start_releasing_free_memory()
     source = create_source(*shard_id, config.sources[shard_id.source], pipeline_id="")
     threading.Thread(target=source.compile_kernels, daemon=True).start()
 

@@ -15,6 +15,7 @@ from psycopg import sql
 
 from crossfeed.model.errors import DataError
 from crossfeed.model.schema import TableSchema
+from crossfeed.sources.base import CHUNK_BYTE_COUNT
 from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection
 from crossfeed.sources.postgres.copy_stream import COPY_HEADER_SIZE, CopyStream
@@ -25,7 +26,6 @@ from crossfeed.sources.postgres.types import FIXED_WIDTH_TYPES, ColumnType
 
 _SAMPLE_PAGES_PER_CHUNK = 20
 _DENSITY_SAMPLE_PAGES = 200
-_MAX_CHUNK_BYTES = 16 << 20
 _DECODE_BYTES = 4 << 20
 _READ_INTERVAL_SECONDS = 0.005
 _CANCELLATION_CHECK_SECONDS = 0.2
@@ -59,7 +59,7 @@ def plan_chunks(
     sample = format_sample(table, fraction)
     size = " + ".join(_format_size(connection, name, types[name], sample) for name in table.value_names)
     # The share of a chunk that a row fills.
-    weight = f"greatest({1 / chunk_row_count}::float8, ({size}) / {_MAX_CHUNK_BYTES}::float8)"
+    weight = f"greatest({1 / chunk_row_count}::float8, ({size}) / {CHUNK_BYTE_COUNT}::float8)"
     [(sample_weight,)] = connection.query(f"SELECT coalesce(sum({weight}), 0) FROM {sample}")
     fraction = min(1, max(fraction, _SAMPLE_PAGES_PER_CHUNK * sample_weight / fraction / max(page_count, 1)))
     aliases = [f"key_{index}" for index in range(len(table.primary_key))]
