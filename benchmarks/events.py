@@ -52,6 +52,8 @@ _LARGE_VALUE_TABLES: dict[str, dict[str, Any]] = {
     "delta": {"primary_key": ["id"]},
 }
 
+Checkout = Annotated[Path | None, typer.Option(help="Run the pipeline of this checkout of another commit.")]
+
 app = typer.Typer(help=__doc__, pretty_exceptions_enable=False)
 
 
@@ -73,6 +75,7 @@ def measure_freight(
     synced_directory: Annotated[
         Path | None, typer.Option(help="Holds MongoDB's files, PostgreSQL's WAL and the pipeline's storage.")
     ] = None,
+    checkout: Checkout = None,
     time_limit: Annotated[float, typer.Option(help="The seconds after which no event starts.")] = math.inf,
 ) -> None:
     """Load the freight data once, backfill its view, and then run the events in turn under load.
@@ -98,7 +101,7 @@ def measure_freight(
         mongo_directory=synced_directory,
         order_partition_bounds=bounds,
     ) as environment:
-        with EventRunner(environment, workers, cgroup, synced_directory) as runner:
+        with EventRunner(environment, workers, cgroup, synced_directory, checkout) as runner:
             runner.start_backfill()
             with environment.create_load(scale_peak_rates(load_factor)) as load:
                 for event in events:
@@ -128,7 +131,7 @@ def measure_shape(
     backlog: Annotated[int, typer.Option(help="The changes to write during a cut.")] = 0,
     billed: Annotated[bool, typer.Option(help="Set a price on egress.")] = False,
     workers: int = 4,
-    checkout: Annotated[Path | None, typer.Option(help="Run the pipeline of another commit.")] = None,
+    checkout: Checkout = None,
 ) -> None:
     """Measure egress and catch-up over TLS, for other shapes of rows and transactions."""
     with ExitStack() as stack:

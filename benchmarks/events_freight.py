@@ -107,12 +107,14 @@ class EventRunner(ExitStack):
         worker_count: int,
         cgroup: Path | None,
         synced_directory: Path | None,
+        checkout: Path | None,
     ) -> None:
         super().__init__()
         self.samples: list[ViewSample] = []
         self._environment = environment
         self._worker_count = worker_count
         self._cgroup = cgroup
+        self._checkout = checkout
         [self._server], [self._proxy] = environment.servers["erp"], environment.proxies["erp"]
         assert isinstance(self._server, PostgresServer)
         directory = Path(self.enter_context(tempfile.TemporaryDirectory(dir=synced_directory)))
@@ -145,7 +147,7 @@ class EventRunner(ExitStack):
         stack.close()
         stack.callback(shutil.rmtree, environment.storage_directory)
         stack.callback(release_postgres_log, self._urls["erp"])
-        self._pipeline = start_pipeline(stack, environment.config_path, self._worker_count, None)
+        self._pipeline = start_pipeline(stack, environment.config_path, self._worker_count, self._checkout)
         self.timer = PhaseTimer(stack, "freight", self._pipeline, self._urls, self._proxy)
         if self._cgroup:
             self.timer.move_workers(self._cgroup)

@@ -164,3 +164,16 @@ def test_large_transaction_arrives_before_its_commit_without_its_aborted_parts(o
         wait_for_block()
         writer.execute("ROLLBACK")
         orders.assert_replicated(replica)
+
+
+def test_polling_resumes_without_spilling_a_large_transaction_that_has_ended(orders):
+    orders.execute("ALTER TABLE orders ALTER note SET STORAGE PLAIN")
+    with orders.replicate("orders", source=create_postgres_source(orders.url, **BILLED)) as replica:
+        start_polling(orders, replica)
+        orders.execute(LARGE_INSERT.format(100))
+        orders.assert_replicated(replica)
+        start_polling(orders, replica)
+        assert not orders.fetch_value(
+            "SELECT sum(spill_bytes) FROM pg_stat_replication_slots JOIN pg_replication_slots "
+            "USING (slot_name) WHERE temporary AND database = current_database()"
+        )

@@ -58,7 +58,7 @@ class LogReader:
         self._prefers_polling = choose_log_method(pool.context.config)[0] == "poll"
         self._lsn = lsn
         self._has_reached_checkpoint = self._is_at_boundary = self._is_skipping = False
-        self._check_at, self._stream_until_lsn = 0.0, 0
+        self._check_at, self._stream_until_lsn, self._min_restart_lsn = 0.0, 0, 0
         self._switch_lock = threading.Lock()
         # Starting before the checkpoint reveals a log that has other transactions there.
         self._reader: StreamReader | PollingReader = StreamReader(
@@ -120,14 +120,18 @@ class LogReader:
                 self._postpone_polling(CrossfeedError(f"a call took {reader.range_seconds:.0f} seconds"))
                 self._start_streaming()
             return
+        if reader.has_ended_open_transaction:
+            reader.has_ended_open_transaction, self._min_restart_lsn = False, self._lsn
         is_due = time.monotonic() >= self._check_at and self._lsn >= self._stream_until_lsn
         if not (copy_count and is_due) or reader.has_open_transactions:
             return
         self._check_at = time.monotonic() + _CHECK_INTERVAL
-        if not self._prefers_polling:
-            with self._pool.acquire_reserved() as connection:
-                if fetch_flush_lsn(connection) - self._lsn < _CATCH_UP_START_BYTES:
-                    return
+        with self._pool.acquire_reserved() as connection:
+            if not self._prefers_polling and fetch_flush_lsn(connection) - self._lsn < _CATCH_UP_START_BYTES:
+                return
+            # Every call would write a large transaction after the restart point to the server's disk.
+            if slot.restarts_before(connection, self._min_restart_lsn):
+                return
         try:
             polling_reader = PollingReader(self._pool, self._lsn, copy_count, self._build_projection)
         except CrossfeedError as error:

@@ -92,6 +92,12 @@ def check_slot(connection: Connection, lsn: int) -> int:
     return parse_lsn(confirmed_lsn)
 
 
+def restarts_before(connection: Connection, lsn: int) -> bool:
+    """Return whether a new reader of the slot would decode WAL from before `lsn`."""
+    query = "SELECT 1 FROM pg_replication_slots WHERE slot_name = %s AND restart_lsn < %s::pg_lsn"
+    return bool(connection.query(query, [get_object_name(connection.context), format_lsn(lsn)]))
+
+
 def check_last_transaction(pool: ConnectionPool, connection: Connection, lsn: int, last_begin: bytes) -> None:
     """Raise `LogGapError` unless the log has `last_begin`, the last transaction before the checkpoint `lsn`.
 

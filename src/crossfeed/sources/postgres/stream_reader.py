@@ -19,7 +19,10 @@ from crossfeed.sources.postgres.replication import MAX_BATCH_BYTES, ReplicationS
 
 
 class StreamReader:
+    """`has_ended_open_transaction` is set when a large transaction ends, and reset by the caller."""
+
     def __init__(self, pool: ConnectionPool, replication: Connection, start_lsn: int) -> None:
+        self.has_ended_open_transaction = False
         self._pool = pool
         self._stream = ReplicationStream(replication, pool, start_lsn, has_open_transactions=True)
         self._parts: Iterator[LogPart] = iter(())
@@ -98,6 +101,10 @@ class StreamReader:
             self._open[xid] = OpenTransaction(xid)
         elif kind == STREAM_COMMIT and xid in self._open:
             yield from self._open[xid].replay_messages(self._pool, message)
-            self._open.pop(xid).close()
+            self._end_transaction(xid)
         elif kind == STREAM_ABORT and message[1:5] == message[5:9] and xid in self._open:
-            self._open.pop(xid).close()
+            self._end_transaction(xid)
+
+    def _end_transaction(self, xid: int) -> None:
+        self._open.pop(xid).close()
+        self.has_ended_open_transaction = True

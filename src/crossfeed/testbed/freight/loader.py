@@ -3,34 +3,35 @@
 import multiprocessing
 import os
 import threading
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor, as_completed
 from contextlib import closing
+from itertools import chain
 
 import numpy as np
 
 from crossfeed.testbed.freight.dataset import Dataset, TableState
-from crossfeed.testbed.freight.tables import TABLES, FreightTable
+from crossfeed.testbed.freight.tables import ORDERS, TABLES, FreightTable
 from crossfeed.testbed.record import CommitRecord, annotate_rows
 from crossfeed.testbed.stores import STORE_WRITERS
 from crossfeed.testbed.stores.postgres import OrdersWriter
 
 _CHUNK_ROW_COUNT = 50_000
-_MAX_WORKER_COUNT = 8
+_MAX_THREAD_COUNT, _MAX_PROCESS_COUNT = 8, 16
 _MIN_SHIPMENTS_FOR_PROCESSES = 1_000_000
 _SHIPMENT_DELAY_ORDERS = 1_000
 
 
 def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> None:
     """Create the tables and load them. The rows depend only on the data set's seed and size."""
-    writers = [
-        STORE_WRITERS[table.name](url)
-        for table in dataset.tables.values()
-        for url in dataset.urls[table.source]
-    ]
+    writers = {
+        name: list(map(STORE_WRITERS[name], dataset.urls[table.source]))
+        for name, table in dataset.tables.items()
+    }
     executor = _create_executor(dataset)
     try:
-        for writer in writers:
+        for writer in chain(*writers.values()):
             writer.create_table()
             if dataset.order_partition_bounds and isinstance(writer, OrdersWriter):
                 writer.create_partitions(dataset.order_partition_bounds)
@@ -38,34 +39,40 @@ def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> No
         for table in dataset.tables.values():
             TableState(dataset, table)  # Creates the file, which the chunks then map concurrently.
         row_counts = {name: dataset.get_row_count(name) for name in dataset.tables}
-        # Sorted by their fraction of the table, so that all stores load at the same time.
+        # All stores load at the same time. Orders finish first, so that their index is built meanwhile.
         chunks = sorted(
-            (first_key / row_count, name, first_key)
+            (first_key / row_count / (4 if name == ORDERS.name else 1), name, first_key)
             for name, row_count in row_counts.items()
             for first_key in range(0, row_count, _CHUNK_ROW_COUNT)
         )
-        futures = [
-            executor.submit(_load_chunk, dataset, TABLES[name], first_key) for _, name, first_key in chunks
-        ]
-        loaded_row_count = 0
+        futures = {
+            executor.submit(_load_chunk, dataset, TABLES[name], first_key): name
+            for _, name, first_key in chunks
+        }
+        loaded_counts = Counter[str]()
         for future in as_completed(futures):
-            loaded_row_count += future.result()
-            report_progress(f"Loading the sources: {loaded_row_count:,} of {sum(row_counts.values()):,} rows")
-        report_progress("Building the sources' indexes")
-        for writer in writers:
-            writer.finish_loading()
+            name = futures[future]
+            loaded_counts[name] += future.result()
+            report_progress(
+                f"Loading the sources: {loaded_counts.total():,} of {sum(row_counts.values()):,} rows"
+            )
+            if loaded_counts[name] == row_counts[name]:
+                for writer in writers[name]:
+                    writer.finish_loading()
     finally:
         executor.shutdown(cancel_futures=True)
-        for writer in writers:
+        for writer in chain(*writers.values()):
             writer.close()
 
 
 def _create_executor(dataset: Dataset) -> Executor:
     """Building BSON documents holds the GIL, so many shipments are worth the start-up time of processes."""
-    worker_count = min(_MAX_WORKER_COUNT, len(os.sched_getaffinity(0)))
+    core_count = len(os.sched_getaffinity(0))
     if "shipments" not in dataset.tables or dataset.get_row_count("shipments") < _MIN_SHIPMENTS_FOR_PROCESSES:
-        return ThreadPoolExecutor(worker_count)
-    return ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn"), _exit_with_parent)
+        return ThreadPoolExecutor(min(_MAX_THREAD_COUNT, core_count))
+    return ProcessPoolExecutor(
+        min(_MAX_PROCESS_COUNT, core_count), multiprocessing.get_context("spawn"), _exit_with_parent
+    )
 
 
 def _exit_with_parent() -> None:
