@@ -25,7 +25,7 @@ SELECT order_id FROM freight WHERE user = 'crossfeed' AND current_setting('timez
 1 SELECT * FROM "Odd ""name" WHERE "user" = 'a''b' AND "select x" = 1
 SELECT order_id FROM freight WHERE city COLLATE nocase = 'OSLO'
 SELECT count(*) FROM freight WHERE "current_date" > day AND EXISTS (SELECT 1 AS current_date)
-3 SELECT count(*), count(DISTINCT now()), max(now()) = now() FROM freight WHERE day < current_date - 7 AND created_at < now()
+4 SELECT count(*), count(DISTINCT now()), max(now()) = now() FROM freight WHERE day < current_date - 7 AND created_at < now()
 3 SELECT count(*) FROM (SELECT current_date, day FROM freight) t WHERE day < today()
 SELECT count(*) FROM freight WHERE (details).weight = 1 AND details['label'][7:] <> '2' AND tags[:1] <> tags[2:] AND tags[:-:2] = tags[1:order_id:2]
 SELECT * FROM (SELECT [x + 1 FOR x IN tags IF x > 0] AS a, MAP {'k': tier}['k'] AS b, {n: -order_id}.n AS c, city SIMILAR TO 'O.*' AS d, TRY(city::INTEGER) AS e, 2 ** (order_id % 3) AS f, (customer_id % 4)! AS g, ~order_id AS h, 'a{0}'[order_id % 5] AS i, -1 - -order_id AS j, is_express IS TRUE AS k, position('s' IN city) AS l, trim(BOTH 'O' FROM city) AS m, INTERVAL (order_id) DAY AS n, ARRAY[rate] AS o, (tier, city) = ('gold', 'Oslo') AS p, city GLOB 'O*' AS q, 1e3 + 1_000 + order_id AS r, city LIKE 'O!%' ESCAPE '!' AS s, TRY_CAST(rate AS TINYINT) AS t FROM freight) WHERE g > 0

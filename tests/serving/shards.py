@@ -58,11 +58,12 @@ class ShardedGateway(Gateway):
             for index in range(shard_count)
         ]
 
-    def load_view(self, name, sql, version=1):
-        """Spread the rows at random over all shards but the last of several, which stays empty."""
+    def load_view(self, name, sql, version=1, shard_indexes=None):
+        """By default, spread the rows at random over all shards but the last of several."""
         columns, rows = compute_view_rows(sql)
         status = build_status(name, version)
-        shard_indexes = np.random.default_rng(1).integers(0, max(len(self.nodes) - 1, 1), rows.num_rows)
+        if shard_indexes is None:
+            shard_indexes = np.random.default_rng(1).integers(0, max(len(self.nodes) - 1, 1), rows.num_rows)
         self.shard_indexes[name] = shard_indexes
         for index, node in enumerate(self.nodes):
             replace_view(node.database, status, columns, 2, [rows.filter(shard_indexes == index)])

@@ -228,6 +228,7 @@ class RunFragment(_Message, frozen=True):
     user_name: str = ""
     shard: QueryShard = QueryShard(0, 1)
     attempt_id: int = 0
+    returns_summaries: bool = False
 
 
 class CancelFragment(_Message, frozen=True):

@@ -154,6 +154,11 @@ def assign_group_ids(columns: Sequence[pa.Array]) -> tuple[Indexes, int]:
     return group_ids, group_count
 
 
+def expand_ranges(starts: Indexes, lengths: Indexes) -> Indexes:
+    """Return the concatenation of `range(start, start + length)` for all pairs."""
+    return np.repeat(starts - (np.cumsum(lengths) - lengths), lengths) + np.arange(lengths.sum())
+
+
 def find_members(values: np.ndarray, members: np.ndarray) -> Mask:
     """Like `np.isin`, but by hashing, which is several times faster."""
     return pc.is_in(pa.array(values), pa.array(members)).to_numpy(zero_copy_only=False)

@@ -64,7 +64,9 @@ class GroupPusher:
         )
         self._calls = list(filter(self._is_call, self._nodes))
 
-    def push_groups(self, sees_all_rows: bool) -> tuple[ScanRequest, list[str]] | None:
+    def push_groups(
+        self, sees_all_rows: bool, allows_summaries: bool
+    ) -> tuple[ScanRequest, list[str]] | None:
         """Rewrite the SELECT, and return the scan's request and column names. None changes nothing."""
         select, source = self._select, self._source
         if (key_nodes := self._find_key_nodes()) is None:
@@ -80,14 +82,15 @@ class GroupPusher:
         has_extra_rows = bool(source.is_joined or select.get("where_clause"))
         # The query is valid, so any other name of a column then means something else, such as an alias.
         has_all_keys = all(key_values) and not has_extra_rows and not self._has_implicit_keys()
-        is_final = (
-            sees_all_rows
-            and has_all_keys
+        has_final_keys = (
+            has_all_keys
             and len(select["group_sets"]) <= 1
             and bool(key_nodes) == bool(column_names or computed_keys)
             and all(node.get("type") != "GROUPING_FUNCTION" for node in self._nodes)
         )
-        if (aggregates := self._split_aggregates(is_final)) is None:
+        is_final = sees_all_rows and has_final_keys
+        is_summarized = allows_summaries and has_final_keys and not is_final and self._needs_summaries()
+        if (aggregates := self._split_aggregates(is_final, is_summarized)) is None:
             return None
         if not has_all_keys:
             replaced = [*(item.node for item in aggregates), *(node for node, _ in key_uses)]
@@ -118,7 +121,7 @@ class GroupPusher:
             source.view_name,
             tuple(source.conditions),
             tuple(columns.values()),
-            "groups" if is_final else "partial groups",
+            "groups" if is_final else "summarized groups" if is_summarized else "partial groups",
             tuple(parts),
             has_extra_rows=has_extra_rows,
         )
@@ -207,12 +210,20 @@ class GroupPusher:
             pass
         return uses
 
-    def _split_aggregates(self, is_final: bool) -> Sequence[_SplitAggregate] | None:
+    def _needs_summaries(self) -> bool:
+        calls = list(filter(None, map(self._convert_call, self._calls)))
+        others = [call for call in calls if not call.is_summarized]
+        are_others_merged = all(call.name in _MERGE_TEMPLATES and _split_call(call) for call in others)
+        return len(others) < len(calls) == len(self._calls) and are_others_merged
+
+    def _split_aggregates(self, is_final: bool, is_summarized: bool) -> Sequence[_SplitAggregate] | None:
         """A call that ignores duplicates may stay in the SELECT. Its columns then become keys."""
         aggregates = []
         for node in self._calls:
             call = self._convert_call(node)
-            if call and (split := ("{}", (call,)) if is_final else _split_call(call)):
+            if call and is_summarized and call.is_summarized:
+                aggregates.append(_SplitAggregate(node, "max({})", (call,)))
+            elif call and (split := ("{}", (call,)) if is_final else _split_call(call)):
                 aggregates.append(_SplitAggregate(node, *split))
             elif is_final or not (node["distinct"] or (self._source.is_joined and _ignores_duplicates(node))):
                 return None

@@ -43,6 +43,11 @@ class AggregateCall(msgspec.Struct, frozen=True):
     order: tuple[SortValue, ...] = ()
     exports_state: bool = False
 
+    @property
+    def is_summarized(self) -> bool:
+        """Whether it is one of the aggregates that `crossfeed.serving.scan.summaries` can merge."""
+        return self.name == "count" if self.is_distinct else self.name in ("quantile_cont", "quantile_disc")
+
     def format_call(self, format_operand: FormatValue) -> str:
         arguments = ", ".join(map(format_operand, self.arguments)) + format_order(self.order, format_operand)
         sql = f"{quote_identifier(self.name)}({'DISTINCT ' if self.is_distinct else ''}{arguments})"
@@ -57,7 +62,8 @@ class ScanRequest(msgspec.Struct, frozen=True):
     Attributes:
         kind: `groups` has each distinct combination of `values` once, and one row if there are no values.
             `partial groups` may split a group into several, and has no empty one. It also tells apart values
-            that compare as equal, such as -0.0 and 0.0.
+            that compare as equal, such as -0.0 and 0.0. `summarized groups` are partial, but each part has
+            the whole group's result for a call that `is_summarized`.
         limit: Only the first rows by `order` are needed. Others may be returned too.
         has_extra_rows: The query may discard some of the rows, so an error in one is not yet the query's.
         table_number: Identifies the rows in the earlier `JoinRequest`s, which may have removed some.
@@ -66,7 +72,7 @@ class ScanRequest(msgspec.Struct, frozen=True):
     view_name: str
     conditions: tuple[Value, ...]
     values: tuple[Value, ...]
-    kind: Literal["rows", "groups", "partial groups"] = "rows"
+    kind: Literal["rows", "groups", "partial groups", "summarized groups"] = "rows"
     aggregates: tuple[AggregateCall, ...] = ()
     order: tuple[SortValue, ...] = ()
     limit: int | None = None

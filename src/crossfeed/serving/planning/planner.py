@@ -336,10 +336,15 @@ class QueryPlanner:
 
     def _replace_source(self, select: Node, source: Source, table_number: int | None) -> None:
         decision = self._decide("group", source.table) if source.is_preserved else None
+        summary_decision = self._decide("summarize", source.table)
         if decision and (
-            groups := GroupPusher(select, source, self._unique_names).push_groups(self._sees_all_rows)
+            groups := GroupPusher(select, source, self._unique_names).push_groups(
+                self._sees_all_rows, bool(summary_decision)
+            )
         ):
             request, names = groups
+            if summary_decision and request.kind == "summarized groups":
+                decision = summary_decision
         else:
             clauses = [syntax.list_output_clauses(select), select.get("where_clause"), select["from_table"]]
             used_names = source.find_used_names(clauses, syntax.list_output_references(select))

@@ -25,7 +25,8 @@ from crossfeed.serving.scan.operands import (
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.quantiles import Quantiles
 from crossfeed.serving.scan.requests import Aggregate, Value
-from crossfeed.serving.scan.sorted_values import count_distinct_words
+from crossfeed.serving.scan.sorted_values import count_distinct_words, list_distinct_words
+from crossfeed.serving.scan.summaries import summarize_bitmaps
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
 _LIMB_BITS = 31
@@ -71,6 +72,8 @@ def _add_aggregates(
         if function in ("min", "max"):
             states.add_maximum(operand := decode_once(coded), sign := 1 if function == "max" else -1)
             return lambda: operand.decode_values((states.get_maxima(operand, sign) ^ NULL_WORD) * sign)
+        if function == "count_distinct" and aggregate.is_summarized:  # Codes differ between shards.
+            return _add_distinct_summary(states, _check_equality(decode_once(coded)))
         if function == "count_distinct":
             return _add_distinct_count(states, _check_equality(coded), argument in keys)
         if function == "count":
@@ -98,26 +101,50 @@ def _check_equality(operand: Operand) -> Operand:
     return operand
 
 
-def _add_distinct_count(states: GroupStates, operand: Operand, is_key: bool) -> ResultReader:
-    plan, stride = states.plan, -(-operand.domain_size // 64) * 64
+def _add_bitmaps(states: GroupStates, operand: Operand, null_word: int) -> Callable[[], np.ndarray] | None:
+    """Return a function for a row of bits per group, unless sorting is better. Bit 0 is for `null_word`."""
+    plan, stride = states.plan, (operand.maximum - null_word) // 64 * 64 + 64
     bit_count = (states.group.maximum + 1) * stride
-    if is_key or bit_count > min(
-        _MAX_BITMAP_BITS_PER_ROW * plan.max_row_count, 8 * plan.context.max_state_bytes
-    ):
+    max_bit_count = min(_MAX_BITMAP_BITS_PER_ROW * plan.max_row_count, 8 * plan.context.max_state_bytes)
+    states.needs_order = True
+    if bit_count > max_bit_count:
         states.add_count(operand)
-        if is_key:
-            return lambda: pa.array(np.minimum(states.get_counts(operand), 1))
-        states.needs_order = True
-        return lambda: pa.array(count_distinct_words(states, operand))
-    inputs, parameters = (states.group, operand), (stride, operand.minimum - 1)
+        return None
+    inputs, parameters = (states.group, operand), (stride, null_word)
     bitmap = states.add_bitmap(Operand(Opcode.COMBINE, inputs, parameters, maximum=bit_count - 1))
 
-    def count_bits() -> pa.Array:
-        words = bitmap.reshape(-1, stride // 64)
-        words[states.numbers, 0] &= ~np.uint64(1)  # The bit of NULL.
-        return pa.array(np.bitwise_count(words)[states.numbers].sum(axis=1, dtype=np.uint32).astype(np.int64))
+    def read_bitmaps() -> np.ndarray:
+        bitmaps = bitmap.reshape(-1, stride // 64)
+        bitmaps = bitmaps if len(bitmaps) == len(states.numbers) else bitmaps[states.numbers]
+        bitmaps[:, 0] &= ~np.uint64(1)
+        return bitmaps
 
-    return count_bits
+    return read_bitmaps
+
+
+def _add_distinct_count(states: GroupStates, operand: Operand, is_key: bool) -> ResultReader:
+    if is_key:
+        states.add_count(operand)
+        return lambda: pa.array(np.minimum(states.get_counts(operand), 1))
+    if read_bitmaps := _add_bitmaps(states, operand, operand.minimum - 1):
+        return lambda: pa.array(np.bitwise_count(read_bitmaps()).sum(axis=1, dtype=np.int64))
+    return lambda: pa.array(count_distinct_words(states, operand))
+
+
+def _add_distinct_summary(states: GroupStates, operand: Operand) -> ResultReader:
+    first_high_part = (operand.minimum - 1) >> 6
+    read_bitmaps = _add_bitmaps(states, operand, first_high_part << 6)
+
+    def summarize_words() -> pa.Array:
+        if read_bitmaps:
+            bitmaps = read_bitmaps().view(np.int64)
+            cells = np.flatnonzero(bitmaps != 0)
+            groups, offsets = np.divmod(cells, bitmaps.shape[1])
+            return summarize_bitmaps(len(bitmaps), groups, offsets + first_high_part, bitmaps.take(cells))
+        groups, words = list_distinct_words(states, operand)
+        return summarize_bitmaps(len(states.numbers), groups, words >> 6, 1 << (words & 63))
+
+    return summarize_words
 
 
 def _add_sum(states: GroupStates, operand: Operand) -> ResultReader:

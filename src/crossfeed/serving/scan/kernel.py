@@ -12,6 +12,7 @@ from typing import Any
 import numba
 import numpy as np
 from numba import types
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic
 
 from crossfeed.columnar.intrinsics import as_pointer, get_address, prefetch_line, store_word
@@ -274,8 +275,15 @@ def _update_maximum(
         ranks[row], greatest = rank, max(greatest, rank)
     if has_one_group:
         ranks[0], count = greatest, 1
-    for row in range(count):
-        state[offsets[row]] = max(state[offsets[row]], ranks[row])
+    # Few rows raise their group's maximum. A loop without stores to the states finds them.
+    for start in range(0, count, 64):
+        raised_rows = np.uint64(0)
+        for row in range(start, min(start + 64, count)):
+            raised_rows |= np.uint64(ranks[row] > state[offsets[row]]) << np.uint64(row & 63)
+        while raised_rows:
+            row = start + trailing_zeros(np.int64(raised_rows))
+            state[offsets[row]] = max(state[offsets[row]], ranks[row])
+            raised_rows &= raised_rows - np.uint64(1)
 
 
 @numba.njit

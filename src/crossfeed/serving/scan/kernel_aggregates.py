@@ -22,7 +22,8 @@ _FRACTION = re.compile(r"(?:CAST\(')?(0?\.\d+|[01](?:\.0*)?)(?:' AS DOUBLE\))?")
 class AggregateLowering:
     """Collects the kernel's `aggregates`, whose results are the columns of `r` from `first_index` on."""
 
-    def __init__(self, scan: Scan, binder: ViewBinder, first_index: int) -> None:
+    def __init__(self, scan: Scan, binder: ViewBinder, first_index: int, returns_summaries: bool) -> None:
+        self._returns_summaries = returns_summaries
         self.aggregates: dict[Aggregate, str] = {}
         self._guards: list[Aggregate] = []
         self._scan = scan
@@ -30,6 +31,12 @@ class AggregateLowering:
         self._first_index = first_index
 
     def add_aggregate(self, aggregate: Aggregate) -> str:
+        if self._returns_summaries and aggregate.function in (
+            "count_distinct",
+            "quantile_cont",
+            "quantile_disc",
+        ):
+            aggregate = replace(aggregate, is_summarized=True)
         return self.aggregates.setdefault(aggregate, f"r.c{self._first_index + len(self.aggregates)}")
 
     def lower_call(self, call: AggregateCall) -> str:
@@ -50,7 +57,10 @@ class AggregateLowering:
         if get_carried_type(sql_type) != sql_type:
             raise UnsupportedError
         if len(call.arguments) == 2:
-            return self._find_quantile(call.name, argument, sql_type, format_value(call.arguments[1]))
+            is_integer = get_exact_limits(sql_type) and not sql_type.startswith("DECIMAL")
+            if call.name == "quantile_cont" and not (sql_type == "DOUBLE" or is_integer):
+                raise UnsupportedError
+            return self.add_aggregate(replace(parse_quantile(call), argument=argument))
         match call.name:
             case "min" | "bool_and" | "any_value":
                 return self.add_aggregate(Aggregate("min", argument))
@@ -96,17 +106,17 @@ class AggregateLowering:
             counted = _apply_filter(Call("true"), condition, "BOOLEAN")
         return self.add_aggregate(Aggregate("count", counted and self._binder.bind_value(counted)))
 
-    def _find_quantile(self, name: str, argument: Value, sql_type: str, fraction_sql: str) -> str:
-        is_double = sql_type == "DOUBLE" or (
-            get_exact_limits(sql_type) and not sql_type.startswith("DECIMAL")
-        )
-        match = _FRACTION.fullmatch(fraction_sql)
-        if not match or not (name == "quantile_disc" or (name == "quantile_cont" and is_double)):
-            raise UnsupportedError
-        if name == "quantile_cont":
-            return self.add_aggregate(Aggregate("quantile_cont", argument, float(match[1])))
-        fraction = Fraction(match[1]) if match[0] == match[1] else float(match[1])  # A DECIMAL is exact.
-        return self.add_aggregate(Aggregate("quantile_disc", argument, fraction))
+
+def parse_quantile(call: AggregateCall) -> Aggregate:
+    """Return the function and the fraction of a call with two arguments. Raises UnsupportedError."""
+    if match := _FRACTION.fullmatch(format_value(call.arguments[1])):
+        if call.name == "quantile_cont":
+            return Aggregate("quantile_cont", None, float(match[1]))
+        if call.name == "quantile_disc":  # A DECIMAL is exact.
+            return Aggregate(
+                "quantile_disc", None, Fraction(match[1]) if match[0] == match[1] else float(match[1])
+            )
+    raise UnsupportedError
 
 
 def _apply_filter(value: Value, condition: Value | None, sql_type: str) -> Value:

@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.types import get_carried_type
-from crossfeed.serving.errors import translate_query_errors
+from crossfeed.serving.errors import SqlError, translate_query_errors
 from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, ScanRequest
 from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.scan.joins import JoinReducer
@@ -22,12 +22,19 @@ from crossfeed.serving.scan.view_scan import ViewScan
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.store.stored_table import TableVersion
 
+NOT_SUMMARIZED_STATE = "CF100"
 # For fewer rows, compiling an expression costs more than DuckDB needs to evaluate it.
 _MIN_COMPILED_ROW_COUNT = 50_000
 
 
 class LocalQuery(PlanRunner):
-    """`versions` has the views that the query reads. `check_canceled` raises to end it."""
+    """`versions` has the views that the query reads. `check_canceled` raises to end it.
+
+    Attributes:
+        returns_summaries: Makes distinct counts and quantiles return `summaries`, which only the kernel can.
+    """
+
+    returns_summaries = False
 
     def __init__(
         self,
@@ -70,6 +77,8 @@ class LocalQuery(PlanRunner):
                 JoinedRows(request.table_number, request.view_name, request.conditions)
             )
         sql = None if request.kind == "rows" else self._aggregate_rows(request, scan)
+        if not sql and self.returns_summaries:
+            raise SqlError(NOT_SUMMARIZED_STATE, "the kernel cannot compute the fragment")
         if not sql and request.kind == "partial groups":
             return None
         method = "aggregated by the kernel" if sql else "read as a stream"
@@ -80,7 +89,7 @@ class LocalQuery(PlanRunner):
 
     def _aggregate_rows(self, request: ScanRequest, scan: ViewScan) -> str | None:
         keys = list(map(scan.binder.bind_value, request.values))
-        lowering = AggregateLowering(scan, scan.binder, first_index=len(keys))
+        lowering = AggregateLowering(scan, scan.binder, len(keys), self.returns_summaries)
         try:
             outputs = [
                 _restore_type(f"r.c{index}", scan.get_compiled_type(key)) for index, key in enumerate(keys)

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, Mask
+from crossfeed.columnar.arrays import Indexes, Mask, expand_ranges
 from crossfeed.columnar.intrinsics import as_pointer
 from crossfeed.model.concurrency import count_cores, map_in_threads
 from crossfeed.serving.store.fact_table import FactVersion
@@ -61,8 +61,7 @@ class BlockSelection:
         segments = sorted(segments, key=lambda segment: segment.number)
         counts = np.array([segment.block_count for segment in segments], np.int64)
         firsts = np.array([segment.number * BLOCKS_PER_SEGMENT for segment in segments], np.int64)
-        blocks = np.repeat(firsts - (np.cumsum(counts) - counts), counts)
-        return BlockSelection(segments, blocks + np.arange(len(blocks)))
+        return BlockSelection(segments, expand_ranges(firsts, counts))
 
     @property
     def max_row_count(self) -> int:

@@ -9,14 +9,16 @@ from collections.abc import Callable
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes
+from crossfeed.columnar.arrays import expand_ranges
 from crossfeed.serving.scan.group_states import GroupStates
 from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.operands import Operand, combine_operands, shift_operand
 from crossfeed.serving.scan.programs import Filter
+from crossfeed.serving.scan.ranks import compute_ranks, finish_quantile
 from crossfeed.serving.scan.requests import Aggregate
 from crossfeed.serving.scan.sorted_values import sort_words
-from crossfeed.serving.store.words import NULL_WORD
+from crossfeed.serving.scan.summaries import compute_window, summarize_windows
+from crossfeed.serving.store.words import NULL_WORD, Words, encode_words
 
 _MIN_HISTOGRAM_ROW_COUNT = 2**17
 _MIN_BIN_COUNT, _PREFERRED_BIN_COUNT = 16, 64
@@ -24,27 +26,6 @@ _CACHED_CELL_COUNT, _MAX_CELL_COUNT = 2**13, 2**22
 _MIN_ROWS_PER_CELL = 16
 _SAMPLED_BLOCK_COUNT = 16
 _OUTLIER_SHARE = 0.02
-
-
-def compute_ranks(aggregate: Aggregate, counts: Indexes) -> np.ndarray:
-    """Return the two indexes among each group's ascending values from which the quantile follows."""
-    if aggregate.function == "quantile_disc":
-        rank = np.maximum(counts - (counts - counts * np.asarray(aggregate.fraction)) // 1, 1) - 1
-        return np.array([rank, rank], np.int64)
-    position = (counts - 1) * float(aggregate.fraction)
-    return np.array([np.floor(position), np.ceil(position)], np.int64)
-
-
-def finish_quantile(aggregate: Aggregate, counts: Indexes, lower: pa.Array, upper: pa.Array) -> pa.Array:
-    """`lower` and `upper` are the values at `compute_ranks`. The rounding is DuckDB's."""
-    if aggregate.function != "quantile_cont":
-        return upper if aggregate.function == "quantile_upper" else lower
-    low, high = (item.cast(pa.float64(), safe=False).fill_null(0).to_numpy() for item in (lower, upper))
-    weight = (counts - 1) * float(aggregate.fraction) % 1
-    with np.errstate(all="ignore"):
-        return pa.array(
-            np.where((low == high) | (weight == 0), low, low * (1 - weight) + high * weight), mask=counts == 0
-        )
 
 
 class Quantiles:
@@ -56,7 +37,7 @@ class Quantiles:
         self._operand = operand.inputs[0] if self._divisor else operand
         self._states = states
         self._aggregates: list[Aggregate] = []
-        self._words: np.ndarray | None = None
+        self._results: list[pa.Array] = []
         self._bin = self._choose_bins()
         self._bin_index = self._bin and combine_operands([self._bin])
         if self._bin_index:
@@ -69,10 +50,8 @@ class Quantiles:
         self._aggregates.append(aggregate)
 
         def read_result() -> pa.Array:
-            if self._words is None:
-                self._words = self._select_words()
-            counts = self._states.get_counts(self._operand)
-            return finish_quantile(aggregate, counts, *map(self._decode_words, self._words[index]))
+            self._results = self._results or self._compute_results()
+            return self._results[index]
 
         return read_result
 
@@ -97,27 +76,53 @@ class Quantiles:
         clamped = Operand(Opcode.CLAMP, (self._operand,), (low, high), "BIGINT", low, high)
         return shift_operand(clamped, ((high - low) // bin_count).bit_length())
 
-    def _select_words(self) -> np.ndarray:
-        """Return the words by aggregate, by rank and by group."""
-        states = self._states
-        counts = states.get_counts(self._operand)
-        ranks = np.stack([compute_ranks(aggregate, counts) for aggregate in self._aggregates])
-        filters = []
+    def _compute_results(self) -> list[pa.Array]:
+        counts, results = self._states.get_counts(self._operand), []
+        windows = np.stack(
+            [
+                (compute_window if item.is_summarized else compute_ranks)(item, counts)
+                for item in self._aggregates
+            ]
+        )
+        windows[..., counts == 0] = [[0], [-1]]
+        for aggregate, window, words in zip(
+            self._aggregates, windows, self._read_windows(windows), strict=True
+        ):
+            if aggregate.is_summarized:
+                values = self._decode_words(words)
+                is_double = aggregate.function == "quantile_cont"
+                result_words = encode_words(values.cast(pa.float64(), safe=False) if is_double else values)
+                assert result_words is not None
+                results.append(summarize_windows(counts, window, result_words))
+            else:
+                last = np.cumsum(window[1] + 1 - window[0]) - 1
+                indexes = np.where(counts, [last - (window[1] - window[0]), last], -1)
+                lower, upper = map(self._decode_words, np.append(words, NULL_WORD)[indexes])
+                results.append(finish_quantile(aggregate, counts, lower, upper))
+        return results
+
+    def _read_windows(self, windows: np.ndarray) -> list[Words]:
+        """Return, for each aggregate, the words from each group's first rank to its last."""
+        states, first_ranks, lengths = self._states, windows[:, 0], windows[:, 1] + 1 - windows[:, 0]
+        counts, filters = states.get_counts(self._operand), []
         if self._bin and self._bin_index and counts.any():
             histograms = states.get_histograms(self._bin_index).copy()
             histograms[:, 0] = 0  # The bin of NULL.
-            ranks += np.cumsum(counts) - counts
+            ranks = windows + (np.cumsum(counts) - counts)
             cells = np.searchsorted(np.cumsum(histograms), ranks, "right").clip(max=histograms.size - 1)
+            cell_counts = np.where(counts, cells[:, 1] + 1 - cells[:, 0], 0)
             is_selected = np.zeros(histograms.shape, np.bool_)
-            is_selected.flat[cells[..., counts > 0].ravel()] = True
+            is_selected.flat[expand_ranges(cells[:, 0].ravel(), cell_counts.ravel())] = True
             counts = (histograms * is_selected).sum(axis=1)
-            ranks -= np.cumsum(histograms * ~is_selected)[cells] + (np.cumsum(counts) - counts)
+            first_ranks = ranks[:, 0] - np.cumsum(histograms * ~is_selected)[cells[:, 0]]
+            first_ranks -= np.cumsum(counts) - counts
             table = np.zeros((states.group.maximum + 1, histograms.shape[1]), np.uint8)
             table[states.numbers] = is_selected
             cell = combine_operands([self._bin], states.group)
             filters = [Filter(Operand(Opcode.GATHER, (cell,), table=(table.ravel(), 0)))]
-        words = np.full(ranks.shape, NULL_WORD)
+        parts: list[list[Words]] = [[np.empty(0, np.int64)] for _ in windows]
         for item in sort_words(states, self._operand, counts, filters):
-            indexes = (item.starts + ranks[..., item.indexes]).clip(0, len(item.numbers) - 1)
-            words[..., item.indexes] = np.where(counts[item.indexes], item.read_words(indexes), NULL_WORD)
-        return words
+            for index, words in enumerate(parts):
+                starts = item.starts + first_ranks[index, item.indexes]
+                words.append(item.read_words(expand_ranges(starts, lengths[index, item.indexes])))
+        return list(map(np.concatenate, parts))

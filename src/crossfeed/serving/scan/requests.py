@@ -46,7 +46,7 @@ class Aggregate(msgspec.Struct, frozen=True):
     | `quantile_disc`, `quantile_lower`, `quantile_upper` | The argument's |
 
     The last two are the values at the floor and the ceiling of the index `(count - 1) * fraction` in
-    ascending order.
+    ascending order. `is_summarized` replaces a distinct count or a quantile by one of `summaries`.
     """
 
     function: Literal[
@@ -55,6 +55,7 @@ class Aggregate(msgspec.Struct, frozen=True):
     ]  # fmt: skip
     argument: Value | None = None
     fraction: float | Fraction = 0.5
+    is_summarized: bool = False
 
 
 class TopRows(msgspec.Struct, frozen=True):

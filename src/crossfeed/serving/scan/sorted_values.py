@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from crossfeed.columnar.arrays import Indexes
+from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.serving.scan.group_states import GroupStates
 from crossfeed.serving.scan.operands import MemoryLimitError, Operand, combine_operands
 from crossfeed.serving.scan.plan import ScanPlan
@@ -37,6 +37,9 @@ class SortedRange(NamedTuple):
     null_word: int
     words: Words | None
 
+    def mark_distinct(self) -> Mask:
+        return np.append(True, self.numbers[1:] != self.numbers[:-1])
+
     def read_words(self, positions: Indexes) -> Words:
         digits = self.numbers[positions].astype(np.int64) % self.digit_count
         return digits + self.null_word if self.words is None else self.words[digits]
@@ -48,9 +51,22 @@ def count_distinct_words(states: GroupStates, operand: Operand) -> Indexes:
     results = np.zeros_like(counts)
     for item in sort_words(states, operand, counts):
         has_words = counts[item.indexes] > 0
-        is_first = np.append(True, item.numbers[1:] != item.numbers[:-1])
+        is_first = item.mark_distinct()
         results[item.indexes][has_words] = np.add.reduceat(is_first, item.starts[has_words], dtype=np.uint32)
     return results
+
+
+def list_distinct_words(states: GroupStates, operand: Operand) -> np.ndarray:
+    """Like `count_distinct_words`. Return a row of the groups' indexes, and one of their words."""
+    parts = [np.empty((2, 0), np.int64)]
+    for item in sort_words(states, operand, states.get_counts(operand)):
+        positions = np.flatnonzero(item.mark_distinct())
+        lengths = np.diff(np.searchsorted(positions, item.starts), append=len(positions))
+        groups = np.repeat(np.arange(item.indexes.start, item.indexes.stop), lengths)
+        parts.append(np.array([groups, item.read_words(positions)]))
+        if sum(part.nbytes for part in parts) > states.plan.context.max_state_bytes:
+            raise MemoryLimitError
+    return np.concatenate(parts, axis=1)
 
 
 def sort_words(

@@ -82,6 +82,7 @@ class FragmentServer:
                 if not self._checked_shapes.get(key):
                     check_query(cursor, request.sql, [request.view_name], self._database.system_catalog)
                     self._checked_shapes.put(key, True, len(request.sql))
+                query.returns_summaries = request.returns_summaries
                 sql = query.prepare_steps(request.sql, is_generated=True)
                 if columns := query.project_rows(sql):
                     return FragmentDone("complete", _encode_rows(request, columns))

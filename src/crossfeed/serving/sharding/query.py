@@ -1,15 +1,18 @@
 """One query of a gateway that holds no rows. Each of its scans is a *fragment*, which every shard runs."""
 
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import ExitStack
+from functools import partial
 
 import duckdb
 import msgspec
 import pyarrow as pa
 
 from crossfeed.cluster.messages import RunFragment
-from crossfeed.model.types import get_carried_type, quote_identifier
+from crossfeed.columnar.arrays import get_arrays
+from crossfeed.columnar.hashing import assign_group_ids_by_hash
+from crossfeed.model.types import get_arrow_type, get_carried_type, quote_identifier
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import SqlError, SqlState
@@ -22,13 +25,18 @@ from crossfeed.serving.planning.carried_values import (
 from crossfeed.serving.planning.plan import Placement, ScanRequest
 from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
+from crossfeed.serving.scan.kernel_aggregates import parse_quantile
+from crossfeed.serving.scan.local_query import NOT_SUMMARIZED_STATE
+from crossfeed.serving.scan.operands import UnsupportedError
 from crossfeed.serving.scan.requests import Call
+from crossfeed.serving.scan.summaries import count_distinct_bits, merge_windows
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, get_duckdb_type
 from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.wire.pg_types import ResultColumn
 
 _DATA_EXCEPTION_CLASS = "22"
+_MERGE_MEMORY_FACTOR = 4
 # These are the same after a conversion to Arrow and back.
 _FORWARDED_TYPES = {*NATIVE_TYPES.values(), "VARCHAR"} - {"INTERVAL", "TIME", "UUID"}
 # Values such as -0.0 and 0.0, or 1 month and 30 days, are equal, yet an expression can tell them apart.
@@ -81,7 +89,7 @@ class ShardedQuery(PlanRunner):
         if placement != "one shard" or len(view_columns) > 1 or not _FORWARDED_TYPES.issuperset(types):
             return None
         try:
-            table_name = self._gather_fragment(view_columns[0][0], sql, needs_one_shard=True)
+            table_name = self._gather_fragment(view_columns[0][0], sql, "groups")
         except SqlError as error:
             if error.state != SqlState.PROGRAM_LIMIT_EXCEEDED:
                 raise
@@ -106,10 +114,16 @@ class ShardedQuery(PlanRunner):
         if not all(sql_type == STATE_TYPE or is_carried(sql_type) for sql_type in types):
             return None
         try:
-            table_name = self._gather_fragment(
-                request.view_name, _format_fragment(request, view_sql, types), request.kind == "groups"
+            sql, merge_rows = (
+                _format_fragment(request, view_sql, types),
+                partial(self._merge_rows, request, types),
             )
+            table_name = self._gather_fragment(request.view_name, sql, request.kind, merge_rows)
+        except UnsupportedError:
+            return None
         except SqlError as error:
+            if error.state == NOT_SUMMARIZED_STATE:
+                return None
             if request.has_extra_rows and error.state.startswith(_DATA_EXCEPTION_CLASS):
                 return None
             raise
@@ -125,13 +139,37 @@ class ShardedQuery(PlanRunner):
         )
         return f"SELECT {', '.join(outputs)} FROM {table_name} r{type_source}"
 
-    def _gather_fragment(self, view_name: str, sql: str, needs_one_shard: bool) -> str:
+    def _merge_rows(self, request: ScanRequest, types: list[str], spool: Spool) -> pa.Table:
+        """Replace each summary by the result of its group. Raises UnsupportedError."""
+        if _MERGE_MEMORY_FACTOR * self._budget.used_bytes > self._context.database.query_limits.memory_bytes:
+            raise UnsupportedError
+        rows, key_count = spool.read_table(), len(request.values)
+        arrays = get_arrays(rows, rows.column_names)
+        keys = [
+            array.cast(get_arrow_type(name)) for array, name in zip(arrays[:key_count], types, strict=False)
+        ]
+        groups, group_count = assign_group_ids_by_hash(keys or [pa.repeat(0, len(rows))])
+        for index, call in enumerate(request.aggregates, key_count):
+            arguments = arrays[index], groups, group_count
+            if call.is_distinct:
+                arrays[index] = count_distinct_bits(*arguments).take(groups)
+            elif call.is_summarized:
+                arrays[index] = merge_windows(
+                    *arguments, parse_quantile(call), get_arrow_type(types[index])
+                ).take(groups)
+        return pa.table(arrays, rows.column_names)
+
+    def _gather_fragment(
+        self, view_name: str, sql: str, kind: str, merge_rows: Callable[[Spool], pa.Table] = Spool.read_table
+    ) -> str:
+        """`kind` is as in `ScanRequest`. `merge_rows` applies to summarized groups."""
         started_at = time.monotonic()
-        rows = (
-            self._cursor.sql(sql).limit(0).to_arrow_table()
-            if self._is_dry_run
-            else self._gather_rows(view_name, sql, needs_one_shard)
-        )
+        if self._is_dry_run:
+            rows = self._cursor.sql(sql).limit(0).to_arrow_table()
+        else:
+            spool = self._gather_rows(view_name, sql, kind)
+            table = merge_rows(spool) if kind == "summarized groups" else spool.small_table
+            rows = spool if table is None else table
         table_name = self._register_table(rows)
         duration = "" if self._is_dry_run else f" ({time.monotonic() - started_at:.3f} s)"
         self.explanations.append(f"{table_name}, from every shard{duration}: {sql}")
@@ -141,17 +179,24 @@ class ShardedQuery(PlanRunner):
         queue = self._context.database.query_queue
         self._slot.enter_context(queue.hold_slot(self._cancellation, is_continuation))
 
-    def _gather_rows(self, view_name: str, sql: str, needs_one_shard: bool) -> Spool | pa.Table:
+    def _gather_rows(self, view_name: str, sql: str, kind: str) -> Spool:
         query_nodes, snapshot_id = self._context.query_nodes, self._views[view_name].status.snapshot_id
         assert query_nodes is not None and snapshot_id is not None
         spool = Spool(self._context.database.cache_directory, self._budget)
         self._spools.append(spool)
-        fragment = RunFragment(view_name, snapshot_id, sql, self._time_zone, self._cancellation.user_name)
+        fragment = RunFragment(
+            view_name,
+            snapshot_id,
+            sql,
+            self._time_zone,
+            self._cancellation.user_name,
+            returns_summaries=kind == "summarized groups",
+        )
         self._slot.close()
-        gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard)
+        gathering = query_nodes.gather_rows(fragment, spool, needs_one_shard=kind == "groups")
         self._cancellation.wait_for_coroutine(gathering, self._context.loop)
         self._acquire_slot(is_continuation=True)
-        return spool if spool.small_table is None else spool.small_table
+        return spool
 
 
 def _format_fragment(request: ScanRequest, view_sql: str, types: list[str]) -> str:
@@ -159,12 +204,18 @@ def _format_fragment(request: ScanRequest, view_sql: str, types: list[str]) -> s
     texts = tuple(
         Call("CAST({0} AS VARCHAR)", (value,))
         for value, sql_type in zip(request.values, types, strict=False)
-        if request.kind == "partial groups" and any(name in sql_type for name in _TYPES_WITH_EQUAL_VARIANTS)
+        if request.kind in ("partial groups", "summarized groups")
+        and any(name in sql_type for name in _TYPES_WITH_EQUAL_VARIANTS)
     )
+    if texts and request.kind == "summarized groups":
+        raise UnsupportedError
     sql = msgspec.structs.replace(request, values=texts + request.values).format_select(view_sql)
     if not texts and all(get_carried_type(sql_type) == sql_type for sql_type in types):
         return sql
     carried_types = ["VARCHAR" if sql_type == STATE_TYPE else sql_type for sql_type in types]
+    for index, call in enumerate(request.aggregates, len(request.values)):
+        if call.is_summarized and request.kind == "summarized groups":
+            carried_types[index] = "BLOB"
     outputs = [
         f"{build_carried_value(f'r.c{len(texts) + index}', sql_type)} AS c{index}"
         for index, sql_type in enumerate(carried_types)

@@ -71,8 +71,9 @@ class Spool:
     @cached_property
     def small_table(self) -> pa.Table | None:
         """All rows, if they are few. DuckDB's low-priority threads then never hold the interpreter lock."""
-        if self.budget.used_bytes > _MAX_DECOMPRESSED_BYTES:
-            return None
+        return None if self.budget.used_bytes > _MAX_DECOMPRESSED_BYTES else self.read_table()
+
+    def read_table(self) -> pa.Table:
         return pa.concat_tables(self._read_tables()).combine_chunks()
 
     @cached_property
