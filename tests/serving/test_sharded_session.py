@@ -18,7 +18,8 @@ from tests.serving.shards import ShardedGateway
 from tests.waiting import wait_until
 
 USERS = {"mo": {"password": "first"}, "intern": {"password": "other", "views": ["freight"]}}
-SLOW_FRAGMENT_SQL = "SELECT sum(levenshtein(repeat(i::VARCHAR, 30), repeat('x', 300))) FROM numbers"
+# Takes about 30 CPU-minutes, so a fragment that is not stopped outlasts the timeout of `wait_until`.
+SLOW_FRAGMENT_SQL = "SELECT sum(levenshtein(repeat(i::VARCHAR, 60), repeat('x', 900))) FROM numbers"
 
 
 @pytest.fixture
