@@ -71,12 +71,7 @@ def test_recording_through_a_restart_is_checked_and_rereads_no_table(tmp_path, v
         pipeline.kill()
         pipeline.start()
         pipeline.wait_until_served(FREIGHT_VIEW_NAME)
-        fault = {
-            "name": "restart",
-            "started_at": started_at,
-            "ended_at": time.time(),
-            "stops_all_views": True,
-        }
+        fault = {"name": "restart", "started_at": started_at, "ended_at": time.time()}
         recorder.terminate()
         assert recorder.wait() == 0, recorder.stderr.read()
 
