@@ -220,6 +220,32 @@ def test_names_that_postgres_reserves_or_truncates(postgres_gateway):
             connection.execute("TABLE Mixed")
 
 
+@pytest.mark.parametrize(
+    ("sql", "expected", "other_expected"),
+    [
+        ("'1/2/2024'::text::date", "2024-01-02", "2024-02-01"),
+        ("'{1/2/2024}'::date[]", "{2024-01-02}", "{2024-02-01}"),
+        ("(order_id || '/2/2024')::date", "2024-01-02", "2024-02-01"),
+        ("pg_input_is_valid('13/' || order_id || '/2024', 'date')", "false", "true"),
+        ("'crossfeed.views'::regclass", "crossfeed.views", "views"),
+    ],
+)
+def test_input_function_uses_the_settings_of_its_session(
+    shared_gateway, connection, sql, expected, other_expected
+):
+    sql = f"SELECT ({sql})::text FROM freight WHERE order_id = 1"
+    with shared_gateway.connect() as other:
+        other.execute("SET DateStyle = ISO, DMY; SET search_path = crossfeed, public")
+        assert fetch_value(other, sql) == other_expected
+    assert fetch_value(connection, sql) == expected
+
+
+@pytest.mark.parametrize("argument", ["tier", "order_id::text"])
+def test_function_results_beyond_the_size_limit_are_refused(connection, argument):
+    with pytest.raises(errors.ProgramLimitExceeded, match="repeat"):
+        connection.execute(f"SELECT max(length(repeat({argument}, 60000))) FROM freight")
+
+
 def test_sum_of_doubles_that_overflows_is_an_error(postgres_gateway):
     sql = "SELECT range::DOUBLE AS small, range * 1e200 AS large, 1e308 - range * 1e300 AS huge"
     load_view(postgres_gateway.database, "numbers", f"{sql} FROM range(9000)")

@@ -106,6 +106,9 @@ def test_layer_3_only_queries_reach_duckdb(shared_gateway, connection, sql, sqls
         ("FROM (WITH duckdb_tables AS (SELECT 1) SELECT 1), duckdb_tables", "42P01"),
         ("SELECT Crossfeed_Call_Postgres('', 1, '', 1)", "42501"),
         ("SELECT ('').crossfeed_call_postgres(1, '', 1)", "42501"),
+        ("SELECT pg_get_viewdef(order_id) FROM freight", "42501"),
+        ("SELECT index_key({{'table': 'salarie'}}, 'x', 1) FROM freight", "42501"),
+        ("SELECT __internal_tablefilter_dynamic(order_id) FROM freight", "42501"),
         ("FROM Salaries", "42501"),
         ("FROM public.salaries", "42501"),
         ("SUMMARIZE salaries", "42501"),
@@ -125,6 +128,19 @@ def test_layer_4_only_listed_tables_and_functions_are_readable(secured_gateway, 
     ):
         connection.execute(sql.format(cache=secured_gateway.database.cache_directory))
     assert raised.value.sqlstate == sqlstate
+
+
+def test_every_macro_that_reads_the_tables_of_duckdb_is_denied(shared_gateway, duckdb_connection):
+    """`duckdb_types` has nothing of a view."""
+    macros = shared_gateway.database.open_cursor().execute("""
+        SELECT DISTINCT function_name FROM duckdb_functions() WHERE function_type = 'macro'
+        AND regexp_matches(replace(macro_definition, 'duckdb_types', ''), 'duckdb_|pragma_')
+    """)
+    names = [name for (name,) in macros.fetchall()]
+    assert "pg_get_viewdef" in names
+    for name in names:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            duckdb_connection.execute(f"SELECT {name}(1) FROM freight")
 
 
 def test_egress_lists_only_the_sources_of_readable_views(secured_gateway):

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import psycopg
@@ -14,6 +15,7 @@ from psycopg import errors
 from crossfeed.installation import binaries
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.serving.sql.postgres import programs
+from crossfeed.serving.sql.postgres.server import PostgresServer
 from tests.serving.gateway import fetch_count
 from tests.waiting import wait_until
 
@@ -116,3 +118,26 @@ def test_offline_machine_is_told_what_to_install(tmp_path, monkeypatch):
     monkeypatch.setattr(programs, "read_version", lambda _: "15.4")
     with pytest.raises(ConfigError, match=r"(?s)no route to host.*postgresql-18.*postgres_directory"):
         programs.locate_programs.__wrapped__(None)
+
+
+def test_description_that_waits_for_a_lock_lets_other_threads_run(tmp_path, monkeypatch):
+    server = PostgresServer(tmp_path / "postgres")
+    with contextlib.ExitStack() as stack:
+        stack.callback(server.stop)
+        owner = stack.enter_context(server.connect_as_owner())
+        connection = stack.enter_context(server.borrow_connection("analyst", {}))
+        pool = stack.enter_context(ThreadPoolExecutor())
+        owner.run_script("CREATE TABLE items (id integer)")
+
+        def release_lock():
+            wait_until(lambda: owner.fetch_rows("SELECT 1 FROM pg_locks WHERE NOT granted"))
+            owner.run_script("COMMIT")
+
+        def lock_after_parsing(result):
+            monkeypatch.undo()
+            owner.run_script("BEGIN; LOCK items")
+            pool.submit(release_lock)
+            return result
+
+        monkeypatch.setattr(connection, "_check_result", lock_after_parsing)
+        assert connection.describe_statement("TABLE items").fname(0) == b"id"

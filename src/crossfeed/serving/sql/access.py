@@ -26,7 +26,10 @@ MAX_COLUMN_COUNT = 1664
 
 _TABLE_FUNCTIONS = {"generate_series", "json_each", "json_tree", "range", "unnest"}
 # These bind SQL text, read DuckDB's catalog, or have side effects.
-_DENIED_FUNCTIONS = {"json_serialize_plan", "get_block_size", "write_log", "nextval", "currval", "setval"}
+_DENIED_FUNCTIONS = {
+    *("json_serialize_plan", "get_block_size", "index_key", "pg_get_constraintdef", "pg_get_viewdef"),
+    *("write_log", "nextval", "currval", "setval"),
+}
 _EMITTER_FUNCTIONS = {FALLBACK_FUNCTION}
 _READ_NODE_TYPES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
 
@@ -150,7 +153,7 @@ class _Checker:
     def _check_function(self, name: str, path: list[str]) -> None:
         # A qualifier would reach DuckDB's own function behind the catalog's macro of that name.
         is_shadowed = len(path) > 1 and name in self._catalog.functions.catalog_macros
-        if name in self._denied_functions or is_shadowed:
+        if name in self._denied_functions or name.startswith("__internal") or is_shadowed:
             raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for function {name}")
         self.references.is_deterministic &= name not in self._catalog.functions.unstable
 

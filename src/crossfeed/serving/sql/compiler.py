@@ -174,7 +174,7 @@ class QueryCompiler:
         context = TranslationContext(
             {oid: Table(relation.sql_name, relation.columns) for oid, relation in analysis.relations.items()},
             self._front_end.fetch_rows,
-            self._settings.get_value("timezone"),
+            self._settings.get_analysis_values(),
             self._front_end.begin_transaction(),
             parameters,
         )

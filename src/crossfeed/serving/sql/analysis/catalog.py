@@ -1,6 +1,6 @@
 """The types, functions and operators that an analyzed query names by OID."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -60,7 +60,7 @@ class Catalog:
         self._functions: dict[int, Function] = {}
         self._operators: dict[int, Operator] = {}
         self._oids: dict[str, int] = {}
-        self.folded_constants: dict[tuple[str, int, str], str] = {}
+        self.folded_constants: dict[Hashable, str] = {}
 
     def get_type(self, oid: int) -> PgType:
         if oid not in self._types:

@@ -19,13 +19,22 @@ class TranslationContext(NamedTuple):
 
     Attributes:
         tables: By their OID in PostgreSQL.
-        run_query: Runs as the session's user in `time_zone`, with the output settings of `text_format`.
+        run_query: Runs as the session's user with `settings`, and the output settings of `text_format`.
+        settings: Those that change the meaning of a text: `datestyle`, `search_path` and `timezone`.
         transaction_start: The text of a `timestamptz`.
         parameters: The text of each value's output function.
     """
 
     tables: Mapping[int, Table]
     run_query: RunQuery
-    time_zone: str
+    settings: Mapping[str, str]
     transaction_start: str
     parameters: Sequence[str | None] = ()
+
+    @property
+    def time_zone(self) -> str:
+        return self.settings["timezone"]
+
+    @property
+    def date_style(self) -> str:
+        return self.settings["datestyle"]

@@ -22,7 +22,7 @@ _CASTS_THAT_KEEP_TEXT = {
 
 
 class ConstantFolder:
-    """`has_stable_value` tells whether a result depends on the session's state other than its time zone."""
+    """`has_stable_value` tells whether a result depends on the session's state other than its `settings`."""
 
     def __init__(self, catalog: Catalog, context: TranslationContext) -> None:
         self._cache = catalog.folded_constants
@@ -55,7 +55,7 @@ class ConstantFolder:
 
     def evaluate_sql(self, sql: str, pg_type: PgType, is_stable: bool) -> Expression:
         self.has_stable_value |= is_stable
-        key = (sql, pg_type.oid, self._context.time_zone)
+        key = (sql, pg_type.oid, *self._context.settings.values())
         if (text := self._cache.get(key)) is None:
             [(text,)] = self._context.run_query(f"SELECT CAST({sql} AS {get_cast_name(pg_type)})")
             if len(self._cache) >= _MAX_CACHED_COUNT:

@@ -183,7 +183,7 @@ class ScalarEmitter(ABC):
             raise_unsupported(f"a cast from {value.type.sql_name} to {target.sql_name}")
         if target.name in _STRING_TYPES:
             return Expression(format_text(value), target)
-        return translate_text_cast(value, target, self._context.time_zone)
+        return translate_text_cast(value, target, self._context.time_zone, self._context.date_style)
 
     def _emit_body(self, node: tree.Binding, value: Expression) -> Expression:
         self._known_values[node.variable] = value
@@ -204,6 +204,7 @@ class ScalarEmitter(ABC):
         is_variadic: bool = False,
     ) -> Expression:
         call = Call(function, tuple(arguments), result_type, self._context.time_zone, operator, is_variadic)
+        call.date_style = self._context.date_style
         self._volatile_call_count += function.volatility is Volatility.VOLATILE
         if function.returns_set:
             return self._build_unnest(translate_call(call))

@@ -29,7 +29,7 @@ class Translation(NamedTuple):
     """`sql` has a column for each of `types`, or one constant column if there is none.
 
     Attributes:
-        volatility: IMMUTABLE if `sql` depends only on the query, the tables, the time zone and the
+        volatility: IMMUTABLE if `sql` depends only on the query, the tables, the settings and the
             parameters. STABLE if it also has constants for the clock or for the session's state. VOLATILE if
             its result differs from run to run.
     """

@@ -103,7 +103,9 @@ class Connection:
         """Analyze `sql` without running it. An OID of 0 leaves the parameter's type to PostgreSQL."""
         self.notices.clear()
         self._check_result(self._libpq.prepare(b"", sql.encode(), type_oids))
-        return self._check_result(self._libpq.describe_prepared(b""))
+        self._libpq.send_describe_prepared(b"")
+        [description] = self._read_results()
+        return description
 
     def stream_rows(
         self, sql: str, parameters: Parameters, is_binary: bool, transaction_time: str
@@ -114,13 +116,8 @@ class Connection:
             sql.encode(), list(parameters.values), parameters.type_oids, parameters.binary_flags, is_binary
         )
         self._libpq.set_single_row_mode()  # A chunk of rows would have no bound in bytes.
-        while True:
-            while self._libpq.is_busy():  # `get_result` would wait with the interpreter locked.
-                self._wait_for_input()
-                self._libpq.consume_input()
-            if (result := self._libpq.get_result()) is None:
-                break
-            yield from list_rows(self._check_result(result))
+        for result in self._read_results():
+            yield from list_rows(result)
         self._check_result(self._libpq.exec_(b"ROLLBACK"))
 
     def interrupt(self) -> None:
@@ -131,6 +128,19 @@ class Connection:
 
     def close(self) -> None:
         self._connection.close()
+
+    def _read_results(self) -> Iterator[PGresult]:
+        """`get_result` and `describe_prepared` would wait with the interpreter locked.
+
+        That is a deadlock if the server waits for a lock of another thread's transaction.
+        """
+        while True:
+            while self._libpq.is_busy():
+                self._wait_for_input()
+                self._libpq.consume_input()
+            if (result := self._libpq.get_result()) is None:
+                return
+            yield self._check_result(result)
 
     def _wait_for_input(self, timeout_milliseconds: int | None = None) -> bool:
         poller = select.poll()

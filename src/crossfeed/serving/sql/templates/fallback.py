@@ -97,11 +97,11 @@ def build_fallback_call(call: Call) -> Expression:
         return f"{function.qualified_name}({_build_argument_list(call, arguments)})"
 
     if not function.returns_set:
-        return _build_scalar_call(name, build_expression, call.result_type, call.time_zone)
+        return _build_scalar_call(name, build_expression, call.result_type, call.time_zone, call.date_style)
     arguments = _Arguments()
     rows = f"SELECT {_build_output_text('v')} FROM (SELECT {build_expression(arguments)}) s(v)"
     texts = _build_request(
-        FallbackRequest(name, f"to_json(ARRAY({rows}))", call.time_zone), arguments.list_sql
+        FallbackRequest(name, f"to_json(ARRAY({rows}))", call.time_zone, call.date_style), arguments.list_sql
     )
     element = parse_text("row_text", call.result_type)
     return element.replace_sql(
@@ -109,21 +109,27 @@ def build_fallback_call(call: Call) -> Expression:
     )
 
 
-def build_fallback_cast(value: Expression, target: PgType, time_zone: str) -> Expression:
+def build_fallback_cast(value: Expression, target: PgType, time_zone: str, date_style: str) -> Expression:
     def build_expression(arguments: _Arguments) -> str:
         return f"CAST({_build_output_text(arguments.add_value(value))} AS {get_cast_name(target)})"
 
     _check_result_type(target)
     if accepts_clock_words(target):
         value = Expression(format_sql(_CLOCK_WORD_CHECK, format_text(value)), TEXT)
-    return _build_scalar_call(f"the cast to {target.sql_name}", build_expression, target, time_zone)
+    return _build_scalar_call(
+        f"the cast to {target.sql_name}", build_expression, target, time_zone, date_style
+    )
 
 
 def _build_scalar_call(
-    name: str, build_expression: Callable[[_Arguments], str], result_type: PgType, time_zone: str
+    name: str,
+    build_expression: Callable[[_Arguments], str],
+    result_type: PgType,
+    time_zone: str,
+    date_style: str,
 ) -> Expression:
     arguments = _Arguments()
-    request = FallbackRequest(name, build_expression(arguments), time_zone)
+    request = FallbackRequest(name, build_expression(arguments), time_zone, date_style)
     sql = parse_text(_build_request(request, arguments.list_sql), result_type).sql
     return Expression(sql, result_type, origin=_NestedCall(build_expression))
 
@@ -149,7 +155,7 @@ def _build_aggregate_call(call: Call, clauses: AggregateClauses, name: str) -> E
     )
     list_clauses = replace(clauses, is_distinct=False)
     group = list_clauses.build_call("list", arguments.list_sql, is_ordered=not is_sorted_in_postgres)
-    request = FallbackRequest(name, expression, call.time_zone)
+    request = FallbackRequest(name, expression, call.time_zone, call.date_style)
     sql = bind_once(
         f"coalesce({group}, [])",
         lambda rows: _build_request(

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import duckdb
 import msgspec
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from crossfeed.serving.errors import SqlError, SqlState, encode_error
 from crossfeed.serving.sql.postgres.connection import list_rows
@@ -20,6 +21,7 @@ _ROLE_NAME = "crossfeed fallback"
 # DuckDB notices a cancellation only between vectors.
 _VECTOR_TIMEOUT = "20s"
 _MAX_QUERY_COUNT = 4096
+_MAX_VECTOR_BYTES = 128 * 2**20
 _MAX_CACHE_BYTES = 64 * 2**20
 _CACHE_ENTRY_OVERHEAD_BYTES = 150
 
@@ -30,6 +32,7 @@ class FallbackRequest(msgspec.Struct, frozen=True, array_like=True):
     name: str
     expression: str
     time_zone: str
+    date_style: str
 
 
 def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServer) -> None:
@@ -72,11 +75,14 @@ class _FallbackRunner:
                 query_id, request, len(new_items) + int((row_counts.to_numpy() - 1).clip(0).sum())
             )
             results = self._fetch_results(request, new_items) if new_items else []
+            cache.update(zip(new_items, results, strict=True))
+            self._limit_caches(new_items, results)
+            texts = pa.array([cache[item] for item in distinct_items], pa.large_string())
+            if pc.sum(pc.binary_length(texts).take(encoded.indices), min_count=0).as_py() > _MAX_VECTOR_BYTES:
+                raise _build_size_error(request)
         except SqlError as error:
             raise ValueError(encode_error(error.state, error.message, error.hint)) from None
-        cache.update(zip(new_items, results, strict=True))
-        self._limit_caches(new_items, results)
-        return pa.array([cache[item] for item in distinct_items], pa.large_string()).take(encoded.indices)
+        return texts.take(encoded.indices)
 
     def _count_rows(self, query_id: int, request: FallbackRequest, row_count: int) -> None:
         with self._lock:
@@ -92,10 +98,22 @@ class _FallbackRunner:
             )
 
     def _fetch_results(self, request: FallbackRequest, items: Sequence[str]) -> list[bytes | None]:
-        settings = {"timezone": request.time_zone, "statement_timeout": _VECTOR_TIMEOUT}
+        settings = {
+            "timezone": request.time_zone,
+            "datestyle": request.date_style,
+            "statement_timeout": _VECTOR_TIMEOUT,
+        }
         with self._server.borrow_connection(_ROLE_NAME, settings) as connection:
-            sql = f"SELECT {request.expression} FROM jsonb_array_elements($1) items(item)"
+            results_sql = f"SELECT {request.expression} FROM jsonb_array_elements($1) items(item)"
+            sql = f"""
+                SELECT result FROM (
+                    SELECT result, sum(pg_column_size(result)) OVER (ROWS UNBOUNDED PRECEDING) AS byte_count
+                    FROM ({results_sql} OFFSET 0) results(result)
+                ) sized WHERE coalesce(byte_count, 0) <= {_MAX_VECTOR_BYTES}
+            """
             result = connection.run_statement(sql, [f"[{','.join(items)}]".encode()])
+        if result.ntuples < len(items):
+            raise _build_size_error(request)
         return [value for (value,) in list_rows(result)]
 
     def _limit_caches(self, items: Sequence[str], results: Sequence[bytes | None]) -> None:
@@ -104,3 +122,9 @@ class _FallbackRunner:
             self._cache_bytes += size
             if self._cache_bytes > _MAX_CACHE_BYTES:
                 self._caches, self._cache_bytes = {}, 0
+
+
+def _build_size_error(request: FallbackRequest) -> SqlError:
+    """DuckDB's memory limit does not count these results."""
+    message = f"the results of {request.name} are limited to {_MAX_VECTOR_BYTES >> 20} MiB for 2,048 rows"
+    return SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, message)

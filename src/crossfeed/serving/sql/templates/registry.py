@@ -56,17 +56,17 @@ def translate_call(call: Call) -> Expression:
     return (template.translate_call(call) if template else None) or build_fallback_call(call)
 
 
-def translate_text_cast(value: Expression, target: PgType, time_zone: str) -> Expression:
+def translate_text_cast(value: Expression, target: PgType, time_zone: str, date_style: str) -> Expression:
     """Apply the input function of `target` to the output text of `value`."""
     if target is NUMERIC:
         return Expression(f"numeric_input({format_text(value)})", NUMERIC)
     if not (pattern := _COMMON_INPUT_PATTERNS.get(target.name)):
-        return build_fallback_cast(value, target, time_zone)
+        return build_fallback_cast(value, target, time_zone, date_style)
 
     def build_cast(text: str) -> str:
         return (
             f"CASE WHEN NOT regexp_full_match({text}, '{pattern}') "
-            f"THEN {build_fallback_cast(Expression(text, TEXT), target, time_zone).sql} "
+            f"THEN {build_fallback_cast(Expression(text, TEXT), target, time_zone, date_style).sql} "
             f"ELSE CAST({text} AS {get_duckdb_type(target)}) END"
         )
 

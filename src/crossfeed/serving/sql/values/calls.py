@@ -65,6 +65,7 @@ class Call:
         operator: Such as `<=`, if the query has an operator here.
         is_variadic: Whether the last argument is the array of the VARIADIC arguments.
         clauses: Set for an aggregate or a window function.
+        date_style: The session's `DateStyle`, which only PostgreSQL applies.
     """
 
     function: Function
@@ -74,3 +75,4 @@ class Call:
     operator: str | None = None
     is_variadic: bool = False
     clauses: AggregateClauses | None = None
+    date_style: str = "ISO, MDY"
