@@ -198,3 +198,27 @@ def test_quantiles_of_doubles_are_computed_by_the_kernel(table):
     assert table.check_groups(
         [], [NOTE], [Aggregate("quantile_cont", value, share) for share in (0, 0.5, 0.99)]
     )
+
+
+def test_nulls_of_unique_text_are_tested_by_the_kernel(table):
+    table.change_rows("orders", insert_query=select_orders(0, 9, note="nullif(i % 2, 0)"))
+    table.change_rows(
+        "orders", insert_query=select_orders(9, 300_000, note="'note ' || i || nullif(i % 3, 0)")
+    )
+    is_null = Call("{0} IS NULL", (NOTE,), "IS NULL")
+    assert not table.check_groups([], [NOTE], TOTALS)
+    assert table.check_groups([], [is_null], TOTALS)
+    assert table.check_groups([is_null], [CUSTOMER], TOTALS)
+
+
+def test_first_rows_of_a_text_search_read_few_blocks(table):
+    table.change_rows("orders", insert_query=select_orders(0, 600_000, note="'note ' || i"))
+    search = Call("{0} LIKE '%77'", (NOTE,))
+    scan = Scan(table.context, table.version, [search])
+    rows = scan.read_rows([CREATED_AT, NOTE], TopRows(CREATED_AT, True, False, 20))
+    expected = table.fetch_texts(
+        f"SELECT created_at {table.format_source([search])} ORDER BY 1 DESC LIMIT 20"
+    )
+    query = "SELECT c0 FROM actual WHERE c1 LIKE '%77' ORDER BY 1 DESC LIMIT 20"
+    assert table.fetch_texts(query, actual=rows) == expected
+    assert scan.max_row_count < 20_000

@@ -149,6 +149,10 @@ class Compiler:
         if call.operator == "HOURLY":
             return self._tabulate_buckets(call)
         if call.operator == "IS NULL":
+            index = get_fact_index(self._version, call.arguments[0])
+            if index is not None and not self.find_operand(call.arguments[0]):
+                flags = Operand(Opcode.LOAD, (), (~index, 0), is_nullable=False)
+                return Operand(Opcode.IN_RANGE, (flags,), (1, 1), is_nullable=False)
             return apply_operator(call.operator, [self.compile_value(call.arguments[0])], "BOOLEAN")
         if found := find_word_range(call, self._evaluator):
             return Operand(Opcode.IN_RANGE, (decode_operand(self.compile_value(found.value)),), found[1:])

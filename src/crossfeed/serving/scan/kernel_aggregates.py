@@ -99,7 +99,8 @@ class AggregateLowering:
 
     def _count_rows(self, call: AggregateCall) -> str:
         counted = call.arguments[0] if call.arguments else None
-        if condition := call.filter:
+        has_no_words = counted and not self._scan.plan.compiler.find_operand(self._binder.bind_value(counted))
+        if condition := call.filter or (Call("true") if has_no_words else None):
             if counted:
                 has_value = Call("(NOT {0})", (Call("({0} IS NULL)", (counted,), "IS NULL"),), "NOT")
                 condition = Call("({0} AND {1})", (condition, has_value), "AND")

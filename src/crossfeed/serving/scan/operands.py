@@ -29,6 +29,7 @@ class Operand:
     """An instruction with its inputs.
 
     Attributes:
+        parameters: For `LOAD`, a column's index, or its complement for the column's NULL flags.
         sql_type: The type of the values, which the words stand for directly or as codes in `dictionary`.
         minimum: With `maximum`, bounds the words that are not NULL, in the rows that the scan returns.
         table: For `GATHER`, the packed words and their base.

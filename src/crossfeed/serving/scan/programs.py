@@ -160,7 +160,7 @@ class Task(NamedTuple):
         descriptors: list[int] = []
         for segment in segments:
             for index in program.column_indexes:
-                chunk = segment.chunks[index]
+                chunk = segment.chunks[index] if index >= 0 else segment.chunks[~index].load_null_flags()
                 assert isinstance(chunk, WordChunk)
                 array, address = chunk.buffer.load_array()
                 arrays.append(array)

@@ -1,12 +1,15 @@
 """A scan's rows as an Arrow stream, for DuckDB."""
 
+import copy
 import itertools
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 
@@ -21,7 +24,7 @@ from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter, Task, Workspace
 from crossfeed.serving.scan.requests import Call, TopRows, Value
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, MAX_SEGMENT_ROW_COUNT
-from crossfeed.serving.store.words import MAX_WORD, Words, decode_words
+from crossfeed.serving.store.words import MAX_WORD, Words, decode_words, encode_words
 
 _MAX_BATCH_ROW_COUNT = 2**17
 _MAX_BATCH_BYTES = 8 << 20
@@ -184,7 +187,7 @@ def estimate_row_count(plan: ScanPlan) -> int:
     return int(workspace.counters[Counter.OUTPUT_ROW_COUNT]) * stride + stride // 2
 
 
-def restrict_to_top_rows(plan: ScanPlan, top: TopRows) -> None:
+def restrict_to_top_rows(plan: ScanPlan, top: TopRows, residuals: Sequence[Value]) -> None:
     """Add a filter that only the first rows and their ties pass, found from the best blocks' rows."""
     operand = plan.compiler.find_operand(top.value)
     if not operand or operand.dictionary is not None or (operand.is_nullable and top.has_nulls_first):
@@ -196,21 +199,37 @@ def restrict_to_top_rows(plan: ScanPlan, top: TopRows) -> None:
         best_words = sign * selection.read_zones(operand.parameters[0])[int(top.is_descending)]
     else:
         best_words = np.full(len(selection.blocks), MAX_WORD)
-    leading, threshold = np.empty(0, np.int64), -MAX_WORD
+    leading, threshold, part = np.empty(0, np.int64), -MAX_WORD, copy.copy(plan)
     is_pending, block_count = np.ones(len(best_words), np.bool_), 64 + 2 * top.row_count // BLOCK_ROW_COUNT
+    is_evaluated = bool(residuals or plan.residual_view_filters)
     while (is_pending := is_pending & (best_words >= threshold)).any():
         pending_words = best_words[is_pending]
         index = max(len(pending_words) - block_count, 0)
         is_read = is_pending & (best_words >= np.partition(pending_words, index)[index])
-        plan.passes = [replace(passes[0], selection=selection.filter_blocks(is_read))]
-        for [words] in plan.emit_words(plan.list_emitting_tasks([operand]), (1, _MAX_BATCH_ROW_COUNT // 4)):
-            words *= sign
+        # The query evaluates these rows' conditions again. The threshold of any rows is a valid one.
+        if is_evaluated and (len(leading) >= top.row_count or 8 * np.count_nonzero(is_read) > len(is_read)):
+            break
+        part.passes = [replace(passes[0], selection=selection.filter_blocks(is_read))]
+        for words in _read_words(part, top.value, residuals):
+            words = sign * words
             leading = np.concatenate([leading, words[words >= threshold]])
             if len(leading) >= top.row_count:
                 leading = np.partition(leading, -top.row_count)[-top.row_count :]
                 threshold = int(leading[0])
-        is_pending, block_count = is_pending & ~is_read, 16 * block_count
-    plan.passes = passes
+        is_pending, block_count = is_pending & ~is_read, (4 if is_evaluated else 16) * block_count
     if len(leading) >= top.row_count:
         passes[0].selection = selection.filter_blocks(best_words >= threshold)
         plan.filters.insert(0, Filter(operand, *sorted((sign * threshold, sign * MAX_WORD))))
+
+
+def _read_words(plan: ScanPlan, value: Value, residuals: Sequence[Value]) -> Iterator[Words]:
+    """Yield the words of rows that pass all conditions: of all such rows, unless a condition fails."""
+    if not (residuals or plan.residual_view_filters):
+        tasks = plan.list_emitting_tasks([plan.compiler.compile_value(value)])
+        yield from (words for [words] in plan.emit_words(tasks, (1, _MAX_BATCH_ROW_COUNT // 4)))
+        return
+    arrow_type = get_arrow_type(plan.evaluator.get_type(value))
+    with suppress(duckdb.Error):
+        for batch in RowStream(plan, [value], residuals).read_batches():
+            if (words := encode_words(batch.column(0).cast(arrow_type))) is not None:
+                yield words

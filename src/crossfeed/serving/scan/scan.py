@@ -33,6 +33,7 @@ class Scan:
         view_filters = [parse_view_expression(item) for item in version.view.filters]
         self.plan = ScanPlan(context, version, view_filters, conditions, check_canceled)
         self.residual_indexes = self.plan.residual_indexes
+        self._residuals = [conditions[index] for index in self.residual_indexes]
         self._has_residuals = bool(self.residual_indexes or self.plan.residual_view_filters)
 
     @property
@@ -70,6 +71,6 @@ class Scan:
 
     def read_rows(self, values: Sequence[Value], top: TopRows | None = None) -> RowStream:
         """With `top`, this must be the scan's last use."""
-        if top and not self._has_residuals:
-            restrict_to_top_rows(self.plan, top)
+        if top:
+            restrict_to_top_rows(self.plan, top, self._residuals)
         return RowStream(self.plan, values)

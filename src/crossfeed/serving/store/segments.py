@@ -13,7 +13,7 @@ from typing import TypeAlias
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, build_array
+from crossfeed.columnar.arrays import Indexes, build_array, get_validity
 from crossfeed.model.errors import LocalDiskError
 from crossfeed.serving.store.buffers import Buffer, BufferGroup
 from crossfeed.serving.store.hash_table import hash_keys
@@ -27,7 +27,7 @@ from crossfeed.serving.store.packed_words import (
     summarize_zones,
     unpack_words,
 )
-from crossfeed.serving.store.words import Words, decode_words, encode_words
+from crossfeed.serving.store.words import NULL_WORD, Words, decode_words, encode_words
 
 BLOCKS_PER_SEGMENT = 512
 MAX_SEGMENT_ROW_COUNT = BLOCK_ROW_COUNT * BLOCKS_PER_SEGMENT
@@ -65,10 +65,21 @@ class Chunk:
     def __init__(self, buffer: Buffer) -> None:
         self.buffer = buffer
         self.block_index: Buffer | None = None
+        self._null_flags: WordChunk | None = None
 
     def read_values(self, positions: Indexes | None = None) -> ColumnValues:
         array, _ = self.buffer.load_array()
         return unpack_strings(array, positions)
+
+    def load_null_flags(self) -> "WordChunk":
+        """Return a chunk that has 1 for each NULL, and 0 otherwise. The first call builds it."""
+        if self._null_flags is None:
+            values = self.read_values()
+            is_null = values == NULL_WORD if isinstance(values, np.ndarray) else ~get_validity(values)
+            flags = build_chunk(self.buffer.group, is_null.astype(np.int64))
+            assert isinstance(flags, WordChunk)
+            self._null_flags = flags
+        return self._null_flags
 
     def load_block_index(self) -> tuple[pa.Array, int]:
         """Return `compute_index_keys(value) + block` for all rows, sorted. The first call builds it."""
