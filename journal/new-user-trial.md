@@ -47,3 +47,20 @@ the stored records import through `storage.layers`, is 0.25.
 included. It showed the backfill's progress, a psql line that worked, and a lag of 0.3 to 0.6 s. Ctrl-C ended all
 47 processes in 4 s, and removed the data. While capture compiled its kernels, the progress line said that no
 capture node was running.
+
+## A second trial, from a wheel
+
+The schema was a veterinary clinic: PostgreSQL with an enum, a plain `numeric`, `inet`, a second schema and a role with no
+grants, and MongoDB and Valkey with mixed-case fields. The model that played the user had read the manual. Its 16 cores had
+about ten times as much work as they could do, so building and installing the wheel took 3.5 minutes, for 53 CPU-seconds.
+
+From `crossfeed init` until a four-table join and an aggregate were published took 2 minutes, with two rounds of the
+statements that `check` printed. An update then appeared, `verify` found no differences, and `drop` removed the pipeline.
+The demo's page, in Chromium, showed a cost, a killed worker and its return, a paused gateway and the stopped pipeline.
+
+| Obstacle | Change |
+|---|---|
+| At 1,280 pixels, the page cut off the cost | The table of sources is wider than that of views |
+| The demo said only "starting" while it compiled its kernels | It says so, and that this can take a minute |
+| Plans listed an internal error column for each column | They are left out |
+| Of 27 variants of the configuration file, one crashed: `explain` with a non-ASCII literal in an ASCII locale | Such characters are printed as escapes |

@@ -26,6 +26,14 @@ def test_check_and_explain_create_nothing(tmp_path, create_database):
     assert list_replication_objects(url) == []
 
 
+def test_explain_escapes_text_that_the_locale_lacks(tmp_path, create_database):
+    views = {"cities": "SELECT amount, 'Zürich' AS city FROM erp.orders"}
+    config_path = write_config(tmp_path, {"erp": create_database()}, views)
+    result = run_command("explain", config_path, environment={"PYTHONIOENCODING": "ascii"})
+    assert "'Z\\xfcrich'" in result.stdout
+    assert "columns id, amount\n" in result.stdout
+
+
 def test_explain_of_unknown_view_lists_the_views(tmp_path):
     result = run_command("explain", write_config(tmp_path, {"erp": "unused"}, ORDERS_VIEW), "total")
     assert result.returncode == 2

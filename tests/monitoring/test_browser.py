@@ -46,6 +46,7 @@ def test_demo_page_shows_each_failure_for_what_it_is(page, tmp_path, request):
     page.goto(wait_until(lambda: re.search(r"Status page: (\S+)\n", output_path.read_text()), 300)[1])
     expect(summary).to_contain_text(HEALTHY_SUMMARY)
     expect(page.locator("#sources")).to_contain_text(re.compile(r"[1-9]\d* USD"))
+    expect(page.locator("#sources td:last-child").first).to_be_in_viewport(ratio=0.99)
 
     find_process(parent, "worker").kill()
     expect(page.locator("#events")).to_contain_text(re.compile("worker joined.*worker lost"))

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from crossfeed.model.cell_errors import is_error_column
 from crossfeed.model.operations import Aggregate, Operation, TopRows, UnionAll, Unnest
 from crossfeed.model.plan import Expression, Mirror, Plan, Stage
 from crossfeed.model.predicates import format_predicate
@@ -20,9 +21,10 @@ def _format_mirror(mirror: Mirror) -> list[str]:
     table = mirror.table
     shards = f" ({mirror.shard_count} shards)" if mirror.shard_count > 1 else ""
     partitioning = _format_partitioning(table.primary_key) if table.primary_key else "without a key"
+    column_names = (column.name for column in table.columns if not is_error_column(column.name))
     lines = [
         f"mirror {mirror.name}: {table.source}.{table.name}{shards}, {partitioning}",
-        f"  columns {', '.join(_format_name(column.name) for column in table.columns)}",
+        f"  columns {', '.join(map(_format_name, column_names))}",
     ]
     if mirror.predicate:
         lines.append(f"  needs rows where {format_predicate(mirror.predicate, _format_name)}")

@@ -43,6 +43,7 @@ def show_demo(size: FreightSize, rates: LoadRates, duration_seconds: float | Non
         environment.write_config(f'[monitoring]\nlisten = "{page_address}"\n')
         pipeline = stack.enter_context(Pipeline(environment.config_path))
         report_progress(f"Starting: crossfeed run {environment.config_path}")
+        report_progress("The first start compiles code, which can take a minute")
         with environment.create_load(rates) as load:
             pipeline.wait_until_served(
                 FREIGHT_VIEW_NAME, timeout_seconds=math.inf, report_progress=report_progress
