@@ -130,7 +130,8 @@ class Compiler:
             if (words := encode_words(array)) is None:
                 return self._tabulate_call(call, [])
             return build_constant(int(words[0]), self._evaluator.get_type(call))
-        is_coded = len(columns) == 1 and self.compile_value(columns[0]).dictionary is not None
+        column = self.find_operand(columns[0]) if len(columns) == 1 else None
+        is_coded = column is not None and column.dictionary is not None
         if is_coded:
             with suppress(UnsupportedError):
                 return self._tabulate_call(call, columns)
