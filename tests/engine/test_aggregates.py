@@ -7,9 +7,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from crossfeed.engine.operators import top_rows
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.row_errors import NO_ERRORS
-from tests.engine.local_cluster import list_tuples
+from tests.engine.local_cluster import LocalCluster, list_tuples
 from tests.engine.restartable_cluster import RestartableCluster
 from tests.planner.catalog import build_table, plan_sql
 
@@ -70,7 +71,27 @@ def test_scalar_subquery_with_two_rows_blocks_the_view_until_one_is_deleted():
     assert view.cluster.errors == NO_ERRORS
 
 
-def test_first_rows_of_large_groups_survive_the_loss_of_their_cached_prefix():
+def test_deleting_the_first_rows_again_and_again_does_not_sort_their_group_again(monkeypatch):
+    def count_sorted_rows(arrays, directions):
+        sorted_counts.append(len(arrays[0]))
+        return sort_columns(arrays, directions)
+
+    sort_columns, sorted_counts = top_rows._sort_columns, []
+    monkeypatch.setattr(top_rows, "_sort_columns", count_sorted_rows)
+    view = ReadingsView("SELECT id FROM db.readings ORDER BY id LIMIT 1")
+    view.cluster = LocalCluster(view.plan, 1)
+    view.apply_rows([(index, 0, 0.0) for index in range(20_000)])
+    for start in range(0, 12_000, 400):
+        view.apply_rows([(20_000 + start + index, 0, 0.0) for index in range(400)])
+        deleted = [(start + index, 0, 0.0) for index in range(400)]
+        assert view.apply_rows(deleted, Operation.DELETE) == [(start + 400,)]
+    assert sum(sorted_counts) < 8 * 20_000
+
+
+@pytest.mark.parametrize("has_sorted_runs", [False, True])
+def test_first_rows_of_large_groups_survive_the_loss_of_their_cached_prefix(has_sorted_runs, monkeypatch):
+    if has_sorted_runs:
+        monkeypatch.setattr(top_rows, "_INDEXED_EXCESS_ROW_COUNT", 2)
     view = ReadingsView(
         "FROM db.readings QUALIFY row_number() OVER (PARTITION BY sensor ORDER BY value) <= 3"
     )

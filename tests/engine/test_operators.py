@@ -6,6 +6,7 @@ from random import Random
 
 import pytest
 
+from crossfeed.engine.operators import top_rows
 from crossfeed.model.changes import Changes
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.partial_view import PartialView
@@ -52,7 +53,9 @@ def test_view_is_exact_through_rollbacks_and_resizes(seed, title):
 
 
 @pytest.mark.parametrize("seed", range(20 * SEED_COUNT))
-def test_nested_operators_are_exact_and_pass_verification(seed, tmp_path):
+def test_nested_operators_are_exact_and_pass_verification(seed, tmp_path, monkeypatch):
+    for name in ("_MIN_CACHED_EXCESS_ROW_COUNT", "_INDEXED_EXCESS_ROW_COUNT"):  # Every group counts as large.
+        monkeypatch.setattr(top_rows, name, seed % 2)
     random = Random(seed)
     view = RandomView(random, sql=generate_views(random), extra_value_count=2)
     cluster = check_through_faults(view, random, 7)

@@ -87,9 +87,6 @@ class IndexedTable:
             self._indexes[key_names] = index
         return self._indexes[key_names]
 
-    def drop_index(self, key_names: tuple[str, ...]) -> None:
-        self._indexes.pop(key_names, None)
-
     def insert(self, rows: pa.Table, state: int) -> Indexes:
         """Store `rows`, and return their slots. May replace `states` by a longer array."""
         return self.insert_arrays(self.select_arrays(rows), state) if rows.num_rows else NO_SLOTS

@@ -3,7 +3,8 @@
 A changed group is ranked again, and the result is compared with the stored one. A small group is read whole.
 For one of n rows, a cache holds a *prefix* of its order that is sqrt(n) rows longer than the limit. Without
 the deleted rows, and with the added rows that sort before its last one, it is still a prefix. The group is
-read again only once that is shorter than the limit, so a change costs O(limit + sqrt(n)), amortized.
+read again only once that is shorter than the limit. A large group is then put into `SortedRuns`, which supply
+its later prefixes.
 """
 
 from collections.abc import Sequence
@@ -20,6 +21,7 @@ from crossfeed.engine.error_causes import sample_deciding_errors
 from crossfeed.engine.layout import GROUP_HASH_COLUMN
 from crossfeed.engine.operators.base import LocalOperator, RangeState
 from crossfeed.engine.relation import AFTER_STEP, UNCHANGED
+from crossfeed.engine.sorted_runs import SortedRuns
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import TopRows
 from crossfeed.model.row_errors import ErrorSample
@@ -27,6 +29,8 @@ from crossfeed.model.row_errors import ErrorSample
 _HASH_INDEX = (GROUP_HASH_COLUMN,)
 _PREFIX_SCHEMA = pa.schema([(GROUP_HASH_COLUMN, pa.uint64()), ("slot", pa.int64()), ("capacity", pa.int64())])
 _MIN_CACHED_EXCESS_ROW_COUNT = 16
+# The rows beyond the limit in a prefix from `SortedRuns`. Only groups with a longer prefix are put there.
+_INDEXED_EXCESS_ROW_COUNT = 64
 
 
 class _Ranking(NamedTuple):
@@ -73,14 +77,17 @@ class TopRowsOperator(LocalOperator):
         self._input.create_index(_HASH_INDEX)
         self.relation.create_index(_HASH_INDEX)
         self._prefixes = IndexedTable(_PREFIX_SCHEMA)
+        self._runs = SortedRuns(self._input)
 
     def clear_caches(self) -> None:
+        self._runs = SortedRuns(self._input)
         if len(self._prefixes.states) > 1:
             self._prefixes = IndexedTable(_PREFIX_SCHEMA)
 
     def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
         changed = np.concatenate([self._input.deleted, self._input.added])
         changed_hashes = self._read_hashes(changed)
+        self._runs.add_rows(self._input.added, changed_hashes[len(self._input.deleted) :])
         hashes = pa.array(changed_hashes).unique()
         cached = self._rank_prefixes(changed, changed_hashes, hashes)
         unknown = hashes.filter(~find_members(hashes.to_numpy(), self._read_hashes(cached.slots)))
@@ -121,19 +128,32 @@ class TopRowsOperator(LocalOperator):
         is_short = (np.bincount(group_ids, is_known) < self._operation.limit)[group_ids]
         row_hashes = self._read_hashes(slots)
         is_known &= ~find_members(row_hashes, row_hashes[is_short])
+        is_large = capacities > self._operation.limit + _INDEXED_EXCESS_ROW_COUNT
+        for group_hash in np.unique(row_hashes[is_short & is_large]).tolist():
+            self._runs.add_group(group_hash, self._find_rows(pa.array([group_hash], pa.uint64())))
         group_ids = group_ids[is_known]
         return _Ranking(slots[is_known], _compute_ranks(group_ids), capacities[last_rows[group_ids]])
 
     def _rank_groups(self, hashes: pa.Array) -> _Ranking:
-        _, slots = self._input.probe(_HASH_INDEX, [hashes], AFTER_STEP)
+        limit, parts = self._operation.limit, [NO_SLOTS]
+        is_indexed = self._runs.find_indexed(hashes.to_numpy())
+        for index in np.flatnonzero(is_indexed):
+            row_count = limit + _INDEXED_EXCESS_ROW_COUNT
+            slots = self._runs.find_first_rows(hashes[index].as_py(), row_count, self._sort_rows)
+            is_indexed[index] = slots is not None
+            parts += [] if slots is None else [slots]
+        slots = np.concatenate([*parts, self._find_rows(hashes.filter(~is_indexed))])
         if len(slots) == 0:
             return _Ranking()
         order, group_ids = self._sort_rows(slots)
-        sizes, limit = np.bincount(group_ids), self._operation.limit
-        capacities = (limit + np.sqrt(sizes).astype(np.int64)) * (
-            sizes > limit + _MIN_CACHED_EXCESS_ROW_COUNT
-        )
+        sizes = np.bincount(group_ids)
+        excess_counts = np.sqrt(sizes).astype(np.int64)
+        excess_counts[group_ids[order < sum(map(len, parts))]] = _INDEXED_EXCESS_ROW_COUNT
+        capacities = (limit + excess_counts) * (sizes > limit + _MIN_CACHED_EXCESS_ROW_COUNT)
         return _Ranking(slots[order], _compute_ranks(group_ids), capacities[group_ids])
+
+    def _find_rows(self, hashes: pa.Array) -> Indexes:
+        return self._input.probe(_HASH_INDEX, [hashes], AFTER_STEP)[1]
 
     def _sort_rows(self, slots: Indexes) -> tuple[Indexes, Indexes]:
         """Return the indexes of `slots` by group and rank, and the group of each of those."""
