@@ -110,3 +110,5 @@ SELECT id, (SELECT n FROM db.t1 b WHERE b.k = a.k ORDER BY n DESC LIMIT 1 OFFSET
 SELECT k, any_value(k) AS v, count(*) AS n FROM db.t0 GROUP BY ALL ORDER BY n DESC, 1 LIMIT 2;
 -- equal sort keys with several spellings
 SELECT k, n FROM db.t0 QUALIFY row_number() OVER (PARTITION BY k ORDER BY span, f DESC, n) <= 2;
+-- join on the value of a single row
+SELECT a.id, b.n FROM db.t0 a JOIN (SELECT n, (SELECT count(*) % 2 FROM db.t1) AS c FROM db.t0) b ON b.c = a.k;

@@ -290,7 +290,7 @@ class OperatorGenerator:
         names = random.sample(_OUTPUT_NAMES, len(outputs))
         items = ", ".join(f"{value.sql} AS {name}" for value, name in zip(outputs, names, strict=True))
         sql = f"SELECT {items} {rest}"
-        if form == "distinct":
+        if form == "distinct" and "NULL AS" not in items:  # PostgreSQL would make that NULL a text.
             sql = f"SELECT DISTINCT {items} {rest}"
         elif form == "distinct on" and keys and " USING " not in source:
             sql = f"SELECT DISTINCT ON ({', '.join(keys)}) {items} {rest} ORDER BY {', '.join(keys)}, {order}"

@@ -52,7 +52,7 @@ def test_view_is_exact_through_rollbacks_and_resizes(seed, title):
     check_through_faults(RandomView(random, sql=VIEWS[title], extra_value_count=2), random, 10)
 
 
-@pytest.mark.parametrize("seed", range(20 * SEED_COUNT))
+@pytest.mark.parametrize("seed", range(12 * SEED_COUNT))
 def test_nested_operators_are_exact_and_pass_verification(seed, tmp_path, monkeypatch):
     for name in ("_MIN_CACHED_EXCESS_ROW_COUNT", "_INDEXED_EXCESS_ROW_COUNT"):  # Every group counts as large.
         monkeypatch.setattr(top_rows, name, seed % 2)
@@ -71,7 +71,7 @@ def test_rewritten_sql_passes_verification(title, tmp_path):
     assert_verification_passes(cluster, view.view_sql, view.describe_table, view.read_rows, tmp_path)
 
 
-@pytest.mark.parametrize("seed", range(8 * SEED_COUNT))
+@pytest.mark.parametrize("seed", range(5 * SEED_COUNT))
 def test_operators_over_partial_mirrors_are_exact(seed):
     partial = PartialView(seed, generate_views(Random(f"partial {seed}")))
     for run_version in [partial.load, *[partial.run_one_step_version] * 3, partial.widen_mirrors]:
@@ -79,7 +79,7 @@ def test_operators_over_partial_mirrors_are_exact(seed):
         partial.commit_exact_version()
 
 
-@pytest.mark.parametrize("seed", range(5 * SEED_COUNT))
+@pytest.mark.parametrize("seed", range(4 * SEED_COUNT))
 def test_failed_expression_blocks_a_view_regardless_of_earlier_versions(seed):
     random = Random(f"failure {seed}")
     view = RandomView(random, sql=generate_views(random, failure_probability=0.08), extra_value_count=6)

@@ -69,9 +69,9 @@ class KeyCoverage:
         return self._read_references(np.concatenate([slots, self._relation.added]))
 
     def _read_references(self, slots: Indexes) -> pa.Table:
-        return self._relation.read_rows(self._names, slots[self._test_slots(slots)]).drop_null()
+        return self._relation.read_rows(self._names, slots[self._evaluate_predicate(slots)]).drop_null()
 
-    def _test_slots(self, slots: Indexes) -> Mask:
+    def _evaluate_predicate(self, slots: Indexes) -> Mask:
         is_passing = self._filter.test_rows(
             lambda name: self._relation.read_column(self._layout.stored_names[name], slots), len(slots)
         )
@@ -81,7 +81,10 @@ class KeyCoverage:
 
     def _has_reference(self, keys: pa.Table, states: Mask) -> Mask:
         return self._relation.has_match(
-            self._names, get_arrays(keys, self._names), states, lambda _, slots: self._test_slots(slots)
+            self._names,
+            get_arrays(keys, self._names),
+            states,
+            lambda _, slots: self._evaluate_predicate(slots),
         )
 
     def _is_cached(self, keys: pa.Table) -> Mask:

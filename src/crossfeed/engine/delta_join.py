@@ -34,7 +34,7 @@ from crossfeed.engine.tuples import TupleReader, Tuples, concatenate_tuples, pad
 from crossfeed.model.plan import Stage
 
 
-def _find_decorating_inputs(stage: Stage) -> set[int]:
+def _find_value_only_inputs(stage: Stage) -> set[int]:
     """Return the inputs that are needed neither to identify a deleted tuple, nor to find its partition."""
     required = {*stage.key_inputs}
     for output in stage.outputs:
@@ -62,10 +62,10 @@ class DeltaJoin:
 
         A tuple may have -1 for an input that just supplies values.
         """
-        decorating_inputs = _find_decorating_inputs(self._reader.stage)
+        value_only_inputs = _find_value_only_inputs(self._reader.stage)
         tuples = [self._relations[0].deleted]
         for right, join in self._joins.items():
-            if right in decorating_inputs:
+            if right in value_only_inputs:
                 parts = [pad_tuples(tuples)]
             else:
                 parts = [self._join_next_input(tuples, BEFORE_STEP, uses_conditions=False)[1]]
@@ -91,10 +91,10 @@ class DeltaJoin:
             if join.kind == "left" and len(self._relations[right].deleted):
                 lost = self._match_changed_rows(right, is_added=False, uses_conditions=True)
                 if join.condition:
-                    was_match = self.evaluator.test_matches(lost)
-                    if deleted:
+                    was_match = self.evaluator.evaluate_join_condition(lost)
+                    if deleted and not was_match.all():
                         pairs = (item[0] << 32 | item[right] for item in (lost, deleted))
-                        was_match = was_match | np.isin(next(pairs), next(pairs))
+                        was_match = was_match | find_members(next(pairs), next(pairs))
                     lost = take_tuples(lost[:-1], was_match)
                 else:
                     lost = self._drop_matched(lost[:-1], is_added=True, uses_conditions=True)
@@ -172,7 +172,7 @@ class DeltaJoin:
         """Keep the `matches` that may satisfy the condition of their last join, and their `origins`."""
         if self._joins[len(matches) - 1].condition is None:
             return origins, matches
-        is_kept = self.evaluator.test_matches(matches)
+        is_kept = self.evaluator.evaluate_join_condition(matches)
         return origins[is_kept], take_tuples(matches, is_kept)
 
     def _drop_matched(self, tuples: Tuples, *, is_added: bool, uses_conditions: bool) -> Tuples:
@@ -195,6 +195,6 @@ class DeltaJoin:
             self._reader.right_names[right],
             self._read_left_keys(tuples),
             states,
-            lambda rows, slots: self.evaluator.test_matches([*take_tuples(tuples, rows), slots]),
+            lambda rows, slots: self.evaluator.evaluate_join_condition([*take_tuples(tuples, rows), slots]),
         )
         return pad_tuples(take_tuples(tuples, ~is_matched))

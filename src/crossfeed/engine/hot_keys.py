@@ -35,7 +35,7 @@ from crossfeed.model.plan import Plan, Stage
 # A key with more rows in another input is not spread, because every step would send them to all ranges.
 MAX_COPIED_ROW_COUNT = 1000
 # A key that is already spread may have more, because moving its rows back takes one step of any size.
-_MAX_TOLERATED_COPY_COUNT = 50_000
+_MAX_SPREAD_KEY_COPY_COUNT = 50_000
 # The number of added rows that are sampled for each threshold's worth of them.
 _SAMPLES_PER_THRESHOLD = 8
 # The threshold rises by its base value with every so many hot keys, which bounds their number.
@@ -200,7 +200,7 @@ class HotKeyJoin:
             return ()
         checked = random.choice(np.array(sorted(keys), np.uint64), 1)
         local_threshold = max(1, min_row_count // (_COLD_THRESHOLD_DIVISOR * self._router.range_count))
-        is_hot = self._should_spread(name, checked, local_threshold, _MAX_TOLERATED_COPY_COUNT)
+        is_hot = self._should_spread(name, checked, local_threshold, _MAX_SPREAD_KEY_COPY_COUNT)
         return tuple(checked[~is_hot].tolist())
 
     def _should_spread(self, name: str, hashes: Hashes, min_row_count: int, max_copied_count: int) -> Mask:

@@ -206,23 +206,25 @@ class PartialResolver:
         if coverage:
             assert self._mirror.semijoin is not None
             keys, fits = _convert_keys(self._read_rows(self._join_names, slots), coverage.key_schema)
-            asked = keys.append_column("row", pa.array(np.arange(len(slots)))).filter(is_needed & fits)
-            asked = asked.append_column("sender", pa.repeat(self._router.range_index, asked.num_rows))
+            queried = keys.append_column("row", pa.array(np.arange(len(slots)))).filter(is_needed & fits)
+            queried = queried.append_column("sender", pa.repeat(self._router.range_index, queried.num_rows))
             owners: np.ndarray | int = ALL_RANGES
             is_hot = np.zeros(len(slots), np.bool_)
             if indexes := self._mirror.semijoin.partition_indexes:
                 hashes = hash_columns(get_arrays(keys, [keys.column_names[i] for i in indexes]))
                 is_hot = np.isin(hashes, np.fromiter(hot_keys.after, np.uint64))
-                partitions = compute_partitions(get_arrays(asked, [asked.column_names[i] for i in indexes]))
+                partitions = compute_partitions(
+                    get_arrays(queried, [queried.column_names[i] for i in indexes])
+                )
                 owners = self._router.find_owners(partitions)
             channel = (_JOIN_KEYS, 0)
-            received = yield [(channel, asked, owners)]
+            received = yield [(channel, queried, owners)]
             needed = [table.filter(coverage.release_keys(table)) for table in received[channel]]
-            answers = yield [
+            replies = yield [
                 (channel, table.select(["row"]), table.column("sender").to_numpy()) for table in needed
             ]
             is_needed = is_needed & is_hot  # Any range may reference a hot key.
-            for table in answers[channel]:
+            for table in replies[channel]:
                 is_needed[table.column("row").to_numpy()] = True
             for name in self._layout.select_blocking_columns(self._join_names):
                 is_needed |= is_passing & find_error_cells(self._relation, self._layout, name, slots)

@@ -155,9 +155,9 @@ class Relation(IndexedTable):
         key_names: tuple[str, ...],
         keys: Sequence[pa.Array],
         states: Mask,
-        test_pairs: Callable[[Indexes, Indexes], Mask],
+        match_pairs: Callable[[Indexes, Indexes], Mask],
     ) -> Mask:
-        """Return which `keys` have a row for which `test_pairs(row numbers in keys, slots)` is true.
+        """Return which `keys` have a row for which `match_pairs(row numbers in keys, slots)` is true.
 
         The search stops at a key's first match, so that a key with millions of rows costs one probe.
         """
@@ -168,7 +168,7 @@ class Relation(IndexedTable):
             has_more = np.bincount(rows, minlength=len(undecided)) == limit
             is_key_equal = self.verify_candidates(key_names, keys, rows, slots)
             rows, slots = undecided[rows[is_key_equal]], slots[is_key_equal]
-            is_matched[rows[test_pairs(rows, slots)]] = True
+            is_matched[rows[match_pairs(rows, slots)]] = True
             if len(remaining := np.flatnonzero(has_more & ~is_matched[undecided])) == 0:
                 break
             undecided, keys, limit = undecided[remaining], [key.take(remaining) for key in keys], limit * 8

@@ -57,7 +57,7 @@ class TupleEvaluator:
         self._evaluator = evaluator
         self._has_failed_match = False
 
-    def test_matches(self, tuples: Tuples) -> Mask:
+    def evaluate_join_condition(self, tuples: Tuples) -> Mask:
         """Return for which `tuples` the condition of their last join is true or unknown."""
         condition = self._reader.joins[len(tuples) - 1].condition
         is_active = np.ones(len(tuples[0]), np.bool_)
@@ -65,10 +65,10 @@ class TupleEvaluator:
             return is_active
         if not self._may_have_errors(tuples):
             with suppress(DataError):
-                return self._test_condition(condition, tuples)
+                return self._evaluate_condition(condition, tuples)
             self._has_failed_match = True
         input_causes = [*self._trace_joins(tuples[:-1])[0], _build_null_causes(tuples)]
-        return self._test_conjuncts(condition, "ON", tuples, input_causes, is_active)[0]
+        return self._evaluate_conjuncts(condition, "ON", tuples, input_causes, is_active)[0]
 
     def evaluate_tuples(self, tuples: Tuples) -> EvaluatedTuples:
         if not self._may_have_errors(tuples):
@@ -89,7 +89,7 @@ class TupleEvaluator:
     def evaluate_without_errors(self, tuples: Tuples, outputs: Sequence[Output]) -> EvaluatedTuples:
         """Treat error cells as NULL, and raise `DataError` if an expression fails."""
         if self._stage.filter and len(tuples[0]):
-            tuples = take_tuples(tuples, self._test_condition(self._stage.filter, tuples))
+            tuples = take_tuples(tuples, self._evaluate_condition(self._stage.filter, tuples))
         arguments = (argument for output in outputs for argument in output.expression.arguments)
         columns, row_count = self._reader.read_columns(arguments, tuples), len(tuples[0])
         values = self._evaluator.evaluate_outputs(outputs, columns.__getitem__, row_count)
@@ -101,7 +101,7 @@ class TupleEvaluator:
             for relation, slots in zip(self._reader.relations, tuples, strict=False)
         )
 
-    def _test_condition(self, condition: Expression, tuples: Tuples) -> Mask:
+    def _evaluate_condition(self, condition: Expression, tuples: Tuples) -> Mask:
         columns = self._reader.read_columns(condition.arguments, tuples)
         return self._evaluator.evaluate_condition(condition, columns.__getitem__, len(tuples[0]))
 
@@ -109,7 +109,9 @@ class TupleEvaluator:
         input_causes, causes = self._trace_joins(tuples)
         is_kept = np.ones(len(tuples[0]), np.bool_)
         if condition := self._stage.filter:
-            is_kept, filter_causes = self._test_conjuncts(condition, "WHERE", tuples, input_causes, is_kept)
+            is_kept, filter_causes = self._evaluate_conjuncts(
+                condition, "WHERE", tuples, input_causes, is_kept
+            )
             causes = pc.coalesce(causes, filter_causes)
         masks, arrays = get_validity(causes) * EXISTENCE_BIT, []
         for index, output in enumerate(self._stage.outputs):
@@ -135,7 +137,7 @@ class TupleEvaluator:
             row_causes = read_existence_causes(reader.relations[right], reader.layouts[right], tuples[right])
             input_causes.append(key_causes)
             if join.condition:
-                _, condition_causes = self._test_conjuncts(
+                _, condition_causes = self._evaluate_conjuncts(
                     join.condition, "ON", tuples[: right + 1], input_causes, tuples[right] >= 0
                 )
                 row_causes = pc.coalesce(row_causes, condition_causes)
@@ -144,7 +146,7 @@ class TupleEvaluator:
             causes = pc.coalesce(causes, key_causes, row_causes)
         return input_causes, causes
 
-    def _test_conjuncts(
+    def _evaluate_conjuncts(
         self,
         condition: Expression,
         clause: str,

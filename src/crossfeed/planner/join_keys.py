@@ -23,8 +23,8 @@ def build_keys(left: Scalar, right: Scalar, sandbox: Sandbox) -> tuple[Scalar, S
     key_type = sandbox.find_comparison_type(left.type, right.type)
     if key_type is None:
         return None
-    has_flat_form = get_carried_type(key_type) != "VARCHAR"
-    if not (has_flat_form or key_type == "INTERVAL" or _CANONICAL_TEXT_PATTERN.fullmatch(key_type)):
+    is_carried_natively = get_carried_type(key_type) != "VARCHAR"
+    if not (is_carried_natively or key_type == "INTERVAL" or _CANONICAL_TEXT_PATTERN.fullmatch(key_type)):
         return None
     return _convert_key(left, key_type), _convert_key(right, key_type)
 

@@ -110,10 +110,14 @@ class Predicate:
 
 @dataclass(frozen=True, eq=False)
 class LeftJoin:
-    """A left join to `right`, whose left side is any relation that has the other variables it uses."""
+    """A left join to `right`, whose left side is any relation that has the other variables it uses.
+
+    A join to a single row uses none, so `left_variables` say which relation was its left side in the SQL.
+    """
 
     right: "Block"
     predicates: tuple[Predicate, ...]
+    left_variables: tuple[Variable, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -129,6 +133,9 @@ class Block:
     @property
     def variables(self) -> set[Variable]:
         return set(self.list_variables())
+
+    def add_steps(self, *steps: Predicate | LeftJoin) -> "Block":
+        return Block(self.scans, self.steps + steps)
 
     def list_variables(self) -> list[Variable]:
         return [variable for scan in self.list_all_scans() for variable in scan.variables.values()]

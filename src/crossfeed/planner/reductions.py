@@ -18,8 +18,6 @@ class ReductionFinder:
         for stage in plan.join_stages:
             for index, name in enumerate(stage.inputs):
                 self._uses[name].append((stage, index))
-        self._partitioning = {mirror.name: mirror.table.primary_key for mirror in plan.mirrors}
-        self._partitioning |= {stage.name: stage.partition_by for stage in plan.stages}
 
     def find_predicate(self, mirror: Mirror) -> Predicate:
         if not mirror.table.primary_key:  # Only a full mirror can count a row's copies.
@@ -65,7 +63,7 @@ class ReductionFinder:
                 continue
             columns = tuple(origins[name] for name in own_columns if name in origins)
             if len(set(columns)) == len(own_columns) == len(set(other_columns)):
-                partitioning = self._partitioning[stage.inputs[other]]
+                partitioning = self._plan.get_partition_key(stage.inputs[other])
                 yield Semijoin(
                     columns,
                     stage.inputs[other],
@@ -80,9 +78,7 @@ class ReductionFinder:
                 output.column.name: origins[argument.name]
                 for output in stage.outputs
                 for argument in output.expression.arguments
-                if output.expression.sql == "a0"
-                and argument.input_index == index
-                and argument.name in origins
+                if output.expression.is_column and argument.input_index == index and argument.name in origins
             }
             yield from self._follow_columns(stage.name, copies)
 

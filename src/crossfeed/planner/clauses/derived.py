@@ -15,7 +15,7 @@ from crossfeed.planner.scalar import Scalar, Variable, cast_scalar, compose_scal
 from crossfeed.planner.syntax import build_refusal
 
 TRUE = Scalar(("true",), "BOOLEAN")
-NO_LIMIT = 0
+_UNKNOWN_LIMIT = 0  # The rule `limit_row_numbers` replaces it.
 # A group's minimum is first found in this many parts, so that a hot group is shared by as many workers.
 _EXTREME_PART_COUNT = 32
 
@@ -80,7 +80,7 @@ def build_top_rows(
     keys: Sequence[Scalar],
     order: Sequence[tuple[Scalar, str]],
     passed: Sequence[Variable],
-    limit: int = NO_LIMIT,
+    limit: int = _UNKNOWN_LIMIT,
 ) -> Applied:
     """Return the first rows of each group, with the variables `passed`. Its `indicator` is their number."""
     values: dict[Variable, Scalar] = {}
@@ -123,14 +123,14 @@ def build_unnest(block: Block, values: Scalar, element: Variable, keeps_empty: b
     return Applied(variables, number, rows.estimated_row_count, Unnest(), (rows,), optional=rows.optional)
 
 
-def build_left_join(right: Block, pairs: Sequence[tuple[Scalar, Scalar]]) -> LeftJoin:
+def build_left_join(left: Block, right: Block, pairs: Sequence[tuple[Scalar, Scalar]]) -> Block:
     """Return the join on `pairs` of a left and a right key. Without any, `right` is one group."""
+    left_variables = () if pairs else (left.scans[0].indicator,)
     pairs = pairs or [(TRUE, Scalar.from_variable(right.scans[0].primary_key[0]))]
-    conditions = (compose_scalar("BOOLEAN", "(", left, " = ", key, ")") for left, key in pairs)
+    conditions = (compose_scalar("BOOLEAN", "(", value, " = ", key, ")") for value, key in pairs)
     scope = frozenset(right.scans)
-    return LeftJoin(
-        right, tuple(Predicate(item, scope, pair) for item, pair in zip(conditions, pairs, strict=True))
-    )
+    predicates = tuple(Predicate(item, scope, pair) for item, pair in zip(conditions, pairs, strict=True))
+    return left.add_steps(LeftJoin(right, predicates, left_variables))
 
 
 def check_correlation(block: Block, values: Iterable[Scalar]) -> None:

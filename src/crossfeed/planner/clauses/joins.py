@@ -126,26 +126,23 @@ class JoinBinder:
 def _join_blocks(
     kind: str, left_item: FromItem, right_item: FromItem, predicates: tuple[Predicate, ...]
 ) -> Block:
-    def add_steps(block: Block, *steps: Predicate | LeftJoin) -> Block:
-        return Block(block.scans, block.steps + steps)
-
     left, right = left_item.block, right_item.block
     if kind == "INNER":
         if not any(predicate.keys for predicate in predicates):
             if right_item.is_single_row:
-                return add_steps(left, build_left_join(right, []), *predicates)
+                return build_left_join(left, right, []).add_steps(*predicates)
             if left_item.is_single_row:
-                return add_steps(right, build_left_join(left, []), *predicates)
+                return build_left_join(right, left, []).add_steps(*predicates)
         return Block(left.scans + right.scans, left.steps + right.steps + predicates)
     check_correlation(right if kind == "LEFT" else left, [])
     left_join, right_join = (
-        add_steps(left, LeftJoin(right, predicates)),
-        add_steps(right, LeftJoin(left, predicates)),
+        left.add_steps(LeftJoin(right, predicates)),
+        right.add_steps(LeftJoin(left, predicates)),
     )
     if kind != "FULL":
         return left_join if kind == "LEFT" else right_join
     is_unmatched = compose_scalar("BOOLEAN", "(", _choose_match_indicator(left, predicates), " IS NULL)")
-    unmatched = add_steps(right_join, Predicate(is_unmatched, frozenset(left.scans + right.scans)))
+    unmatched = right_join.add_steps(Predicate(is_unmatched, frozenset(left.scans + right.scans)))
     variables, padded = left_join.list_variables(), left.variables
     values = list(map(Scalar.from_variable, variables))
     padded_values = [

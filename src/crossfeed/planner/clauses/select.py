@@ -186,7 +186,7 @@ class SelectBinder:
         for node in sorted(conjuncts, key=lambda node: not is_scalar(node)):
             lowered = self._lower_subquery(node, is_condition=True) if node["class"] == "SUBQUERY" else node
             predicate, conjunct = self._state.bind_predicate(transform_expression(lowered, self._lower_node))
-            self._state.add_step(predicate)
+            self._state.block = self._state.block.add_steps(predicate)
             self._domain = self._state.block if is_scalar(node) else self._domain
             syntax.append(conjunct)
         return join_conjuncts(syntax)

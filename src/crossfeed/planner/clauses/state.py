@@ -9,7 +9,7 @@ from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX
 from crossfeed.model.types import SourceType, get_carried_type
 from crossfeed.planner.expressions import bind_expression
 from crossfeed.planner.join_keys import build_keys
-from crossfeed.planner.logical import Block, LeftJoin, Predicate
+from crossfeed.planner.logical import Block, Predicate
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.scope import Scope
@@ -81,9 +81,6 @@ class QueryState:
 
     def set_scope(self, scope: Scope) -> None:
         self.scope = replace(scope, aliases={name: bound.value for name, bound in self._hidden.items()})
-
-    def add_step(self, step: Predicate | LeftJoin) -> None:
-        self.block = Block(self.block.scans, (*self.block.steps, step))
 
     def create_reference(self, bound: Bound) -> Node:
         name = f"{HIDDEN_COLUMN_PREFIX}value_{len(self._hidden)}"

@@ -66,7 +66,7 @@ def bind_scalar_subquery(state: QueryState, query: Query) -> Scalar:
         raise build_refusal("a scalar subquery with several columns")
     [(_, value)] = query.outputs
     if query.is_single_row:
-        state.add_step(build_left_join(query.block, query.correlation))
+        state.block = build_left_join(state.block, query.block, query.correlation)
         return value
     count, first = Variable("count", "BIGINT"), create_variable(value, "value")
     _join_groups(
@@ -106,9 +106,7 @@ def bind_membership(state: QueryState, operands: Sequence[Bound], query: Query, 
     [(operand, value)] = pairs
     is_null = Predicate(compose_scalar("BOOLEAN", "(", value, " IS NULL)"), frozenset(query.block.scans))
     has_rows = _join_groups(state, query.block, query.correlation, {})
-    has_null = _join_groups(
-        state, replace(query.block, steps=(*query.block.steps, is_null)), query.correlation, {}
-    )
+    has_null = _join_groups(state, query.block.add_steps(is_null), query.correlation, {})
     is_unknown = compose_scalar("BOOLEAN", has_null, " OR (", has_rows, " AND ", operand, " IS NULL)")
     return compose_scalar(
         "BOOLEAN", "CASE WHEN ", has_match, " THEN true WHEN ", is_unknown, " THEN NULL ELSE false END"
@@ -131,7 +129,7 @@ def _join_groups(state: QueryState, block: Block, pairs: KeyPairs, calls: Mappin
     keys = {create_variable(inner, "key"): inner for _, inner in pairs}
     groups = build_aggregate(block, keys, calls)
     joined = [(outer, Scalar.from_variable(key)) for (outer, _), key in zip(pairs, keys, strict=True)]
-    state.add_step(build_left_join(Block((groups,)), joined))
+    state.block = build_left_join(state.block, Block((groups,)), joined)
     return compose_scalar("BOOLEAN", "(", Scalar.from_variable(groups.primary_key[0]), " IS NOT NULL)")
 
 

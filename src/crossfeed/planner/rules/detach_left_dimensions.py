@@ -1,7 +1,7 @@
 """Lets a small table on the left of a left join be a dimension too.
 
-    SELECT f(t) FROM t LEFT JOIN big  =  SELECT f(d) FROM keys(t) LEFT JOIN big JOIN t d ON d.row_id =
-    t.row_id
+    SELECT f(t) FROM t LEFT JOIN big
+        = SELECT f(d) FROM keys(t) LEFT JOIN big JOIN t d ON d.row_id = t.row_id
 
 `keys(t)` has only the columns that conditions read. An update of any other column then changes `d` alone.
 """

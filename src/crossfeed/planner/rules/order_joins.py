@@ -172,6 +172,7 @@ class _JoinOrderer:
     def _find_left_joins(self, join: LeftJoin) -> Iterator[_Candidate]:
         right, predicates = self._right_sides[join], join.predicates
         variables = {v for predicate in predicates for v in predicate.condition.variables}
+        variables.update(join.left_variables)
         for left in self._pipelines:
             if variables - right.input_indexes.keys() <= left.input_indexes.keys():
                 pairs, conditions = _split_left_join_predicates(predicates, left, right)

@@ -24,4 +24,6 @@ def _rewrite_join(join: LeftJoin) -> LeftJoin:
         and all(key.variables for key in predicate.keys or ())  # A single group is joined by a constant key.
     ]
     right = _rewrite_block(replace(join.right, steps=(*join.right.steps, *pushed)))
-    return LeftJoin(right, tuple(predicate for predicate in join.predicates if predicate not in pushed))
+    return replace(
+        join, right=right, predicates=tuple(item for item in join.predicates if item not in pushed)
+    )
