@@ -16,7 +16,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 import duckdb
@@ -67,6 +67,7 @@ EVENTS = {
     "A value of 1 MiB": (f"UPDATE tiers SET terms = {LONG_TEXT_SQL} WHERE customer_id = 0", "terms > ''"),
     "All customers re-tiered": ("UPDATE tiers SET tier = 'new' || customer_id % 3", "tier = 'new0'"),
 }
+commit_delays = []  # The part of the orders' lag that passes before their commit.
 
 
 def list_events(form):
@@ -127,6 +128,7 @@ def write_orders(url, order_count, change_rate, index, is_stopped):
                 f"order_id = {index} OR order_id BETWEEN {first} AND {first + TRANSACTION_ROW_COUNT - 1}"
             )
             connection.execute(f"UPDATE orders SET written_at = {due_at} WHERE {condition}")
+            commit_delays.append(time.time() - due_at)
             due_at += WRITER_COUNT * TRANSACTION_ROW_COUNT / change_rate
 
 
@@ -134,10 +136,10 @@ def fetch_totals(connection):
     return connection.execute(TOTALS_SQL.format(-random.randrange(1, 10**9))).fetchall()
 
 
-def measure_memory(pipeline):
-    """Return the private resident gigabytes of all roles."""
+def measure_memory(processes):
+    """Return their private resident gigabytes."""
     byte_count = 0
-    for process in (process for role in pipeline.get_role_processes().values() for process in role):
+    for process in processes:
         with suppress(psutil.NoSuchProcess):
             byte_count += (memory := process.memory_info()).rss - memory.shared
     return byte_count / 1e9
@@ -156,9 +158,10 @@ def record_samples(pipeline):
 
     def sample_memory(is_stopped):
         while not is_stopped.wait(0.5):
-            sizes.append(measure_memory(pipeline))
+            sizes.append(measure_memory(processes))
 
-    latencies, sizes = [], [measure_memory(pipeline)]
+    processes = [process for role in pipeline.get_role_processes().values() for process in role]
+    latencies, sizes = [], [measure_memory(processes)]
     with run_in_background(repeat_query, sample_memory):
         yield latencies, sizes
 
@@ -177,15 +180,17 @@ def watch_order(connection, condition, min_seconds):
 
 
 def measure_events(pipeline, connection, source, events, expected_totals):
-    print("| Event | Shown after, s | Orders' lag, s | Median query, ms | Mean | Added memory, GB |")
-    print("|---" * 6 + "|")
+    print("| Event | Shown after, s | Orders' lag, s | In the source | Query p50, ms | Mean | Added GB |")
+    print("|---" * 7 + "|")
     for (name, (statement, condition)), expected in zip(events, expected_totals, strict=True):
-        source.execute(statement)
         with record_samples(pipeline) as (latencies, sizes):
+            source.execute(statement)
+            del latencies[:], commit_delays[:]
             shown_after, max_age = watch_order(connection, condition, 12 if name == "None" else 4)
         print(
-            f"| {name} | {shown_after:.2f} | {max_age:.2f} | {1e3 * np.median(latencies):.0f} "
-            f"| {1e3 * np.mean(latencies):.0f} | {max(sizes) - sizes[0]:.2f} |",
+            f"| {name} | {shown_after:.2f} | {max_age:.2f} | {max(commit_delays, default=max_age):.2f} "
+            f"| {1e3 * np.median(latencies):.0f} | {1e3 * np.mean(latencies):.0f} "
+            f"| {max(sizes) - sizes[0]:.2f} |",
             flush=True,
         )
         assert fetch_totals(connection) == expected
@@ -205,7 +210,7 @@ def measure_open_transaction(pipeline, connection, duration_seconds):
 
 def measure_endless_queries(pipeline, connection):
     def run_endless_query(index, is_stopped):
-        with psycopg.connect(pipeline.url, user="other", autocommit=True) as other:
+        with closing(psycopg.connect(pipeline.url, user="other")) as other:
             other.pgconn.send_query(ENDLESS_SQL.format(index).encode())
             is_stopped.wait()
             other.pgconn.consume_input()
