@@ -166,6 +166,9 @@ def find_members(values: np.ndarray, members: np.ndarray) -> Mask:
 
 def find_distinct_rows(columns: Sequence[pa.Array]) -> Indexes:
     """Return the number of one occurrence of each distinct row of `columns`."""
+    if len(columns) == 1 and columns[0].type == pa.int64() and columns[0].null_count == 0:
+        order = (values := columns[0].to_numpy()).argsort()  # Ten times faster than Arrow for millions.
+        return np.delete(order, np.flatnonzero(np.diff(values.take(order)) == 0))
     group_ids, group_count = assign_group_ids(columns)
     representatives = np.empty(group_count, np.int64)
     representatives[group_ids] = np.arange(len(group_ids))
