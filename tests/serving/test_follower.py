@@ -147,15 +147,17 @@ def test_long_backlog_reaches_a_hidden_table_without_a_reload(gateway, storage, 
     assert fetch_rows(gateway, "a") == [([4],)]
 
 
-def test_view_is_not_withdrawn_while_its_migrated_rows_are_loaded(gateway, storage):
+@pytest.mark.parametrize("is_exposed", [False, True])
+def test_migrated_rows_replace_the_old_ones_without_a_withdrawal(gateway, storage, is_exposed):
     Writer(storage, "a", 1).commit_values("[1]")
     record = read_view_snapshot(storage.metadata).records[1]
     flat_view = StoredView.from_flat_relation("flat", 1, record.columns)
     flat_record = msgspec.structs.replace(record, stored_view=flat_view, manifest=ManifestRef())
     follower = build_follower.BuildFollower(gateway.database, storage.objects, flat_record, False)
     assert any(follower.update_hidden_table() for _ in range(2))
-    follower.expose_hidden_table()
     follower.receive_record(record)
+    assert is_exposed or any(follower.update_hidden_table() for _ in range(3))
+    follower.expose_hidden_table()
     assert follower.update_served_table()
     assert fetch_rows(gateway, "a") == [([1],)]
 

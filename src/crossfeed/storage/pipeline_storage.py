@@ -92,7 +92,7 @@ def _check_migrated(record: PipelineRecord) -> None:
     if record.needs_migration:
         raise ConfigError(
             f"the storage has not been migrated to format version {FORMAT_VERSION} yet",
-            "Stop the nodes of the previous release. `crossfeed run` or `crossfeed node` then migrates it.",
+            "Stop the nodes of the previous release. `crossfeed run`, or a worker, then migrates it.",
         )
 
 

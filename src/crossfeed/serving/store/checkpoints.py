@@ -9,6 +9,7 @@ A restored table is served only after those layers have brought it to the curren
 import logging
 import math
 import os
+import secrets
 import shutil
 import threading
 import time
@@ -216,6 +217,7 @@ class Checkpoint:
         return chunk
 
     def _restore_buffer(self, file: BufferFile, buffers: BufferGroup) -> Buffer:
+        name = secrets.token_hex(12)  # A buffer of an earlier attempt may yet delete its own link.
         with suppress(OSError):  # Reading the buffer reports a missing file.
-            os.link(self._directory / file.name, buffers.pool.directory / file.name)
-        return Buffer(buffers, file)
+            os.link(self._directory / file.name, buffers.pool.directory / name)
+        return Buffer(buffers, file._replace(name=name))

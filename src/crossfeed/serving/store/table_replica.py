@@ -70,7 +70,7 @@ class TableReplica:
 
     def advance_to(self, record: ViewRecord) -> int:
         """Return the stored size of what was applied. ObjectNotFoundError means that it was collected."""
-        fact_range = self._ranges[record.stored_view.fact.name]
+        fact_range = self._ranges[self.record.stored_view.fact.name]
         _, layers = read_added_layers(self._store, record.manifest, [self.record.manifest], fact_range)
         for layer in layers:
             pieces = (piece for piece in layer if piece.relation in self._ranges)
