@@ -149,10 +149,11 @@ def test_long_backlog_reaches_a_hidden_table_without_a_reload(gateway, storage, 
 
 @pytest.mark.parametrize("is_exposed", [False, True])
 def test_migrated_rows_replace_the_old_ones_without_a_withdrawal(gateway, storage, is_exposed):
-    Writer(storage, "a", 1).commit_values("[1]")
+    Writer(storage, "a", 1).commit_values("[0]", "[1]")
     record = read_view_snapshot(storage.metadata).records[1]
     flat_view = StoredView.from_flat_relation("flat", 1, record.columns)
-    flat_record = msgspec.structs.replace(record, stored_view=flat_view, manifest=ManifestRef())
+    unrelated = Manifest(ManifestRef(), (), ()).append_layers(storage.objects, "unrelated", []).head
+    flat_record = msgspec.structs.replace(record, stored_view=flat_view, version=1, manifest=unrelated)
     follower = build_follower.BuildFollower(gateway.database, storage.objects, flat_record, False)
     assert any(follower.update_hidden_table() for _ in range(2))
     follower.receive_record(record)
