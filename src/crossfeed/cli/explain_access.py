@@ -1,6 +1,7 @@
 """The part of `crossfeed explain` that shows access paths, and estimated beside actual egress."""
 
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from rich.filesize import decimal
 
@@ -15,13 +16,19 @@ from crossfeed.storage.records import ViewDefinition, ViewRecord
 _SECONDS_PER_DAY = 86_400
 
 
+class _Price(NamedTuple):
+    per_gigabyte: float
+    currency: str
+
+
 def format_access_paths(
     config: Config, definition: ViewDefinition, record: ViewRecord | None, reports: Sequence[AccessReport]
 ) -> Iterator[str]:
     """`record` is None until the build has started, and `reports` is empty unless it is running."""
     for mirror in definition.plan.mirrors:
         source, estimate = config.sources[mirror.table.source], definition.get_estimate(mirror)
-        model, price = CostModel(mirror, estimate, source), source.egress_cost_per_gb
+        model = CostModel(mirror, estimate, source)
+        price = _Price(source.egress_cost_per_gb, config.monitoring.currency)
         report = next((item for item in reports if item.table == mirror.table.label), None)
         path, reason = (report or estimate).path, (report or estimate).reason
         if record and not report:
@@ -41,7 +48,8 @@ def format_access_paths(
 def format_egress(config: Config, captures: Sequence[CaptureStatus]) -> Iterator[str]:
     yield "actual egress since each capture started"
     for capture in captures:
-        price = config.sources[capture.source].egress_cost_per_gb if capture.source in config.sources else 0
+        source = config.sources.get(capture.source)
+        price = _Price(source.egress_cost_per_gb if source else 0, config.monitoring.currency)
         daily = _format_size(capture.forwarded_bytes_per_second * _SECONDS_PER_DAY, price)
         yield f"  {capture.source} shard {capture.shard}: capture now forwards {daily} a day"
         for total in capture.egress:
@@ -51,7 +59,7 @@ def format_egress(config: Config, captures: Sequence[CaptureStatus]) -> Iterator
             )
 
 
-def _format_report(report: AccessReport, price: float) -> Iterator[str]:
+def _format_report(report: AccessReport, price: _Price) -> Iterator[str]:
     yield f"  holds {report.row_count:,} rows in {decimal(report.byte_count)}"
     yield from (f"  warning: {warning}" for warning in report.warnings)
     counts = ", ".join(f"{count} {kind}" for kind, count in sorted(report.batch_counts.items()))
@@ -67,5 +75,6 @@ def _format_report(report: AccessReport, price: float) -> Iterator[str]:
         )
 
 
-def _format_size(byte_count: float, price: float) -> str:
-    return decimal(round(byte_count)) + (f" (${byte_count / 1e9 * price:,.4f})" if price else "")
+def _format_size(byte_count: float, price: _Price) -> str:
+    cost = f" ({byte_count / 1e9 * price.per_gigabyte:,.4f} {price.currency})" if price.per_gigabyte else ""
+    return decimal(round(byte_count)) + cost

@@ -14,13 +14,13 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-import psycopg
 
 from crossfeed.model.addresses import Address
 from crossfeed.testbed.freight.environment import (
     DEFAULT_LIMITS,
     PROXY_PROTOCOLS,
     build_server,
+    create_erp_database,
     format_sources_and_views,
 )
 from crossfeed.testbed.freight.tables import FreightSize
@@ -77,8 +77,7 @@ def serve_source(
         signal.signal(signal.SIGUSR2, switch_delay)
         pipeline_proxy.set_limits(DEFAULT_LIMITS.get(source, WAREHOUSE_LIMITS))
         if source == "erp":
-            with psycopg.connect(server.url, autocommit=True) as connection:
-                connection.execute("CREATE DATABASE erp")
+            create_erp_database(server)
         with socket.create_server(_add_offset(address, COUNTER_PORT_OFFSET)) as listener:
             report_progress(f"{source} is ready on {address}")
             while True:
@@ -114,13 +113,8 @@ def build_warehouse_options(address: Address, port_offset: int) -> dict[str, str
 def format_config(addresses: Mapping[str, Address], views: Mapping[str, str]) -> str:
     """Return the sections `[sources]` and `[views]` of a pipeline that reads the sources at `addresses`."""
     options = build_warehouse_options(addresses["warehouse"], PIPELINE_PORT_OFFSET)
-    return "\n".join(
-        [
-            format_sources_and_views(build_urls(addresses, PIPELINE_PORT_OFFSET), views),
-            "[sources.warehouse.storage_options]",
-            *(f'{name} = "{value}"' for name, value in options.items()),
-        ]
-    )
+    urls = build_urls(addresses, PIPELINE_PORT_OFFSET)
+    return format_sources_and_views(urls, views, {"warehouse": {"storage_options": options}})
 
 
 def _add_offset(address: Address, port_offset: int) -> Address:

@@ -15,7 +15,7 @@ from crossfeed.monitoring.report import STATUS_KEY, PipelineStatus, decode_statu
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.checks.checker import CheckResult, check_history
 from crossfeed.testbed.deployments.local import LocalDeployment
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment, format_toml
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment, format_sections
 from crossfeed.testbed.pipeline import Pipeline
 from crossfeed.testbed.runner.clients import run_in_threads
 from crossfeed.testbed.runner.history import FINAL_CLIENT
@@ -106,13 +106,12 @@ def run_benchmark(
         has_order_id_index=scenario.has_order_id_index,
         mongo_directory=Path(scenario.mongo_directory) if scenario.mongo_directory else None,
     ) as environment:
-        environment.write_config(
-            "".join(
-                f"[{section}]\n" + "".join(f"{key} = {format_toml(value)}\n" for key, value in values.items())
-                for section, values in scenario.config_settings.items()
-                if section not in environment.source_settings
-            )
-        )
+        sections = {
+            name: values
+            for name, values in scenario.config_settings.items()
+            if name not in environment.source_settings
+        }
+        environment.write_config(format_sections(sections))
         if scenario.mongo_cpus:
             reserve_cpus({server.pid for server in environment.servers["tms"]}, scenario.mongo_cpus)
         return _SupervisedDeployment(scenario, environment).run_scenario(len(available_cpus), report_progress)

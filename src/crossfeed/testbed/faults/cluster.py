@@ -13,40 +13,13 @@ from crossfeed.installation.binaries import get_executable
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.faults.hosts import CrossfeedNode, ErasureCodedMinioServer
 from crossfeed.testbed.faults.network import PacketFilter
-from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
+from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment, format_sections
 from crossfeed.testbed.servers import EtcdCluster, MinioServer, Server
 from crossfeed.testbed.servers.etcd import EtcdMember
 
 ENTRY_POINT = (sys.executable, "-P", "-m", "crossfeed")
 
 _ERASURE_SET_SIZE = 4
-_CONFIG_TEMPLATE = """
-[storage.options]
-endpoint = {endpoints}
-access_key_id = "{access_key_id}"
-secret_access_key = "{secret_access_key}"
-region = "{region}"
-
-[metadata]
-urls = {etcd_urls}
-
-[cluster]
-secret = "{secret}"
-
-[monitoring]
-log_level = "debug"
-
-[gateway]
-shard_count = {query_shard_count}
-threads = 4
-memory_limit = "6GB"
-max_resident_bytes = "{max_resident_bytes}"
-"""
-_EXPORT_TEMPLATE = """
-[views.{view_name}.export]
-url = "{url}"
-interval_seconds = 5
-"""
 
 
 class LocalCluster:
@@ -80,7 +53,8 @@ class LocalCluster:
         config_text = self._build_config_text(environment, query_shard_count, max_resident_bytes)
         self.export_url = f"{self.object_stores[0].url}/export"
         if has_export:
-            config_text += _EXPORT_TEMPLATE.format(view_name=FREIGHT_VIEW_NAME, url=self.export_url)
+            export = {"url": self.export_url, "interval_seconds": 5}
+            config_text += format_sections({f"views.{FREIGHT_VIEW_NAME}.export": export})
         groups = {
             "coordinator": (2, ["--workers", str(worker_count)]),
             "worker": (worker_count, []),
@@ -149,13 +123,20 @@ class LocalCluster:
         first_server = self.object_stores[0]
         text = environment.config_path.read_text(encoding="utf-8")
         text = text.replace(str(environment.storage_directory), f"{first_server.url}/pipeline")
-        return text + _CONFIG_TEMPLATE.format(
-            **first_server.options,
-            endpoints=json.dumps([server.endpoint for server in self.object_stores]),
-            etcd_urls=json.dumps(self.etcd.urls),
-            secret=secrets.token_hex(16),
-            query_shard_count=query_shard_count,
-            max_resident_bytes=max_resident_bytes,
+        options = {name: value for name, value in first_server.options.items() if isinstance(value, str)}
+        return text + format_sections(
+            {
+                "storage.options": options | {"endpoint": [server.endpoint for server in self.object_stores]},
+                "metadata": {"urls": self.etcd.urls},
+                "cluster": {"secret": secrets.token_hex(16)},
+                "monitoring": {"log_level": "debug"},
+                "gateway": {
+                    "shard_count": query_shard_count,
+                    "threads": 4,
+                    "memory_limit": "6GB",
+                    "max_resident_bytes": max_resident_bytes,
+                },
+            }
         )
 
 

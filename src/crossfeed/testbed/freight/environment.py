@@ -236,10 +236,7 @@ class FreightEnvironment:
     def _create_databases(self) -> dict[str, list[str]]:
         """Return the direct URLs of each source's shards."""
         urls = {source: [server.url for server in servers] for source, servers in self.servers.items()}
-        for url in urls["erp"]:
-            with psycopg.connect(url, autocommit=True) as connection:
-                connection.execute("CREATE DATABASE erp")
-        urls["erp"] = [f"{url.rpartition('/')[0]}/erp" for url in urls["erp"]]
+        urls["erp"] = list(map(create_erp_database, self.servers["erp"]))
         shards = range(self.shard_counts["warehouse"])
         urls["warehouse"] = [str(self.directory / f"warehouse-{shard}") for shard in shards]
         if "warehouse" in self.servers:
@@ -299,6 +296,21 @@ def build_server(source: str, directory: Path, size: FreightSize, shard_count: i
         cache_gigabytes = min(8, max(0.5, size.shipments / 500_000 / shard_count))
         return MongoServer(directory, {"wiredTigerCacheSizeGB": f"{cache_gigabytes:.2f}"})
     return ValkeyServer(directory)
+
+
+def create_erp_database(server: Server) -> str:
+    """Create the database of the orders, and return its URL."""
+    with psycopg.connect(server.url, autocommit=True) as connection:
+        connection.execute("CREATE DATABASE erp")
+    return f"{server.url.rpartition('/')[0]}/erp"
+
+
+def format_sections(sections: Mapping[str, Mapping[str, Any]]) -> str:
+    """Return TOML with the given values, by section name and key."""
+    return "".join(
+        f"\n[{name}]\n" + "".join(f"{key} = {format_toml(value)}\n" for key, value in values.items())
+        for name, values in sections.items()
+    )
 
 
 def format_toml(value: object) -> str:

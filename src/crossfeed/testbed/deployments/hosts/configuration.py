@@ -9,7 +9,7 @@ from crossfeed.testbed.deployments.source_server import (
     build_urls,
     build_warehouse_options,
 )
-from crossfeed.testbed.freight.environment import format_sources_and_views, format_toml
+from crossfeed.testbed.freight.environment import format_sections, format_sources_and_views
 from crossfeed.testbed.servers import MinioServer
 
 _ANALYST_NAME = _ANALYST_PASSWORD = "analyst"
@@ -55,15 +55,6 @@ def format_config(layout: Layout, local_directory: Path) -> str:
     for name, settings in layout.scenario.settings.items():
         sections[name] = sections.get(name, {}) | settings
     urls = {source: list(map(get_source_url, layout.members[source])) for source in SOURCE_TABLES}
-    return "\n".join(
-        [
-            *_format_keys(sections),
-            format_sources_and_views(urls, layout.scenario.views),
-            "[sources.warehouse.storage_options]",
-            *_format_keys(get_warehouse_options(layout, PIPELINE_PORT_OFFSET)),
-        ]
-    )
-
-
-def _format_keys(table: dict[str, Any]) -> list[str]:
-    return [f"{key} = {format_toml(value)}" for key, value in table.items()]
+    options = get_warehouse_options(layout, PIPELINE_PORT_OFFSET)
+    text = format_sources_and_views(urls, layout.scenario.views, {"warehouse": {"storage_options": options}})
+    return text + format_sections(sections)

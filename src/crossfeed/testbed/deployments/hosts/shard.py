@@ -12,7 +12,6 @@ import math
 import os
 import threading
 
-import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -27,6 +26,7 @@ from crossfeed.testbed.freight.environment import (
     DEFAULT_LIMITS,
     PROXY_PROTOCOLS,
     build_server,
+    create_erp_database,
 )
 from crossfeed.testbed.freight.loader import load_dataset
 from crossfeed.testbed.freight.tables import RATES, SHIPMENTS, TIERS
@@ -121,11 +121,7 @@ class SourceShardRunner:
         if self._table is SHIPMENTS:
             server.settings["wiredTigerCacheSizeGB"] = _MONGO_CACHE_GIGABYTES
         self._start_server(server)
-        if member.role != "erp":
-            return server.url
-        with psycopg.connect(server.url, autocommit=True) as connection:
-            connection.execute("CREATE DATABASE erp")
-        return f"{server.url.rpartition('/')[0]}/erp"
+        return create_erp_database(server) if member.role == "erp" else server.url
 
     def _start_server(self, server: Server) -> None:
         context, member = self._context, self._member
