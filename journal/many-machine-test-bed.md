@@ -14,6 +14,8 @@ for on every machine.
 | How hosts are driven | Each reads three start times from the director, and its outages from the scenario | Commands from the director, which need a remote execution service |
 | How lag is computed | Each shard turns the observed positions into a histogram | Sending every commit to the director |
 
+The director now [gathers the commits](scenario-runner.md) after all.
+
 Loading costs 14 µs of CPU an order and 66 µs a shipment, store included. 200M orders on 28 one-core machines took
 95 s, and checking one of their versions about 15 s.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 `crossfeed benchmark`, `crossfeed fault-test`, the commands for a cluster that an operator starts, and the scenarios
-for many machines each had a runner. Together they had 5,165 lines, with four sequences of phases, four reports, three
+for many machines each had a runner. Together they had 5,175 lines, with four sequences of phases, four reports, three
 resource monitors, and two each of position readers, samplers and analysts. Each also lacked something that another
 had: only one checked analysts' answers, only two had the query mixes, and the one for many machines ran none of the
 history's checks. So no runner could check the whole target scenario with realistic queries.
@@ -38,6 +38,13 @@ rows still stay on the shards, which join them and send checksums.
 
 **Checked analysts run on the director.** `monotonic_reads` orders reads by their times, so a few milliseconds of skew
 between two hosts' clocks would show as violations.
+
+## Size
+
+I expected about 4,400 lines. The result had 5,393, and 2,623 statements against 2,541 before. The runners had already
+shared the checker, the lag and the oracle. Most of the rest starts and disturbs a particular deployment, and stayed.
+The deleted copies made room for about as much new code: overlapping faults, answers and history checks on many machines,
+and a report that survives a lost host.
 
 ## What the merge found
 
