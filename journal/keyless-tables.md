@@ -27,6 +27,15 @@ Repair keeps its checksums, because a sum of row hashes counts copies. Sums and 
 
 Each worker computes the digest from the view's own columns, so views with other columns share one log.
 
+CPU time of one range on a table of two integers, with steps of 2,000 updates. Two runs on an overloaded machine:
+
+| Mirror | Load, µs a row | Update, µs: 200,000 rows | 2,000,000 rows |
+|---|---|---|---|
+| With a key | 0.2 to 0.3 | 1.8, 2.3 | 0.8, 2.4 |
+| With a key that can have errors | 0.5 to 0.7 | 2.3, 2.7 | 4.0, 2.9 |
+| No key, distinct rows | 1.4 to 1.7 | 8.2, 6.1 | 6.0, 7.8 |
+| No key, 100 distinct rows | 0.8 to 1.4 | 7.0, 5.7 | 6.3, 8.3 |
+
 ## Partitioned tables
 
 These worked, and were then refused. A publication of the root includes each new partition at once, and a partition does

@@ -42,7 +42,7 @@ correction also has the old key. Options, by reasoning:
 |---|---|
 | A substitute value in the key's type | It can equal a real key |
 | A hidden column in the primary key | A join on the visible key is then neither unique nor co-partitioned, for every such table |
-| **The cell is an error like any other, and a raw key identifies the row** (chosen) | Two NULL columns in each row of a table whose key can fail |
+| **The cell is an error like any other, and a raw key identifies the row** (chosen) | Two NULL columns in each row of a table whose key can fail, at [this cost](keyless-tables.md#the-mirror) |
 
 The planner and the partitioning still see the declared key. Code that compares keys uses `TableSchema.key_names`, in
 which NULLs are equal, and the mirror has a second index, which omits NULLs and so is nearly empty.
@@ -57,7 +57,8 @@ MongoDB's `_id` has a text for every value but invalid UTF-8. That now has one t
 A bad join key may match any row, so it blocks the view. The log kept such rows, but no lookup finds one that predates
 capture or falls into a gap, and the view was published without it. A `$type` filter can use the index, but misses `3.5`
 and `"no. 3"`, and adding it to each lookup repeats the work. So the mirror's backfill and repair, which had read nothing,
-now scan with the predicate `IS ERROR`. The server reads the table once and returns only candidates. MongoDB's filter
+now scan with the predicate `IS ERROR`. The server reads the table once and returns only candidates: 1.1 and 2.6 s
+for 300,000 documents, against 1.6 s for a full scan, on an overloaded machine. MongoDB's filter
 lists what certainly converts, so it errs only towards more rows. `{path: null}` could not be in that list: under an
 array index it matches nearly every document. The same filter showed that `amount > 5` had hidden the error in `3.5`.
 

@@ -88,3 +88,6 @@ A new column type, key or table identity used to start a new log, since the old 
 reads a table's changes before its gap. So the next session skips them, and takes the table up as a new one, with the
 waits that adding a table already had. The first guess was that this sufficed. The rebuilt view still compared all of its
 tables, because a build without a version had one start for the whole shard. Each table now has its own.
+
+A trial with the command then showed that views which did not read the retyped column were repaired too. Only new
+builds read the new type, so that column now counts as an added one, and there is no gap at all.

@@ -68,6 +68,9 @@ def test_rewrite_by_ddl_is_repaired_in_place(shop, table):
 
 def test_column_with_another_type_repairs_only_its_table(shop, table):
     add_sales_view(shop, table)
+    shop.set_views(
+        **shop.views, codes=f"SELECT code FROM shop.{table}", amounts=f"SELECT amount FROM shop.{table}"
+    )
     shop.wait_until_exact()
     [generation], repair_counts = (
         shop.pipeline.read_generations(table, "shop"),
@@ -82,6 +85,7 @@ def test_column_with_another_type_repairs_only_its_table(shop, table):
     assert_customers_advance(shop)
     assert shop.pipeline.read_generations(table, "shop") == [generation]
     assert read_record(shop, "customers").repair_counts == repair_counts
+    assert not read_record(shop, "codes").repair_counts
     assert list(read_record(shop, table).repair_tables.values()) == [{table}]
 
 

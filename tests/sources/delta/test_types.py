@@ -9,6 +9,8 @@ import pytest
 
 from crossfeed.model.cell_errors import CellError, get_error_column_name
 from crossfeed.model.errors import DataError
+from crossfeed.model.predicates import Comparison
+from tests.sources.predicates import with_predicate
 from tests.sources.replica import Replica, describe_with_errors
 
 FLAT_VALUES = {
@@ -104,6 +106,8 @@ def test_value_that_does_not_fit_is_an_error_cell(lake, delta_type, options, exp
         replica.backfill()
         error_name = get_error_column_name("value")
         assert [(row["value"], row[error_name]) for row in replica.rows["rates"].values()] == expected
+        errors = replica.read_pages(with_predicate(replica.tables["rates"], Comparison("value", "IS ERROR")))
+        assert errors[error_name].to_pylist() == [cause for _, cause in expected if cause]
         lake.get_commit_path(1).write_text(json.dumps({"remove": lake.read_actions(0, "add")[0]}))
         replica.catch_up()
         assert replica.rows["rates"] == {}

@@ -169,7 +169,8 @@ def test_log_of_the_other_tables_continues_through_ddl(database, replica, statem
     replica.table_gaps = {}
     replica.reopen()
     replica.catch_up()
-    assert replica.table_gaps.keys() == {"orders"}
+    # A view that reads the new type is a new one.
+    assert list(replica.table_gaps) == ["orders"] * ("TYPE text" not in statement)
     database.execute("TRUNCATE orders; INSERT INTO orders (id, unused, amount) VALUES (8, 8, 8)")
     database.assert_replicated(replica)
     assert replica.checkpoint.position.generation == 1

@@ -103,7 +103,7 @@ def _find_server_problems(connection: Connection) -> Iterator[ConfigError]:
 def _check_columns(connection: Connection, catalog: Catalog, table: TableSchema) -> None:
     catalog_table = check_table(connection, catalog, table.name)
     prefix = f"{connection.context.label}: table {table.name!r}"
-    hint = "Give the table the same definition on every shard, and restart Crossfeed."
+    hint = "Give the table the same definition on every shard. A running pipeline then rebuilds its views."
     if set(catalog_table.key) != set(table.primary_key):
         raise ConfigError(f"{prefix} has the key {catalog_table.key}, not {table.primary_key}", hint)
     for column in table.value_columns:

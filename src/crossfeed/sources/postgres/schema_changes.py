@@ -131,6 +131,7 @@ class SchemaMonitor:
         self._label = connection.context.label
         self._tables = tables
         self._reading = fetch_catalog(connection, [table.name for table in tables])
+        self._forget_retyped_columns()
         for name, cause in self._find_redefinitions().items():
             self.add_gap(name, cause)
             del schema.columns[name]
@@ -237,6 +238,19 @@ class SchemaMonitor:
             if table.membership:
                 yield table.membership.xmax
             yield from (child.membership.xmax for child in table.children if child.membership)
+
+    def _forget_retyped_columns(self) -> None:
+        """Only new builds read a column as another type. So it counts as new, and causes no gap."""
+        for table in (item for item in self._tables if item.name in self.schema.columns):
+            old_types = self.schema.catalog.resolve_column_types(table.name)
+            new_types = {
+                item.name: item.type for item in table.value_columns if item.name not in table.primary_key
+            }
+            self.schema.columns[table.name] = [
+                name
+                for name in self.schema.columns[table.name]
+                if new_types.get(name) in (None, old_types[name].sql_type)
+            ]
 
     def _list_monitored_columns(self, table: TableSchema) -> list[str]:
         return [name for name in table.value_names if name in self.schema.columns[table.name]]

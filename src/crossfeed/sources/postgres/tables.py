@@ -9,7 +9,12 @@ from crossfeed.model.types import covers_source_type, quote_identifier
 from crossfeed.sources.postgres.catalog import Catalog, CatalogColumn, CatalogTable, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.decoding import is_fallible
-from crossfeed.sources.postgres.names import DEFAULT_SCHEMA, format_table_name, quote_table_name
+from crossfeed.sources.postgres.names import (
+    DEFAULT_SCHEMA,
+    TABLE_OID_COLUMN,
+    format_table_name,
+    quote_table_name,
+)
 from crossfeed.sources.postgres.types import VARCHAR_OID, find_base_type
 
 GENERATED_COLUMNS_VERSION = 180000
@@ -40,7 +45,7 @@ def describe_table(connection: Connection, name_parts: Sequence[str]) -> TableDe
     for column_name, column in table.columns.items():
         if reason := get_unsupported_reason(connection, column):
             unsupported_columns[column_name] = reason
-        else:
+        elif table.key or column_name != TABLE_OID_COLUMN:
             columns.append(catalog.describe_column(name, column_name))
     [(row_count,)] = connection.query(_ROW_COUNT_QUERY, [[leaf.oid for leaf in table.leaves]])
     schema = TableSchema(connection.context.source_name, name, tuple(columns), table.key)
