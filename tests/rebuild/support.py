@@ -127,6 +127,16 @@ def drop_slot(url):
         wait_until(try_drop_slot)
 
 
+INVALID_TEXT_SQL = "convert_from('\\xff', 'SQL_ASCII')"
+
+
+def create_sql_ascii_database(server):
+    """Return the URL of a database in which a query fails if it returns `INVALID_TEXT_SQL`."""
+    with psycopg.connect(server.url, autocommit=True) as connection:
+        connection.execute("CREATE DATABASE legacy ENCODING SQL_ASCII TEMPLATE template0")
+    return f"{server.url.rpartition('/')[0]}/legacy?client_encoding=UTF8"
+
+
 class Shop:
     """A pipeline over one PostgreSQL database, which runs the views' SQL to give the expected rows."""
 

@@ -8,10 +8,10 @@ import pytest
 from crossfeed.cli.explain import format_view_plans
 from crossfeed.config.loader import load_config
 from crossfeed.testbed.servers import PostgresServer
-from tests.rebuild.support import Shop, drop_slot
+from tests.rebuild.support import INVALID_TEXT_SQL, Shop, create_sql_ascii_database, drop_slot
 
 _CREATE_TABLES_SQL = """
-CREATE TABLE items (id numeric(10) PRIMARY KEY, code int, price numeric(10, 2));
+CREATE TABLE items (id text PRIMARY KEY, code int, price numeric(10, 2));
 CREATE INDEX items_code ON items (code);
 INSERT INTO items SELECT i, i, i FROM generate_series(1, 60000) i;
 CREATE TABLE parts (LIKE items INCLUDING ALL);
@@ -29,7 +29,7 @@ PRICED_SQL = """SELECT p.id, coalesce(i.price, CAST(p.note AS numeric(10, 2))) A
 def shop(tmp_path_factory):
     directory = tmp_path_factory.mktemp("shop")
     with PostgresServer(directory / "postgres") as server:
-        shop = Shop(server.url, directory)
+        shop = Shop(create_sql_ascii_database(server), directory)
         shop.execute(_CREATE_TABLES_SQL)
         shop.views = {name: PRICED_SQL.format(name) for name in ("items", "parts")}
         shop.write_config()
@@ -77,7 +77,7 @@ def test_table_that_the_role_cannot_profile_is_mirrored(shop, tmp_path):
 def test_repair_pads_no_row(shop):
     generation = shop.pipeline.read_capture("shop").first_generation
     drop_slot(shop.url)
-    shop.execute("UPDATE items SET price = 0 WHERE id = 1; UPDATE parts SET price = 0 WHERE id = 1")
+    shop.execute("UPDATE items SET price = 0 WHERE code = 1; UPDATE parts SET price = 0 WHERE code = 1")
     shop.wait_until_exact()
     assert shop.pipeline.read_capture("shop").first_generation > generation
 
@@ -91,14 +91,14 @@ def test_dropped_index_ends_the_lookups(shop):
 
 def test_costly_lookups_end_in_a_scan_that_a_bad_row_only_delays(shop):
     with shop.pipeline.pause_role("capture"):  # The log must not have the value.
-        shop.execute("UPDATE parts SET id = 'NaN' WHERE id = 59999")
+        shop.execute(f"UPDATE parts SET id = {INVALID_TEXT_SQL} WHERE code = 59999")
         drop_slot(shop.url)
     shop.pipeline.wait_for(
         lambda: change_picks(shop) or "pauses its scan" in shop.pipeline.log_path.read_text()
     )
     change_picks(shop)
     assert read_states(shop, "parts")["shop_parts"].next_path == "mirror"
-    shop.execute("UPDATE parts SET id = 59999 WHERE id = 'NaN'")
+    shop.execute("UPDATE parts SET id = 59999 WHERE code = 59999")
     shop.pipeline.wait_for(lambda: change_picks(shop) or not read_states(shop, "parts"))
     shop.execute("UPDATE picks SET code = 30 * id - 1 WHERE id <= 2000")
     shop.wait_until_exact()

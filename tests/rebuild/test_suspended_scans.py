@@ -1,9 +1,9 @@
 """Invalid text in an SQL_ASCII database fails in the server, so it cannot become an error cell."""
 
 from crossfeed.testbed.servers import PostgresServer
-from tests.rebuild.support import Shop, drop_slot
+from tests.rebuild.support import INVALID_TEXT_SQL, Shop, create_sql_ascii_database, drop_slot
 
-WRITE_INVALID_TEXT = "UPDATE notes SET body = convert_from('\\xff', 'SQL_ASCII')"
+WRITE_INVALID_TEXT = f"UPDATE notes SET body = {INVALID_TEXT_SQL}"
 
 
 def test_scan_waits_for_a_correction_or_a_gap_while_other_views_go_on(tmp_path):
@@ -16,8 +16,7 @@ def test_scan_waits_for_a_correction_or_a_gap_while_other_views_go_on(tmp_path):
         return pipeline.log_path.read_text().count("scan of shop.notes is suspended")
 
     with PostgresServer(tmp_path / "postgres") as server:
-        Shop(server.url, tmp_path).execute("CREATE DATABASE legacy ENCODING SQL_ASCII TEMPLATE template0")
-        shop = Shop(f"{server.url.rpartition('/')[0]}/legacy?client_encoding=UTF8", tmp_path)
+        shop = Shop(create_sql_ascii_database(server), tmp_path)
         shop.execute(f"""
             CREATE TABLE counts (id int PRIMARY KEY);
             CREATE TABLE notes (id int PRIMARY KEY, body text);
@@ -33,7 +32,9 @@ def test_scan_waits_for_a_correction_or_a_gap_while_other_views_go_on(tmp_path):
             shop.wait_until_exact()
 
             suspension_count = count_suspensions()
+            assert suspension_count <= 2
             shop.execute(WRITE_INVALID_TEXT)
             wait_for_suspension(suspension_count)
             shop.execute("UPDATE notes SET body = 'second'")
             shop.wait_until_exact()
+            assert count_suspensions() <= suspension_count + 2

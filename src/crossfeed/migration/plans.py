@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.config.pipeline import Config
+from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.model.plan import Mirror, Stage
 from crossfeed.planner.planner import rewrite_plan
@@ -35,8 +36,15 @@ def upgrade_plans(config: Config, storage: PipelineStorage) -> None:
             mirrors.append(_add_error_columns(definition, mirror, sources))
         row_counts = {mirror.name: definition.get_estimate(mirror).row_count for mirror in mirrors}
         plan = rewrite_plan(replace(plan, mirrors=tuple(mirrors)), row_counts)
+        # Format 1's lookups in MongoDB miss each key that has another type than its column.
+        lacks_rows = any(
+            mirror.name in partial_names
+            and mirror.build_key_error_predicate()
+            and isinstance(config.sources.get(mirror.table.source), MongoConfig)
+            for mirror in mirrors
+        )
         # Format 1's expressions on JSON columns lose the digits of numbers.
-        return replace(definition, plan=plan, is_outdated=" AS JSON)" in repr(plan))
+        return replace(definition, plan=plan, is_outdated=lacks_rows or " AS JSON)" in repr(plan))
 
     def upgrade_catalog(stored: Any) -> Catalog:
         for definition in stored["definitions"] if stored else ():

@@ -85,7 +85,7 @@ HARMFUL_CHANGES = [
     ("ALTER TABLE orders ALTER amount TYPE bigint", "column 'amount' changed from integer to bigint"),
     ("ALTER TABLE orders DROP amount, ADD amount int DEFAULT 9", "column 'amount' was dropped"),
     ("ALTER TABLE orders RENAME amount TO total", "column 'amount' was dropped or renamed"),
-    (RENAME_ENUM_VALUE, "enum value 'sad'"),
+    (RENAME_ENUM_VALUE, "enum value 'sad' of column 'mood'"),
     ("DROP TABLE orders", "it was dropped"),
     ("DROP TABLE parts; ALTER TABLE spare RENAME TO parts", "another table has its name"),
     ("ALTER TABLE orders DROP CONSTRAINT orders_pkey", "its key changed"),
@@ -127,6 +127,17 @@ HARMFUL_CHANGES = [
     ),
     ("DROP PUBLICATION {name}; DELETE FROM orders", "publication (was dropped|.* does not exist)"),
 ]
+# By cause, why the next session refuses the old plan.
+REFUSALS = {
+    "column 'amount' changed from integer to bigint": "has 'amount' as BIGINT, not INTEGER",
+    "column 'amount' was dropped or renamed": "has no column 'amount'",
+    "enum value 'sad' of column 'mood'": "until the coordinator has updated the views",
+    "it was dropped": "table 'orders' does not exist",
+    "its key changed": "has no primary key",
+    "child now inherits": "child, which lacks its primary key",
+    "parts_0 is unlogged": "parts_0 is unlogged",
+    "parts_2 is unlogged": "parts_2 is unlogged",
+}
 
 
 @pytest.mark.parametrize(("statement", "cause"), HARMFUL_CHANGES)
@@ -136,13 +147,8 @@ def test_change_without_row_events_stops_before_the_next_checkpoint(database, re
     with pytest.raises(DataError, match=cause):
         replica.catch_up()
     assert replica.checkpoint.position.log_offset <= lsn_before_change
-    try:
-        database.source.check_prerequisites(list(replica.tables.values()))
-    except ConfigError:  # The views must be planned again first.
-        with pytest.raises(ConfigError):
-            replica.reopen()
-        return
-    with pytest.raises(DataError, match=cause):
+    refusal = REFUSALS.get(cause)
+    with pytest.raises(ConfigError if refusal else DataError, match=refusal or cause):
         replica.reopen()
         replica.catch_up()
 
