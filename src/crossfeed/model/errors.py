@@ -33,7 +33,7 @@ class DataError(CrossfeedError):
 
 
 class InvalidKeyError(DataError):
-    """A table has a primary key that is NULL, is not unique, or does not fit its type."""
+    """A table has a primary key that is NULL or is not unique."""
 
 
 class LogGapError(DataError):

@@ -23,7 +23,7 @@ _logger = logging.getLogger(__name__)
 
 
 class BackfillError(DataError):
-    """`backfill` has met a value that does not fit. It began to read at the monotonic time `started_at`."""
+    """`backfill` has met an unreadable value. It began to read at the monotonic time `started_at`."""
 
     def __init__(self, error: DataError, backfill: Backfill, started_at: float) -> None:
         super().__init__(error.message, error.hint)

@@ -1,4 +1,4 @@
-"""Backfills that have met a value that does not fit, and when to run them again.
+"""Backfills that have met a value that no error cell can hold, and when to run them again.
 
 The log goes on meanwhile, so other views are not affected, and a correction shows up as a change to the
 table. A backfill is retried after such a change, with exponential backoff, because a busy table always has
