@@ -184,10 +184,11 @@ class VersionChain:
             runner.has_failed_step = True  # It may be computing the successor.
         handle_commit()
         _logger.debug(
-            "view %r applied %d changes on %d ranges in %.3f s, of which %.3f s in steps",
+            "view %r applied %d changes on %d ranges in %.3f s, of which %.3f s in steps, for version %s",
             record.name,
             version.change_count,
             len(self.runners),
             time.monotonic() - version.started_at,
             version.computed_at - version.started_at,
+            record.version,
         )

@@ -9,6 +9,7 @@ A served record is only replaced by a later one, also when a new coordinator tak
 """
 
 import asyncio
+import logging
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
@@ -39,6 +40,7 @@ _PASS_DELAY_PER_NODE = 50e-6
 _REBALANCE_DELAY = 10.0
 _RECONNECTION_TIMEOUT = 3.0
 _PROBLEM_REPORT_DELAY = 5.0
+_logger = logging.getLogger(__name__)
 
 
 def find_missing_shard(shards: Iterable[QueryShard]) -> QueryShard | None:
@@ -117,6 +119,7 @@ class QueryNodeCoordinator:
                 served = self._served.get(target.name)
                 if served is None or _get_rank(served) < _get_rank(target):
                     self._served[target.name] = target
+                    _logger.debug("view %r serves version %d", target.name, target.version)
             elif not _find_uncovered(report for report in reports.values() if build not in report.errors):
                 return
         if _get_rank(committed) > _get_rank(target):
