@@ -11,19 +11,21 @@ from tests.engine.test_hazards import View, upsert
 
 
 @pytest.mark.parametrize("range_count", [1, 2, 12, 13, 16, 23, 50])
-def test_every_row_reaches_its_owner_once(range_count):
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_every_row_reaches_its_owner_once(range_count, is_relayed):
     ranges, indexes = split_partitions(range_count), np.arange(range_count)
     runs = [
         Router(ranges, sender).exchange_rows(
             [
                 (("direct", 0), pa.table({"owner": 1000 * indexes[::-1] + sender}), indexes[::-1]),
                 (("broadcast", 0), pa.table({f"schema{sender % 2}": [sender]}), ALL_RANGES),
-            ]
+            ],
+            is_relayed,
         )
         for sender in range(range_count)
     ]
     inboxes = [None] * range_count
-    for _ in list_hops(range_count, 0):
+    for _ in list_hops(range_count, 0, is_relayed):
         rounds = [run.send(inbox) for run, inbox in zip(runs, inboxes, strict=True)]
         inboxes = [[sent[index] for sent, _ in rounds if index in sent] for index in indexes]
         assert list(map(len, inboxes)) == [item.sender_count for item in rounds]
@@ -40,6 +42,12 @@ def test_peers_of_a_range_grow_with_the_square_root(range_count):
     for hops in (list_hops(range_count, index) for index in range(range_count)):
         assert sum(len(hop.receivers) for hop in hops) <= 2 * math.sqrt(range_count) + 2
         assert sum(hop.sender_count for hop in hops) <= 3 * math.sqrt(range_count)
+
+
+@pytest.mark.parametrize("range_count", [64, 399, 1000])
+def test_relayed_exchange_has_at_most_three_messages_per_range(range_count):
+    hops = [hop for index in range(range_count) for hop in list_hops(range_count, index, True)]
+    assert sum(len(hop.receivers) for hop in hops) <= 3 * range_count
 
 
 def test_fan_out_of_a_hot_key_is_shared_evenly():

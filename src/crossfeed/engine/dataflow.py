@@ -111,7 +111,7 @@ class Dataflow:
                 runs[name] = self.operators[name].run_step(context, [results[n].delta for n in inputs[name]])
                 replies[name] = None
             if not replies:
-                replies = yield from self._exchange_rows(waiting)
+                replies = yield from self._exchange_rows(waiting, context.step.is_relayed)
                 waiting.clear()
             name = min(replies)
             try:
@@ -127,14 +127,15 @@ class Dataflow:
         return results
 
     def _exchange_rows(
-        self, deliveries: Mapping[str, list[Delivery]]
+        self, deliveries: Mapping[str, list[Delivery]], is_relayed: bool
     ) -> Generator[Round, Any, dict[str, Received]]:
         """Exchange the `deliveries` of each operator, and return what each has received."""
-        received = yield from self._router.exchange_rows(
+        prefixed = (
             ((f"{operator_name}/{name}", number), rows, owners)
             for operator_name, items in deliveries.items()
             for (name, number), rows, owners in items
         )
+        received = yield from self._router.exchange_rows(prefixed, is_relayed)
         replies: dict[str, Received] = {name: defaultdict(list) for name in deliveries}
         for (prefixed_name, number), tables in received.items():
             operator_name, name = prefixed_name.split("/")

@@ -4,6 +4,9 @@ Ranges form groups of consecutive indexes. A row first goes to a member of its o
 owner. With `n` ranges in `sqrt(n)` groups, each sends about `2 * sqrt(n)` messages instead of `n`. Every hop
 concatenates the tables of one channel, so the number of tables falls as much. A small cluster is one group,
 and needs only the second hop (journal/exchange.md).
+
+In a small step, messages cost more than rows. Its rows are *relayed* by the first member of each group, so all
+other ranges send one message and receive one.
 """
 
 import functools
@@ -28,6 +31,7 @@ Received = dict[Channel, list[pa.Table]]
 
 ALL_RANGES = 0xFFFF
 _MAX_DIRECT_RANGE_COUNT = 12
+_MAX_RELAYED_SIZE_PER_RANGE = 128 << 10
 
 
 class Round(NamedTuple):
@@ -45,13 +49,26 @@ class Hop(NamedTuple):
     sender_count: int
 
 
+def is_relaying_cheaper(range_count: int, input_size: int) -> bool:
+    """`input_size` is the decoded bytes that all ranges read in a step."""
+    return range_count > _MAX_DIRECT_RANGE_COUNT and input_size <= _MAX_RELAYED_SIZE_PER_RANGE * range_count
+
+
 @functools.lru_cache(4096)
-def list_hops(range_count: int, range_index: int) -> list[Hop]:
+def list_hops(range_count: int, range_index: int, is_relayed: bool = False) -> list[Hop]:
     group_count = 1 if range_count <= _MAX_DIRECT_RANGE_COUNT else math.isqrt(range_count)
     starts = [index * range_count // group_count for index in range(group_count)]
     groups = list(map(range, starts, [*starts[1:], range_count]))
     own_group = next(group for group in groups if range_index in group)
     offset = range_index - own_group.start
+    if is_relayed and offset:
+        return [Hop([own_group.start], [0], 0), Hop([], [], 0), Hop([], [], 1)]
+    if is_relayed:
+        return [
+            Hop([range_index], [0], len(own_group)),
+            Hop(starts, starts, group_count),
+            Hop(own_group, own_group, 1),
+        ]
     sender_count = sum(len(group[offset :: len(own_group)]) for group in groups)
     between_groups = Hop([group[offset % len(group)] for group in groups], starts, sender_count)
     within_group = Hop(own_group, own_group, len(own_group))
@@ -69,14 +86,16 @@ class Router:
     def find_owners(self, partitions: np.ndarray) -> np.ndarray:
         return self._owners[partitions]
 
-    def exchange_rows(self, deliveries: Iterable[Delivery]) -> Generator[Round, Any, Received]:
+    def exchange_rows(
+        self, deliveries: Iterable[Delivery], is_relayed: bool
+    ) -> Generator[Round, Any, Received]:
         """Send `deliveries`, and return the rows that this range owns. All ranges must call it together."""
         tables = [
             (channel, table.append_column("owner", pa.array(np.full(table.num_rows, owners, np.uint16))))
             for channel, table, owners in deliveries
             if table.num_rows
         ]
-        for hop in list_hops(self.range_count, self.range_index):
+        for hop in list_hops(self.range_count, self.range_index, is_relayed):
             messages = yield Round(_split_tables(_concatenate_tables(tables), hop), hop.sender_count)
             tables = [item for message in messages for item in message]
         received: Received = defaultdict(list)

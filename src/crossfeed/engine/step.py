@@ -26,6 +26,7 @@ class Step:
         partial_accesses: By the name of each partial mirror.
         hot_keys: By the name of each relation that has any.
         hot_key_row_count: The rows from which a key is reported as hot.
+        is_relayed: Whether rows travel through one range of each group (see `routing`).
     """
 
     first_row_id: int
@@ -34,6 +35,7 @@ class Step:
     partial_accesses: dict[str, PartialAccess] = field(default_factory=dict)
     hot_keys: dict[str, HotKeys] = field(default_factory=dict)
     hot_key_row_count: int = NO_LIMIT
+    is_relayed: bool = False
 
 
 @dataclass(frozen=True)

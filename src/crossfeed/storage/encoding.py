@@ -82,6 +82,9 @@ class ObjectBuilder:
     def get_data(self) -> bytes:
         return b"".join(self._parts)
 
+    def get_last_table_data(self) -> bytes:
+        return self._parts[-1]
+
     def write(self, store: ObjectStore, header: bytes = b"") -> None:
         store.put(self.name, b"".join([header, *self._parts]))
 
@@ -103,9 +106,11 @@ def encode_header(value: object) -> bytes:
     return _HEADER_PREFIX.pack(len(data), zlib.crc32(data)) + data
 
 
-def read_header(store: ObjectStore, name: str, value_type: type[ValueT]) -> tuple[ValueT, int]:
+def read_header(
+    store: ObjectStore, name: str, value_type: type[ValueT], first_read_size: int = _HEADER_READ_SIZE
+) -> tuple[ValueT, int]:
     """Return the value at the start of an object, and the offset at which it ends."""
-    data = store.get(name, 0, _HEADER_READ_SIZE)
+    data = store.get(name, 0, first_read_size)
     size, checksum = _HEADER_PREFIX.unpack_from(data.ljust(_HEADER_PREFIX.size, b"\xff"))
     end = _HEADER_PREFIX.size + size
     encoded = (data if end <= len(data) else store.get(name))[_HEADER_PREFIX.size : end]

@@ -5,7 +5,7 @@ step writes one layer, and compaction replaces consecutive layers by their net e
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
 
 import msgspec
@@ -27,6 +27,7 @@ _TARGET_PIECE_SIZE = 16 << 20
 _TARGET_OBJECT_SIZE = 32 << 20
 _MAX_BATCH_SIZE = 8 << 20  # A fold handles small pieces together, up to this many decoded bytes.
 _READ_THREAD_COUNT = 4
+_MAX_INLINED_SIZE = 4 << 10
 
 
 class PieceKind(IntEnum):
@@ -37,22 +38,36 @@ class PieceKind(IntEnum):
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A table of one relation's delta, for the rows within `partitions`."""
+    """A table of one relation's delta, for the rows within `partitions`.
+
+    `data` is empty, or a copy of the bytes at `extent` that saves readers a request.
+    """
 
     relation: str
     kind: PieceKind
     partitions: PartitionRange
     row_count: int
     extent: Extent
+    data: bytes = b""
 
 
 Layer = tuple[Piece, ...]
 
 
 class LayerWriter:
-    """Writes one range's pieces of a layer to objects whose names start with `name_prefix`."""
+    """Writes one range's pieces of a layer to objects whose names start with `name_prefix`.
 
-    def __init__(self, store: ObjectStore, name_prefix: str, partitions: PartitionRange) -> None:
+    Small pieces of the relations in `inlined_names` also carry their data.
+    """
+
+    def __init__(
+        self,
+        store: ObjectStore,
+        name_prefix: str,
+        partitions: PartitionRange,
+        inlined_names: Collection[str] = (),
+    ) -> None:
+        self._inlined_names = inlined_names
         self._store = store
         self._name_prefix = name_prefix
         self._partitions = partitions
@@ -97,7 +112,9 @@ class LayerWriter:
         for start in range(0, table.num_rows, row_count):
             rows = table.slice(start, row_count)
             extent = self._builder.add_table(rows)
-            self._pieces.append(Piece(relation, kind, self._partitions, rows.num_rows, extent))
+            is_inlined = relation in self._inlined_names and extent.size <= _MAX_INLINED_SIZE
+            data = self._builder.get_last_table_data() if is_inlined else b""
+            self._pieces.append(Piece(relation, kind, self._partitions, rows.num_rows, extent, data))
             if self._builder.size >= _TARGET_OBJECT_SIZE:
                 self._flush_object()
 
@@ -142,7 +159,9 @@ def prefetch_layers(
 ) -> dict[Extent, bytes]:
     """Read the small pieces that folds of `layers` need. `ranges` has the partitions of each relation."""
     pieces = (piece for layer in layers for piece in layer if piece.relation in ranges)
-    return prefetch_extents(store, (p.extent for p in pieces if p.partitions.overlaps(ranges[p.relation])))
+    needed = [piece for piece in pieces if piece.partitions.overlaps(ranges[piece.relation])]
+    inlined = {piece.extent: piece.data for piece in needed if piece.data}
+    return inlined | prefetch_extents(store, (piece.extent for piece in needed if not piece.data))
 
 
 def read_pieces(

@@ -5,7 +5,8 @@ every `_MAX_CHAIN_LENGTH`-th commit, also writes a snapshot of the whole list. A
 the last snapshot, and a follower walks back to the node that it already has.
 
 A node or snapshot is split by partition into *parts*, one object each. So the bytes that a reader of some
-partitions fetches, and the readers of one object, do not grow with the cluster.
+partitions fetches, and the readers of one object, do not grow with the cluster. For the same reason, a node's
+parts repeat the inlined data of small pieces that every reader needs.
 """
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -25,6 +26,7 @@ from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 ValueT = TypeVar("ValueT")
 
 _MAX_CHAIN_LENGTH = 128
+_FIRST_READ_SIZE = 1 << 20
 
 
 class ManifestRef(msgspec.Struct, frozen=True):
@@ -62,7 +64,8 @@ class Manifest:
     ) -> "Manifest":
         """Write the node `name`, which adds layers, along with `objects`, and return the manifest at it."""
         node = _Node(self.head, tuple(added), len(self.chain_names) >= _MAX_CHAIN_LENGTH * part_count)
-        return self._write_node(store, name, part_count, node, (*self.layers, *added), objects or {})
+        layers = (*self.layers, *map(_remove_inlined_data, added))
+        return self._write_node(store, name, part_count, node, layers, objects or {})
 
     def replace_layers(
         self, store: ObjectStore, name: str, start: int, end: int, merged: Layer, part_count: int = 1
@@ -89,6 +92,10 @@ class Manifest:
         map_concurrently(lambda item: store.put(*item), objects.items())
         chain_names = tuple(values) if node.has_snapshot else (*self.chain_names, *values)
         return Manifest(ManifestRef(self.head.sequence + 1, name, part_count), layers, chain_names)
+
+
+def _remove_inlined_data(layer: Layer) -> Layer:
+    return tuple(replace(piece, data=b"") if piece.data else piece for piece in layer)
 
 
 def choose_part_count(range_count: int) -> int:
@@ -127,7 +134,7 @@ def read_manifest(
             parts = _read_parts(store, name, reference.part_count, partitions, tuple[Layer, ...])
             layers = _join_parts(parts, reference.part_count, partitions) + layers
             return Manifest(head, layers, (*(f"{name}-{index}" for index in part_indexes), *chain_names))
-        layers = node.added_layers + layers
+        layers = (*map(_remove_inlined_data, node.added_layers), *layers)
         if known and node.parent == known.head:
             return Manifest(head, known.layers + layers, known.chain_names + chain_names)
     return Manifest(head, layers, chain_names)
@@ -169,7 +176,9 @@ def _read_parts(
     store: ObjectStore, name: str, part_count: int, partitions: PartitionRange, value_type: type[ValueT]
 ) -> list[ValueT]:
     indexes = find_overlapping_ranges(partitions, part_count)
-    return map_concurrently(lambda index: read_header(store, f"{name}-{index}", value_type)[0], indexes)
+    return map_concurrently(
+        lambda index: read_header(store, f"{name}-{index}", value_type, _FIRST_READ_SIZE)[0], indexes
+    )
 
 
 def _join_parts(

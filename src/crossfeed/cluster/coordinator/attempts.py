@@ -25,7 +25,7 @@ from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.messages import Attempt, RunStep
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.engine.partial_mirror import get_lookup_range
-from crossfeed.engine.routing import list_hops
+from crossfeed.engine.routing import is_relaying_cheaper, list_hops
 from crossfeed.engine.step import Step
 from crossfeed.storage.layers import Layer, bundle_layers
 from crossfeed.storage.manifest import ManifestRef
@@ -61,11 +61,13 @@ class VersionAttempt:
             access.accesses,
             record.hot_keys,
             self.hot_key_row_count,
+            is_relaying_cheaper(len(self.runners), step_input.decoded_size),
         )
         range_count, requests = len(self.runners), []
         max_deferred_size = max(_DEFERRED_SIZE // range_count, _MIN_DEFERRED_SIZE_PER_RANGE)
         for range_index, parts in enumerate(step_input.distribute(range_count, self.attempt.number)):
-            receivers = (index for hop in list_hops(range_count, range_index) for index in hop.receivers)
+            hops = list_hops(range_count, range_index, step.is_relayed)
+            receivers = (index for hop in hops for index in hop.receivers)
             lookup_targets = {
                 name: target
                 for name, target in access.targets.items()
@@ -163,7 +165,7 @@ class VersionChain:
             step_input = steps[index] if index < len(steps) else StepInput()
             parts = [part for group in step_input.groups for _, part in group]
             # A step that is slow on the standby too is probably large. So each move waits longer.
-            timeout = get_straggler_timeout(sum(part.decoded_size for part in parts))
+            timeout = get_straggler_timeout(step_input.decoded_size)
             timeout *= _TIMEOUT_FACTOR_PER_MOVE**self.move_count
             requests = attempt.create_requests(index, step_input, access, record)
             results = await run_step(workers, requests, timeout, self.replicas.has_standby, self.stragglers)

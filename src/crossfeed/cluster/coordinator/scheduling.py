@@ -67,6 +67,10 @@ class StepInput:
     def has_partial_moves(self) -> bool:
         return any(part.has_partial_moves for group in self.groups for _, part in group)
 
+    @property
+    def decoded_size(self) -> int:
+        return sum(part.decoded_size for group in self.groups for _, part in group)
+
     def distribute(self, range_count: int, first_index: int) -> list[list[Read]]:
         """Return the parts that each range reads. Varying `first_index` spreads the work over time."""
         reads: list[list[Read]] = [[] for _ in range(range_count)]

@@ -31,6 +31,10 @@ class _Inbox:
         self.sender_count: int | None = None
         self.is_complete = asyncio.Event()
 
+    def check_completion(self) -> None:
+        if len(self.messages) == self.sender_count:
+            self.is_complete.set()
+
 
 class Exchange:
     """A peer acknowledges the messages of a step once, in `confirm_delivery`.
@@ -55,7 +59,8 @@ class Exchange:
         for abandoned_id in [item for item in inboxes if item < round_id]:
             del inboxes[abandoned_id]
         inbox = inboxes[round_id]
-        inbox.sender_count = outgoing.sender_count  # The range itself is a sender, so one is still missing.
+        inbox.sender_count = outgoing.sender_count
+        inbox.check_completion()
         await self._add_peers(peers, {request.peers[index] for index in outgoing.messages})
         for range_index, message in outgoing.messages.items():
             self._send_message(request, round_id, range_index, message, peers)
@@ -90,8 +95,7 @@ class Exchange:
     ) -> None:
         inbox = self._inboxes[replica_id][round_id]
         inbox.messages[sender_index] = message
-        if len(inbox.messages) == inbox.sender_count:
-            inbox.is_complete.set()
+        inbox.check_completion()
 
     def _send_message(
         self, request: RunStep, round_id: _RoundId, range_index: int, message: Message, peers: StepPeers

@@ -133,7 +133,8 @@ class Replica:
         result = yield from lookups.serve(self._dataflow.run_step(request.step, self._read_inputs(request)))
 
         name = request.attempt.get_object_name(self._id.build, f"{request.step_index}-{self._id.range_index}")
-        writer = LayerWriter(self._store, name, self._range)
+        replicated_names = [name for name, item in self._dataflow.layouts.items() if item.is_replicated]
+        writer = LayerWriter(self._store, name, self._range, replicated_names)
         writer.add_deltas(result.deltas)
         mirrors = {
             name: MirrorActivity(
