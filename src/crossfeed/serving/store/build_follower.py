@@ -4,6 +4,7 @@ A build is loaded and followed while it is still backfilling, hidden from reader
 a swap, both for a new view and for the successor of an edited one.
 """
 
+import logging
 from collections import deque
 
 from crossfeed.cluster.node import RepeatedErrorLog
@@ -19,6 +20,7 @@ from crossfeed.storage.records import ViewRecord
 
 _MAX_CAUGHT_UP_BYTES = 16 << 20
 _MAX_BACKLOG_LENGTH = 16
+_logger = logging.getLogger(__name__)
 
 
 class BuildFollower(BuildReports):
@@ -81,6 +83,7 @@ class BuildFollower(BuildReports):
     def expose_hidden_table(self) -> None:
         try:
             self._publish_replica()
+            _logger.info("view %r is loaded", self.report.record.name)
         except CrossfeedError as error:
             self.errors.set_error(str(error))
 

@@ -10,7 +10,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import psutil
@@ -20,7 +20,7 @@ from crossfeed.model.errors import CrossfeedError
 from crossfeed.testbed.faults.cluster import LocalCluster
 from crossfeed.testbed.faults.hosts import CrossfeedNode
 from crossfeed.testbed.faults.matrix import PARTITION_KINDS, SOURCE_KINDS, FaultSpec
-from crossfeed.testbed.faults.network import Direction
+from crossfeed.testbed.faults.network import Direction, delay_sent_packets
 from crossfeed.testbed.freight.environment import FREIGHT_VIEW_NAME, FreightEnvironment
 from crossfeed.testbed.oracle import CHECKSUM_SQL, DIALECT_SQL
 from crossfeed.testbed.runner.history import FAILOVER_CLIENT, History
@@ -43,6 +43,8 @@ _BUSY_CPU_SHARE = 0.3
 _COMPACTION_TIMEOUT_SECONDS = 120
 _ETCD_START_SECONDS = 5
 _SLOW_LINK_BYTES_PER_SECOND = 500_000
+_LINK_DELAY_SECONDS = 0.3
+_SLOW_DISK_BYTES_PER_SECOND = 100_000
 _THROTTLED_RUN_SECONDS, _THROTTLED_PAUSE_SECONDS = 0.01, 0.19
 _CORRUPTION_STRIDE_BYTES = 65521
 _CORRUPTION_ATTEMPT_COUNT = 20
@@ -137,6 +139,10 @@ class FaultInjector:
         packet_filter = self._cluster.packet_filter
         assert packet_filter is not None
         repairs.callback(packet_filter.heal_partitions)
+        if kind == "delayed-link":
+            group_ids = [host.group_id for host in hosts if host.group_id]
+            repairs.enter_context(delay_sent_packets(group_ids, _LINK_DELAY_SECONDS))
+            return
         etcd_ports = [member.port for member in self._cluster.etcd.members]
         peers_by_kind: dict[str, Sequence[Server]] = {
             "partition-from-coordinator": self._cluster.nodes["coordinator"],
@@ -195,14 +201,15 @@ def _fail_writes(host: Server) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _throttle_host(host: Server) -> Iterator[None]:
-    """Let `host` run for a twentieth of the time, in slices short enough to keep its heartbeats going."""
+def _throttle_host(host: Server, is_blocked: Callable[[], bool] = lambda: True) -> Iterator[None]:
+    """While `is_blocked`, let `host` run for a twentieth of the time, in slices that keep its heartbeats."""
     stop_event = threading.Event()
 
     def pause_periodically() -> None:
         while not stop_event.wait(_THROTTLED_RUN_SECONDS):
-            with _pause_host(host):
-                time.sleep(_THROTTLED_PAUSE_SECONDS)
+            if is_blocked():
+                with _pause_host(host):
+                    time.sleep(_THROTTLED_PAUSE_SECONDS)
 
     thread = threading.Thread(target=pause_periodically)
     thread.start()
@@ -211,6 +218,18 @@ def _throttle_host(host: Server) -> Iterator[None]:
     finally:
         stop_event.set()
         thread.join()
+
+
+def _throttle_disk(host: Server) -> contextlib.AbstractContextManager[None]:
+    """Throttle all threads of `host` while its file I/O is ahead of `_SLOW_DISK_BYTES_PER_SECOND`."""
+    process = psutil.Process(host.pid)
+
+    def read_excess_seconds() -> float:
+        counters = process.io_counters()
+        return (counters.read_bytes + counters.write_bytes) / _SLOW_DISK_BYTES_PER_SECOND - time.monotonic()
+
+    initial_excess = read_excess_seconds()
+    return _throttle_host(host, lambda: read_excess_seconds() > initial_excess)
 
 
 def _corrupt_cache_until_read(gateway: CrossfeedNode) -> None:
@@ -235,4 +254,9 @@ def _corrupt_cache_files(host: Server) -> None:
                     os.pwrite(file.fileno(), b"\x5a" * 8, offset)
 
 
-_DISTURBANCES = {"pause": _pause_host, "slow": _throttle_host, "full-disk": _fail_writes}
+_DISTURBANCES: dict[str, Callable[[Server], contextlib.AbstractContextManager[None]]] = {
+    "slow-disk": _throttle_disk,
+    "pause": _pause_host,
+    "slow": _throttle_host,
+    "full-disk": _fail_writes,
+}

@@ -21,12 +21,13 @@ OUTAGE_TARGETS = ("all-minio", "everything")
 PARTITION_KINDS = (
     *("partition", "drop-sent", "drop-received"),
     *("partition-except-etcd", "partition-from-coordinator", "partition-from-workers"),
-    *("partition-from-minio", "slow-link"),
+    *("partition-from-minio", "slow-link", "delayed-link"),
 )
 HOST_KINDS = (
     "kill",
     "pause",
     "slow",
+    "slow-disk",
     *PARTITION_KINDS,
     "empty-disk",
     "old-disk",
@@ -37,8 +38,8 @@ SOURCE_KINDS = ("cut", "blackhole", "delay-log")
 
 _MATRIX_KINDS = ("kill", "pause", "partition", "drop-sent", "drop-received", "empty-disk", "old-disk")
 _MATRIX_TARGETS = ("coordinator", "worker", "compactor", "gateway", "capture-erp", "etcd", "minio")
-_SLOW_KINDS = ("slow", "slow-link")
-_SLOW_TARGETS = ("coordinator", "worker", "compactor", "capture-erp")
+_SLOW_KINDS = ("slow", "slow-link", "delayed-link", "slow-disk")
+_SLOW_TARGETS = ("coordinator", "worker", "compactor", "gateway", "capture-erp")
 _DELAYED_LOG_MAX_LAG_SECONDS = 5.0
 _DELAYED_DELIVERY_SHARE = 0.15
 
@@ -95,7 +96,7 @@ class FaultSpec(NamedTuple):
             return [replace(fault, unreachable_source=self.target)]
         if self.target in OUTAGE_TARGETS:
             return [replace(fault, stops_all_views=True)]
-        if self.target in NODE_TARGETS and not (self.kind in _SLOW_KINDS and self.target == "gateway"):
+        if self.target in NODE_TARGETS:
             return [replace(fault, max_lag_seconds=ONE_NODE_MAX_LAG_SECONDS)]
         return [fault]
 

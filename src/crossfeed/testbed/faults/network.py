@@ -3,14 +3,21 @@
 The namespace has only a loopback interface, so nothing in it can reach another host. Each process that may
 be partitioned runs with a group id of its own. nftables writes the ids of both ends of a TCP connection into
 its conntrack mark during the handshake, and a partition drops packets by that mark and their direction.
+Delayed packets are routed through a TUN device and this process, which needs no `netem` in the kernel.
 """
 
 import ctypes
+import fcntl
 import os
+import select
 import shutil
+import struct
 import subprocess
+import threading
+import time
+from collections import deque
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Literal
 
@@ -23,6 +30,9 @@ Direction = Literal["sent", "received"]
 
 _CLONE_NEWNET = 0x40000000
 _FIRST_GROUP_ID = 61000
+_TUNSETIFF, _IFF_TUN, _IFF_NO_PI = 0x400454CA, 0x1, 0x1000
+_MAX_PACKET_SIZE = 65535
+_DELAY_RESOLUTION_SECONDS = 0.005
 
 
 def find_missing_prerequisite() -> str | None:
@@ -34,6 +44,18 @@ def find_missing_prerequisite() -> str | None:
     if subprocess.run(["unshare", "--net", "nft", "list", "ruleset"], capture_output=True).returncode:
         return "partitions need a kernel that allows network namespaces and nftables"
     return None
+
+
+def _build_matches(group_id: int) -> dict[str, list[str]]:
+    """Return nftables expressions for the packets of the host with `group_id`."""
+    host = group_id - _FIRST_GROUP_ID
+    as_client, as_server = f"ct mark & 0xffff == {host}", f"ct mark & 0xffff0000 == {host << 16}"
+    return {
+        "as client": [as_client],
+        "to itself": [f"ct mark {host | host << 16}"],
+        "sent": [f"{as_client} ct direction original", f"{as_server} ct direction reply"],
+        "received": [f"{as_client} ct direction reply", f"{as_server} ct direction original"],
+    }
 
 
 class PacketFilter:
@@ -66,14 +88,10 @@ class PacketFilter:
 
         `bytes_per_second` may pass in each direction, on the host's outgoing and on its incoming connections.
         """
-        host = group_id - _FIRST_GROUP_ID
-        as_client, as_server = f"ct mark & 0xffff == {host}", f"ct mark & 0xffff0000 == {host << 16}"
-        matches = {
-            "sent": [f"{as_client} ct direction original", f"{as_server} ct direction reply"],
-            "received": [f"{as_client} ct direction reply", f"{as_server} ct direction original"],
-        }
+        matches = _build_matches(group_id)
+        [as_client], [to_itself] = matches["as client"], matches["to itself"]
         excess = f"limit rate over {bytes_per_second} bytes/second " if bytes_per_second else ""
-        rules = [f"ct mark {host | host << 16} accept"]
+        rules = [f"{to_itself} accept"]
         rules += [
             f"{as_client} tcp {side} {port} accept" for port in allowed_ports for side in ("sport", "dport")
         ]
@@ -87,6 +105,51 @@ class PacketFilter:
 
     def heal_partitions(self) -> None:
         _run_nft("flush chain inet faults partition")
+
+
+@contextmanager
+def delay_sent_packets(group_ids: Collection[int], delay_seconds: float) -> Iterator[None]:
+    """Delay what the hosts send to others during the block. Call it within `enter_private_network`."""
+    with ExitStack() as resources:
+        device = os.open("/dev/net/tun", os.O_RDWR)
+        resources.callback(os.close, device)
+        fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH22x", b"delay", _IFF_TUN | _IFF_NO_PI))
+        for name in ("route_localnet", "accept_local"):
+            Path("/proc/sys/net/ipv4/conf/delay", name).write_text("1")
+        _run_ip(
+            f"link set delay up mtu {_MAX_PACKET_SIZE} txqueuelen 10000",
+            "route add default dev delay table 1",
+        )
+        stop_event = threading.Event()
+        thread = threading.Thread(target=_echo_packets, args=(device, delay_seconds, stop_event))
+        thread.start()
+        resources.callback(thread.join)
+        resources.callback(stop_event.set)
+        resources.callback(_run_nft, "delete table ip delay")
+        _run_nft("add table ip delay", "add chain ip delay sent { type route hook output priority 1; }")
+        for matches in map(_build_matches, group_ids):
+            rules = [
+                f"{matches['to itself'][0]} accept",
+                *(f"{match} meta mark set 1" for match in matches["sent"]),
+            ]
+            _run_nft(*(f"add rule ip delay sent {rule}" for rule in rules))
+        # The rule for local addresses has priority 0, and must follow the one for marked packets.
+        _run_ip(
+            "rule add priority 1 fwmark 1 lookup 1", "rule add priority 2 lookup local", "rule del priority 0"
+        )
+        resources.callback(
+            _run_ip, "rule add priority 0 lookup local", "rule del priority 1", "rule del priority 2"
+        )
+        yield
+
+
+def _echo_packets(device: int, delay_seconds: float, stop_event: threading.Event) -> None:
+    queue: deque[tuple[float, bytes]] = deque()
+    while queue or not stop_event.is_set():
+        if select.select([device], [], [], _DELAY_RESOLUTION_SECONDS)[0]:
+            queue.append((time.monotonic() + delay_seconds, os.read(device, _MAX_PACKET_SIZE)))
+        while queue and queue[0][0] <= time.monotonic():
+            os.write(device, queue.popleft()[1])
 
 
 @contextmanager
@@ -107,6 +170,10 @@ def enter_private_network() -> Iterator[PacketFilter]:
             yield packet_filter
         finally:
             libc.setns(original_namespace.fileno(), _CLONE_NEWNET)
+
+
+def _run_ip(*commands: str) -> None:
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
 def _run_nft(*commands: str) -> None:

@@ -34,7 +34,8 @@ class LoadRates:
 
     The large customer's tier changes every `fanout_interval_seconds`, first after half that time.
     Likewise, all rates change at once every `rate_card_interval_seconds`.
-    In the middle third of a run with a duration, all rates are multiplied by `burst_factor`.
+    In the middle third of a run with a duration, all rates are multiplied by `burst_factor`. With
+    `burst_start_seconds`, that holds from then until the end instead.
     `writer_multiplier` gives orders and shipments more writers, to hide the round trip to a remote store.
     With `has_uniform_updates`, all changes are updates, and every row is equally likely.
     """
@@ -47,6 +48,7 @@ class LoadRates:
     writer_multiplier: float = 1
     rate_card_interval_seconds: float | None = None
     burst_factor: float = 1
+    burst_start_seconds: float | None = None
     has_uniform_updates: bool = False
 
     def __post_init__(self) -> None:
@@ -193,6 +195,7 @@ class LoadGenerator:
                     fanout_interval_seconds=fanout_intervals.get(name),
                     duration_seconds=self._duration_seconds,
                     burst_factor=self._rates.burst_factor,
+                    burst_start_seconds=self._rates.burst_start_seconds,
                     has_uniform_updates=self._rates.has_uniform_updates,
                     planning_interval_seconds=_PLANNING_INTERVAL_SECONDS * self._rates.writer_multiplier,
                 )

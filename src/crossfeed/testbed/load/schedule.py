@@ -44,6 +44,12 @@ class WriterSpec(msgspec.Struct, frozen=True):
     planning_interval_seconds: float
     burst_factor: float = 1
     has_uniform_updates: bool = False
+    burst_start_seconds: float | None = None
+
+    def is_in_burst(self, due_seconds: float) -> bool:
+        if self.burst_start_seconds is not None:
+            return due_seconds >= self.burst_start_seconds
+        return 1 <= 3 * due_seconds / (self.duration_seconds or math.inf) < 2
 
 
 class RowImage(NamedTuple):
@@ -109,7 +115,7 @@ class WriterSchedule:
                 continue
             planned = [transaction for transaction in self._plan_changes() if transaction.statements]
             change_count = max(1, sum(transaction.change_count for transaction in planned))
-            is_burst = 1 <= 3 * self._due_seconds / (self._spec.duration_seconds or math.inf) < 2
+            is_burst = self._spec.is_in_burst(self._due_seconds)
             rate = self._spec.changes_per_second * (self._spec.burst_factor if is_burst else 1)
             self._due_seconds += change_count * self._spec.writer_count / rate
             transactions += planned
