@@ -1,11 +1,20 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from crossfeed.cluster.coordinator.membership import Membership, Worker
 from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, StoreWaitError, run_step
 from crossfeed.cluster.coordinator.stragglers import StragglerDetector
-from crossfeed.cluster.messages import Attempt, QueryReplica, ReplicaActivity, ReplicaId, RunStep, StepDone
+from crossfeed.cluster.messages import (
+    Attempt,
+    GroupStepDone,
+    QueryReplica,
+    ReplicaActivity,
+    ReplicaId,
+    RunStep,
+    StepDone,
+)
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message
 from crossfeed.config.pipeline import ClusterConfig
@@ -57,3 +66,24 @@ def test_worker_that_waits_for_the_object_store_is_no_straggler():
 @pytest.mark.parametrize("busy_times", [[8.0, 9.0, 3.0], [9.0]])
 def test_step_that_is_slow_on_every_worker_completes(busy_times):
     assert asyncio.run(run_on_workers(busy_times)) == list(range(len(busy_times)))
+
+
+@pytest.mark.parametrize(("may_forward", "expected_message_count"), [(True, 10), (False, 100)])
+def test_forwarded_step_takes_one_message_per_group(may_forward, expected_message_count):
+    messages, head = [], ManifestRef()
+
+    async def handle_request(message, reply_type):
+        messages.append(message)
+        if isinstance(message, RunStep):
+            return StepDone((), message.replica_id.range_index)
+        return GroupStepDone([StepDone((), address.port) for address, _ in message.requests])
+
+    workers = [Worker(SimpleNamespace(request=handle_request), Address("worker", i)) for i in range(100)]
+    requests = [
+        RunStep(ReplicaId(1, 100, index), Attempt(1, 1), 0, head, head, {}, Step(1, False, True), [])
+        for index in range(100)
+    ]
+    stragglers = StragglerDetector(Membership(1, 1, 0.0))
+    results = asyncio.run(run_step(workers, requests, 600, lambda _: True, stragglers, may_forward))
+    assert [result.next_row_id for result in results] == list(range(100))
+    assert len(messages) == expected_message_count

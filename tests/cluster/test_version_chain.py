@@ -14,6 +14,7 @@ from crossfeed.cluster.coordinator.membership import Membership, Worker
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
 from crossfeed.cluster.coordinator.scheduling import Schedule
 from crossfeed.cluster.coordinator.stragglers import StragglerDetector
+from crossfeed.cluster.coordinator.transitions import BuildState
 from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
 from crossfeed.cluster.messages import ReplicaId, StepDone
 from crossfeed.config.pipeline import ClusterConfig, Config
@@ -30,7 +31,7 @@ from crossfeed.storage.records import ViewDefinition, read_view_snapshot
 from tests.planner.catalog import plan_sql
 
 DEFINITION = ViewDefinition("view", 1, "", (), plan_sql("SELECT order_id FROM erp.orders"))
-RANGE_COUNT = 20
+RANGE_COUNT = 10
 
 
 class GatedStore(LocalObjectStore):
@@ -72,7 +73,7 @@ def commit_two_versions(storage):
         AccessController(DEFINITION, membership, Config.model_construct(sources={})),
         StragglerDetector(membership),
         ClusterConfig(),
-        0,
+        BuildState(),
     )
 
     def plan_version(parent):
@@ -100,7 +101,7 @@ def test_successor_runs_during_the_commit_and_small_shares_are_bundled(tmp_path)
     rows = [read_table(objects, p.extent)["id"].to_pylist() for layer in manifest.layers for p in layer]
     assert rows == [[sequence, index] for sequence in (1, 2) for index in range(RANGE_COUNT)]
     assert set(objects.list_names("views")) == manifest.get_object_names()
-    assert len(manifest.get_object_names()) == 8
+    assert len(manifest.get_object_names()) == 4
     assert read_manifest(objects, record.manifest, known=read_manifest(objects, first.target)) == manifest
 
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from crossfeed.model.partitions import ALL_PARTITIONS, find_overlapping_ranges, split_partitions
 from crossfeed.storage.encoding import Extent
-from crossfeed.storage.layers import Piece, PieceKind
+from crossfeed.storage.layers import RANGES_PER_OBJECT, Piece, PieceKind
 from crossfeed.storage.manifest import (
     Manifest,
     ManifestRef,
@@ -68,7 +68,7 @@ def test_reader_gets_each_overlapping_piece_once_while_the_counts_change(commits
 
 def test_follower_of_one_range_reads_no_more_in_a_larger_cluster():
     byte_counts = []
-    for range_count in (16, 1000):
+    for range_count in (RANGES_PER_OBJECT, 1000):
         store, layer, part_count = MemoryStore(), create_layer(range_count), choose_part_count(range_count)
         head = Manifest(ManifestRef(), (), ()).append_layers(store, "node", [layer], part_count).head
         read_added_layers(store, head, [ManifestRef()], split_partitions(range_count)[7])

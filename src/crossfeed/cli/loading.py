@@ -7,6 +7,8 @@ from contextlib import contextmanager
 
 _LOADING_THRESHOLD = 500_000
 """More objects than imports create. Only the compiler's garbage, at the first start, reaches it."""
+_RUNNING_THRESHOLD = 10_000
+"""Lets the messages of one version be freed before a collection moves them to an older generation."""
 
 
 class _PandasExcluder:
@@ -25,10 +27,9 @@ def speed_up_imports() -> Iterator[None]:
     """Skip the garbage collections of the block's imports, and exempt their objects from later ones."""
     if _PANDAS_EXCLUDER not in sys.meta_path:
         sys.meta_path.insert(0, _PANDAS_EXCLUDER)
-    thresholds = gc.get_threshold()
     gc.set_threshold(_LOADING_THRESHOLD)
     try:
         yield
     finally:
         gc.freeze()
-        gc.set_threshold(*thresholds)
+        gc.set_threshold(_RUNNING_THRESHOLD)

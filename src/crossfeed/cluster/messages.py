@@ -288,7 +288,7 @@ class RunStep(_Message, frozen=True):
         reads: The segment parts that this range reads and distributes, in log order.
         lookup_targets: By mirror name, for the range that makes its lookups.
         committed_sequence: That of the newest committed manifest, if `base` is not committed yet.
-        max_deferred_size: The largest share of a layer that the range may leave to the coordinator to write.
+        max_deferred_size: The largest share of a layer that the range may leave to the sender to write.
     """
 
     replica_id: ReplicaId
@@ -326,6 +326,21 @@ class StepDone(_Message, frozen=True):
     hot_key_reports: dict[str, HotKeyReport] = {}
     errors: ViewErrors = NO_ERRORS
     deferred_data: bytes = b""
+
+
+class RunGroupStep(_Message, frozen=True):
+    """Forward each request to its worker, and write the shares that they defer.
+
+    A forwarded request may arrive after a later one. That only costs time, because each names its base.
+    """
+
+    requests: list[tuple[Address, RunStep]]
+
+
+class GroupStepDone(_Message, frozen=True):
+    """The first of `results` has the pieces of all, which are durable."""
+
+    results: list[StepDone]
 
 
 class QueryReplica(_Message, frozen=True):
@@ -429,6 +444,8 @@ Message = (
     | ReleaseReplica
     | RunStep
     | StepDone
+    | RunGroupStep
+    | GroupStepDone
     | QueryReplica
     | ReplicaActivity
     | ProbeNode

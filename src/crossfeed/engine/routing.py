@@ -31,7 +31,7 @@ Received = dict[Channel, list[pa.Table]]
 
 ALL_RANGES = 0xFFFF
 _MAX_DIRECT_RANGE_COUNT = 12
-_MAX_RELAYED_SIZE_PER_RANGE = 128 << 10
+_MAX_RELAYED_SIZE_PER_RANGE = 256 << 10
 
 
 class Round(NamedTuple):
@@ -49,16 +49,21 @@ class Hop(NamedTuple):
     sender_count: int
 
 
+def list_groups(range_count: int) -> list[range]:
+    group_count = 1 if range_count <= _MAX_DIRECT_RANGE_COUNT else math.isqrt(range_count)
+    starts = [index * range_count // group_count for index in range(group_count)]
+    return list(map(range, starts, [*starts[1:], range_count]))
+
+
 def is_relaying_cheaper(range_count: int, input_size: int) -> bool:
     """`input_size` is the decoded bytes that all ranges read in a step."""
-    return range_count > _MAX_DIRECT_RANGE_COUNT and input_size <= _MAX_RELAYED_SIZE_PER_RANGE * range_count
+    return len(list_groups(range_count)) > 1 and input_size <= _MAX_RELAYED_SIZE_PER_RANGE * range_count
 
 
 @functools.lru_cache(4096)
 def list_hops(range_count: int, range_index: int, is_relayed: bool = False) -> list[Hop]:
-    group_count = 1 if range_count <= _MAX_DIRECT_RANGE_COUNT else math.isqrt(range_count)
-    starts = [index * range_count // group_count for index in range(group_count)]
-    groups = list(map(range, starts, [*starts[1:], range_count]))
+    groups = list_groups(range_count)
+    group_count, starts = len(groups), [group.start for group in groups]
     own_group = next(group for group in groups if range_index in group)
     offset = range_index - own_group.start
     if is_relayed and offset:

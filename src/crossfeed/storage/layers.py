@@ -21,7 +21,7 @@ from crossfeed.storage.encoding import Extent, ObjectBuilder, read_table
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.prefetch import prefetch_extents
 
-RANGES_PER_OBJECT = 16
+RANGES_PER_OBJECT = 32
 _MAX_PIECE_ROW_COUNT = 500_000
 _TARGET_PIECE_SIZE = 16 << 20
 _TARGET_OBJECT_SIZE = 32 << 20

@@ -188,11 +188,14 @@ class _ActiveCapture:
             time.sleep(_TRANSIENT_RETRY_DELAY * self._config.polling_scale)
             return
         requests = self._list_runnable_requests(views)
-        interval = self._config.segment_interval_seconds
+        interval = self._config.get_segment_interval()
         with self._open_session(tables, requests, views) as session:
             while True:
                 self._lease.check()
+                change_count = self._totals.change_count
                 session.capture_batch(interval, views)
+                changes_per_second = (self._totals.change_count - change_count) / interval
+                interval = self._config.get_segment_interval(changes_per_second)
                 self._reset_backoff_if_repaired()
                 self._suspensions.observe_changes(session.changed_at)
                 if views is not self._views:
@@ -280,7 +283,7 @@ class _ActiveCapture:
 
     def _report_progress(self, complete_at: float) -> None:
         self._complete_at, self._last_success_at = complete_at, time.monotonic()
-        max_lag = _MAX_HEALTHY_LAG + self._config.segment_interval_seconds
+        max_lag = _MAX_HEALTHY_LAG + self._config.get_segment_interval()
         self._lease.report_progress(is_behind=time.time() - complete_at > max_lag)
         self._send_report(None)
 

@@ -113,7 +113,7 @@ class _ComputedVersion:
 
 @dataclass(frozen=True)
 class VersionChain:
-    """Runs consecutive versions on `runners`. `move_count` is that of `BuildState`."""
+    """Runs consecutive versions on `runners`. `state` is the build's before the first."""
 
     store: ViewStore
     replicas: ReplicaSet
@@ -121,7 +121,7 @@ class VersionChain:
     access: AccessController
     stragglers: StragglerDetector
     config: ClusterConfig
-    move_count: int
+    state: transitions.BuildState
 
     async def commit_versions(
         self,
@@ -166,9 +166,13 @@ class VersionChain:
             parts = [part for group in step_input.groups for _, part in group]
             # A step that is slow on the standby too is probably large. So each move waits longer.
             timeout = get_straggler_timeout(step_input.decoded_size)
-            timeout *= _TIMEOUT_FACTOR_PER_MOVE**self.move_count
+            timeout *= _TIMEOUT_FACTOR_PER_MOVE**self.state.move_count
             requests = attempt.create_requests(index, step_input, access, record)
-            results = await run_step(workers, requests, timeout, self.replicas.has_standby, self.stragglers)
+            # A retry is not forwarded, so that the peers of a worker that is cut off can report it.
+            may_forward = self.state.delayed_since is None
+            results = await run_step(
+                workers, requests, timeout, self.replicas.has_standby, self.stragglers, may_forward
+            )
             record = self.access.add_results(transitions.add_step_results(record, results), access, results)
             name_prefix = attempt_id.get_object_name(record.build, f"{index}-bundle")
             layer, bundles = bundle_layers(name_prefix, [(r.pieces, r.deferred_data) for r in results])

@@ -318,7 +318,7 @@ class ViewMaintainer:
     async def _run_steps(self, planned: PlannedVersion, runners: Sequence[ReplicaState]) -> None:
         config, stragglers = self._builds.get_config().cluster, self._builds.stragglers
         chain = VersionChain(
-            self.store, self._replicas, runners, self._access, stragglers, config, self._state.move_count
+            self.store, self._replicas, runners, self._access, stragglers, config, self._state
         )
         await chain.commit_versions(
             self._latest,

@@ -28,8 +28,9 @@ from crossfeed.storage.records import ViewDefinition
 _MAX_WARM_DISTANCE = 2
 _MAX_WAIT_FOR_PRIMARY = 1.0
 _MAX_WAIT_FOR_RESIZE = 10.0
-_STANDBY_SYNC_INTERVAL = 1.0
+_MIN_STANDBY_SYNC_INTERVAL, _STANDBY_SYNCS_PER_SECOND = 1.0, 100
 """A standby applies several versions at once, which costs about as much as one."""
+_SYNC_PHASE_COUNT = 7
 _RETRY_DELAY = 1.0
 _MIN_LOAD_LIMIT = 2
 _RANGES_PER_LOAD = 4
@@ -63,9 +64,18 @@ class ReplicaState:
     sync_started_at: float | None = None
     sync_task: asyncio.Task[None] | None = None
 
+    @property
+    def standby_sync_interval(self) -> float:
+        return max(_MIN_STANDBY_SYNC_INTERVAL, self.replica_id.range_count / _STANDBY_SYNCS_PER_SECOND)
+
     def set_head(self, head: ManifestRef) -> None:
         self.head, self.pinned_sequence, self.has_failed_step = head, head.sequence, False
         self.current_at = self.sync_started_at or time.monotonic()
+
+    def is_sync_due(self) -> bool:
+        """Return whether a standby should catch up. The ranges' times are staggered over the interval."""
+        phase, interval = self.replica_id.range_index / _SYNC_PHASE_COUNT, self.standby_sync_interval
+        return int(time.monotonic() / interval + phase) > int(self.current_at / interval + phase)
 
     def is_cold(self) -> bool:
         """Return whether a synchronization has to load all rows of the range."""
@@ -79,7 +89,7 @@ class ReplicaState:
         now = time.monotonic()
         if self.head is None or now - (self.sync_started_at or now) > max_wait:
             return False
-        is_recent = committed_at - self.current_at <= _STANDBY_SYNC_INTERVAL + max_wait
+        is_recent = committed_at - self.current_at <= self.standby_sync_interval + max_wait
         return is_recent or head.sequence - self.head.sequence <= _MAX_WARM_DISTANCE
 
 
@@ -219,7 +229,7 @@ class ReplicaSet:
         for state in list(states.values()):
             is_cold = state.is_cold()
             is_redundant = state.worker not in placed and (is_primary_ready or (is_cold and bool(placed)))
-            is_due = not is_primary_ready or time.monotonic() - state.current_at >= _STANDBY_SYNC_INTERVAL
+            is_due = not is_primary_ready or state.is_sync_due()
             if is_redundant or not state.worker.is_connected:
                 self._release_replica(state)
             elif (

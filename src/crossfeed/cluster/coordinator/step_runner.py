@@ -8,11 +8,19 @@ from collections.abc import Callable, Sequence
 from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Worker
 from crossfeed.cluster.coordinator.stragglers import StragglerDetector
-from crossfeed.cluster.messages import QueryReplica, ReplicaActivity, RunStep, StepDone
+from crossfeed.cluster.messages import (
+    GroupStepDone,
+    QueryReplica,
+    ReplicaActivity,
+    RunGroupStep,
+    RunStep,
+    StepDone,
+)
+from crossfeed.engine.routing import list_groups
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 
-_LATE_SECONDS = 0.7
+_LATE_SECONDS, _LATE_SECONDS_PER_RANGE = 0.7, 0.003
 _MIN_STRAGGLER_TIMEOUT = 5.0
 _MIN_BYTES_PER_SECOND = 8 << 20
 _STRAGGLER_FACTOR = 4
@@ -41,21 +49,35 @@ async def run_step(
     straggler_timeout: float,
     has_standby: Callable[[int], bool],
     stragglers: StragglerDetector,
+    may_forward: bool = False,
 ) -> list[StepDone]:
     """Send each worker its request, and return the replies. The first failure ends the wait.
 
     Every `straggler_timeout` seconds, the workers are asked whether one of them is the cause of the wait.
     That ends the wait too, once `has_standby` is true for its range index. So does a worker's demotion.
+
+    With `may_forward`, the first worker of each group forwards the others' requests. The coordinator's
+    messages then grow only with the square root of the ranges.
     """
-    replies = [
-        asyncio.ensure_future(worker.connection.request(request, StepDone))
-        for worker, request in zip(workers, requests, strict=True)
-    ]
+
+    async def run_ranges(indexes: Sequence[int]) -> list[StepDone]:
+        connection = workers[indexes[0]].connection
+        if len(indexes) == 1:
+            return [await connection.request(requests[indexes[0]], StepDone)]
+        request = RunGroupStep([(workers[index].address, requests[index]) for index in indexes])
+        return (await connection.request(request, GroupStepDone)).results
+
+    groups = list_groups(len(workers))
+    # A range sends its lookups over the connection on which its request came.
+    if len(groups) == 1 or not may_forward or any(request.lookup_targets for request in requests):
+        groups = [range(index, index + 1) for index in range(len(workers))]
+    replies = [asyncio.ensure_future(run_ranges(group)) for group in groups]
+    late_seconds = _LATE_SECONDS + _LATE_SECONDS_PER_RANGE * len(workers)
     all_replies = asyncio.gather(*replies)
     undemoted_indexes = [index for index, worker in enumerate(workers) if not stragglers.is_demoted(worker)]
     try:
         check_at = time.monotonic() + straggler_timeout
-        while not (await asyncio.wait([all_replies], timeout=min(_LATE_SECONDS, straggler_timeout)))[0]:
+        while not (await asyncio.wait([all_replies], timeout=min(late_seconds, straggler_timeout)))[0]:
             stragglers.report_late_step({w: r.replica_id for w, r in zip(workers, requests, strict=True)})
             for index in undemoted_indexes:
                 if stragglers.is_demoted(workers[index]) and has_standby(index):
@@ -63,7 +85,7 @@ async def run_step(
             if time.monotonic() >= check_at:
                 await _check_progress(workers, requests, straggler_timeout, has_standby)
                 check_at = time.monotonic() + straggler_timeout
-        return all_replies.result()
+        return [result for results in all_replies.result() for result in results]
     finally:
         for reply in replies:
             reply.cancel()

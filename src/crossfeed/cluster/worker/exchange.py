@@ -1,6 +1,7 @@
 """Transport of the rounds of exchange between the workers that run one step."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -8,7 +9,7 @@ from contextlib import contextmanager
 import pyarrow as pa
 
 from crossfeed.cluster.connection import Connection, PeerUnreachableError
-from crossfeed.cluster.messages import Attempt, Done, ExchangeData, ReplicaId, RunStep
+from crossfeed.cluster.messages import Attempt, Done, ExchangeData, ReplicaId, RunStep, StepDone
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message, wait_for_event
 from crossfeed.engine.routing import Message, Round
@@ -21,6 +22,7 @@ StepPeers = dict[Address, Connection]
 """The connections over which one range has sent the messages of one step."""
 
 _CONNECTION_CHECK_INTERVAL = 0.25
+_IDLE_TIMEOUT = 10.0
 
 
 class _Inbox:
@@ -47,6 +49,8 @@ class Exchange:
         self.own_address: Address | None = None
         self._network = network
         self._connections: dict[Address, Connection] = {}
+        self._used_at: dict[Address, float] = {}
+        self._last_peers: dict[ReplicaId, StepPeers] = {}
         self._connect_locks: dict[Address, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._inboxes: dict[ReplicaId, dict[_RoundId, _Inbox]] = defaultdict(lambda: defaultdict(_Inbox))
 
@@ -61,6 +65,7 @@ class Exchange:
         inbox = inboxes[round_id]
         inbox.sender_count = outgoing.sender_count
         inbox.check_completion()
+        self._last_peers[request.replica_id] = peers
         await self._add_peers(peers, {request.peers[index] for index in outgoing.messages})
         for range_index, message in outgoing.messages.items():
             self._send_message(request, round_id, range_index, message, peers)
@@ -77,6 +82,11 @@ class Exchange:
                 await peers[address].request(Done(), Done)
 
         await asyncio.gather(*map(confirm_peer, peers))
+        self._close_idle_connections()
+
+    async def forward_step(self, address: Address, request: RunStep) -> StepDone:
+        await self._connect(address)
+        return await self._connections[address].request(request, StepDone)
 
     def receive_data(self, data: ExchangeData, payload: bytes) -> None:
         buffer, offset, message = pa.py_buffer(payload), 0, []
@@ -89,6 +99,15 @@ class Exchange:
 
     def discard_messages(self, replica_id: ReplicaId) -> None:
         self._inboxes.pop(replica_id, None)
+        self._last_peers.pop(replica_id, None)
+
+    def _close_idle_connections(self) -> None:
+        """Once steps are relayed, the heartbeats to the former peers would outnumber all other messages."""
+        now = time.monotonic()
+        self._used_at |= {address: now for peers in self._last_peers.values() for address in peers}
+        for address in [key for key, used_at in self._used_at.items() if now - used_at > _IDLE_TIMEOUT]:
+            del self._used_at[address]
+            self._connections[address].close()
 
     def _deliver(
         self, replica_id: ReplicaId, round_id: _RoundId, sender_index: int, message: Message
@@ -111,6 +130,8 @@ class Exchange:
 
     async def _add_peers(self, peers: StepPeers, addresses: set[Address]) -> None:
         added = [address for address in addresses - peers.keys() if address != self.own_address]
+        for address in added:
+            self._used_at.pop(address, None)
         await asyncio.gather(
             *(self._connect(address) for address in added if not self._is_connected(address))
         )

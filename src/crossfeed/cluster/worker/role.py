@@ -8,11 +8,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from crossfeed.cluster.compute_lock import ComputeLock
 from crossfeed.cluster.connection import Connection, PeerUnreachableError
 from crossfeed.cluster.health import measure_delay
 from crossfeed.cluster.messages import (
     ExchangeData,
+    GroupStepDone,
     Message,
     NodeProbed,
     ProbeNode,
@@ -20,6 +23,7 @@ from crossfeed.cluster.messages import (
     ReleaseReplica,
     ReplicaActivity,
     ReplicaId,
+    RunGroupStep,
     RunStep,
     StepDone,
     SynchronizeReplica,
@@ -32,7 +36,9 @@ from crossfeed.cluster.worker.replica import Replica
 from crossfeed.cluster.worker.segment_reader import SegmentReader
 from crossfeed.columnar.allocators import start_releasing_free_memory
 from crossfeed.engine.warmup import compile_kernels
+from crossfeed.model.concurrency import map_concurrently
 from crossfeed.model.errors import LocalDiskError, TransientError
+from crossfeed.storage.layers import bundle_layers
 
 ResultT = TypeVar("ResultT")
 
@@ -104,6 +110,9 @@ class _Worker:
             case RunStep():
                 with self._report_disk_errors():
                     return await self._run_step(connection, message)
+            case RunGroupStep():
+                with self._report_disk_errors():
+                    return await self._run_group_step(connection, message)
             case QueryReplica():
                 hosted = self._replicas.get(message.replica_id)
                 return ReplicaActivity(
@@ -138,6 +147,28 @@ class _Worker:
         hosted = self._replicas[request.replica_id]
         hosted.supersede_request()
         await hosted.call(hosted.replica.synchronize, request.head)
+
+    async def _run_group_step(self, coordinator: Connection, group: RunGroupStep) -> GroupStepDone:
+        results = await asyncio.gather(
+            *(
+                self._run_step(coordinator, request)
+                if address == self._exchange.own_address
+                else self._exchange.forward_step(address, request)
+                for address, request in group.requests
+            )
+        )
+        _, first = group.requests[0]
+        suffix = f"{first.step_index}-group{first.replica_id.range_index}"
+        name_prefix = first.attempt.get_object_name(first.replica_id.build, suffix)
+        layer, objects = bundle_layers(name_prefix, [(item.pieces, item.deferred_data) for item in results])
+        store = self._node.storage.objects
+        await asyncio.to_thread(map_concurrently, lambda name: store.put(name, objects[name]), objects)
+        return GroupStepDone(
+            [
+                replace(item, pieces=() if index else layer, deferred_data=b"")
+                for index, item in enumerate(results)
+            ]
+        )
 
     async def _run_step(self, coordinator: Connection, request: RunStep) -> StepDone:
         if not (hosted := self._replicas.get(request.replica_id)):
