@@ -124,7 +124,8 @@ class Lease:
 
     def is_overdue(self) -> bool:
         """Return whether another process may have taken over, unknown to this one."""
-        return time.monotonic() - self._renewed_at >= LEASE_DURATION * self._time_scale
+        is_being_compared = 1 < len(self._slow_delays) < _PROMPT_PROBE_COUNT
+        return is_being_compared or time.monotonic() - self._renewed_at >= LEASE_DURATION * self._time_scale
 
     def report_progress(self, is_behind: bool) -> None:
         """A role that falls behind its input may have a slow host."""
@@ -203,14 +204,17 @@ class Lease:
                 backlog_probes.reset()
             if self._slow_delays or is_stalled or (self._is_behind and backlog_probes.is_due()):
                 backlog_probes.record_attempt()
-                delay = 0.0
-                with suppress(TransientError):
-                    if self._slow_delays or read_standby(self._metadata, self._key, self.epoch):
-                        delay = measure_delay()
+                delay = measure_delay() if self._slow_delays or self._may_have_standby() else 0.0
                 delays = (*self._slow_delays, delay)[-_PROMPT_PROBE_COUNT:]
                 self._slow_delays = delays if delay >= MIN_SLOW_DELAY else ()
                 is_prompt = 0 < len(self._slow_delays) < _PROMPT_PROBE_COUNT
                 interval = 0.0 if is_prompt else _PROBE_INTERVAL * max(self._time_scale, delay)
+
+    def _may_have_standby(self) -> bool:
+        try:
+            return read_standby(self._metadata, self._key, self.epoch) is not None
+        except TransientError:
+            return True  # The slow link may be the cause.
 
     def _renew_periodically(self) -> None:
         try:

@@ -5,8 +5,8 @@ owner. With `n` ranges in `sqrt(n)` groups, each sends about `2 * sqrt(n)` messa
 concatenates the tables of one channel, so the number of tables falls as much. A small cluster is one group,
 and needs only the second hop (journal/exchange.md).
 
-In a small step, messages cost more than rows. Its rows are *relayed* by the first member of each group, so all
-other ranges send one message and receive one.
+In a small step, messages cost more than rows. Its rows are *relayed* by the first member of each group, so
+all other ranges send one message and receive one.
 """
 
 import functools

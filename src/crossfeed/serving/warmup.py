@@ -5,6 +5,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from crossfeed.engine.warmup import compile_kernels
+from crossfeed.model.exact.numerics import build_sort_keys, divide_numerics, round_numerics
 from crossfeed.model.plan import InputColumn
 from crossfeed.model.schema import Column
 from crossfeed.model.stored_view import Dimension, StoredView
@@ -29,6 +30,8 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     scan = Scan(database.scan_context, table.freeze_version(), [Call("{0} > {1}", (number, Call("0")), ">")])
     scan.aggregate_rows([number], [Aggregate("count")])
     unpack_strings(pack_strings(gather_strings([pa.array(["00"], pa.large_string())], numbers[:1])))
+    numerics = pa.array(["1"], pa.large_string())
+    build_sort_keys(round_numerics(divide_numerics(numerics, numerics), pa.array([0], pa.int32())))
     matrix, vector = np.empty((0, 3), np.int64), np.empty(0, np.int64)
     kernel.merge_states(matrix, matrix, vector, (0, 0, 0))
     pruning.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))

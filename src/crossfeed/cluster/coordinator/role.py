@@ -43,7 +43,7 @@ from crossfeed.storage.records import (
 )
 
 _REPORT_INTERVAL, _REPORTS_PER_INTERVAL = 0.25, 75
-_LEASE_CHECK_INTERVAL = 0.5
+_LEASE_CHECK_INTERVAL, _MAX_LEASE_READS_PER_SECOND = 0.5, 200
 _OPEN_THREAD_COUNT = 8
 _MIGRATION_MESSAGE = "the view is being migrated from format 1, which needs a running worker"
 _DELETION_DELAY = 2.0
@@ -113,7 +113,7 @@ class _ActiveCoordinator:
             self._membership.refresh()
             for record in (await asyncio.to_thread(read_view_snapshot, metadata)).records.values():
                 self._membership.publish(ViewReport(record, _MIGRATION_MESSAGE, True))
-            await asyncio.sleep(_LEASE_CHECK_INTERVAL)
+            await asyncio.sleep(max(_LEASE_CHECK_INTERVAL, len(connections) / _MAX_LEASE_READS_PER_SECOND))
 
     async def _repeat_reports(self) -> None:
         """Keep the gateways' `complete_at` times current, also for views that have no new version."""

@@ -6,12 +6,15 @@ from contextlib import suppress
 
 from crossfeed.cluster.node import Node, ignore_message
 from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.sources.registry import create_source
 from crossfeed.storage.manifest import Manifest, read_manifest
 from crossfeed.storage.records import LeaseRecord, read_view_snapshot
 
 _POLL_INTERVAL = 0.2
 _MIN_FOLLOW_INTERVAL = 1.0
 _MAX_FOLLOW_SHARE = 0.2
+_CONNECTOR_LOAD_DELAY = 5.0
+"""Longer than a restarted coordinator waits for its own lease."""
 
 
 class Standby:
@@ -29,7 +32,18 @@ class Standby:
         return holder.epoch == self._exited_epoch
 
     async def run(self) -> None:
-        await asyncio.gather(self._watch_holder(), self._follow_manifests())
+        await asyncio.gather(self._watch_holder(), self._follow_manifests(), self._load_connectors())
+
+    async def _load_connectors(self) -> None:
+        """A new coordinator estimates the tables, and loading that code would delay its first versions."""
+
+        def load_connector(name: str) -> None:
+            with suppress(CrossfeedError):
+                create_source(name, 0, self._node.config.sources[name], pipeline_id="").compile_kernels()
+
+        await asyncio.sleep(_CONNECTOR_LOAD_DELAY)
+        for name in self._node.config.sources:
+            await asyncio.to_thread(load_connector, name)
 
     async def _watch_holder(self) -> None:
         """A refused connection counts only after an accepted one, since a firewall may refuse all."""
