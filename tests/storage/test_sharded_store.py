@@ -44,3 +44,11 @@ def test_other_buckets_are_refused(tmp_path, buckets, message):
     with pytest.raises(ConfigError, match=message) as error:
         open_storage(load_config(path))
     assert "hunter2" not in str(error.value)
+
+
+def test_consecutive_writers_use_every_bucket_equally(tmp_path):
+    buckets = [LocalObjectStore(tmp_path / str(index)) for index in range(16)]
+    store = ShardedObjectStore(buckets)
+    for index in range(32):
+        store.put(store.choose_balanced_name(f"views/layer-{index}", index), b"rows")
+    assert [len(bucket.list_names("views")) for bucket in buckets] == [2] * 16

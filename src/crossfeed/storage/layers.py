@@ -57,7 +57,8 @@ Layer = tuple[Piece, ...]
 class LayerWriter:
     """Writes one range's pieces of a layer to objects whose names start with `name_prefix`.
 
-    Small pieces of the relations in `inlined_names` also carry their data.
+    Small pieces of the relations in `inlined_names` also carry their data. Writers that run at the same time
+    should have consecutive values of `writer_index`, which spread them evenly over the buckets.
     """
 
     def __init__(
@@ -66,13 +67,17 @@ class LayerWriter:
         name_prefix: str,
         partitions: PartitionRange,
         inlined_names: Collection[str] = (),
+        writer_index: int | None = None,
     ) -> None:
         self._inlined_names = inlined_names
         self._store = store
         self._name_prefix = name_prefix
         self._partitions = partitions
         self._pieces: list[Piece] = []
-        self._builder = ObjectBuilder(f"{name_prefix}-0")
+        name = f"{name_prefix}-0"
+        self._builder = ObjectBuilder(
+            name if writer_index is None else store.choose_balanced_name(name, writer_index)
+        )
 
     def add_tables(self, relation: str, kind: PieceKind, tables: Iterable[pa.Table]) -> None:
         """Store `tables`, which have one schema, merging small ones and splitting large ones."""

@@ -45,6 +45,10 @@ class ObjectStore(ABC):
     def delete(self, names: Sequence[str]) -> None:
         """Delete those of `names` that exist."""
 
+    def choose_balanced_name(self, prefix: str, index: int) -> str:
+        """Return a name with `prefix`, such that consecutive `index` values go to different buckets."""
+        return prefix
+
     def get_wait_seconds(self) -> float:
         """Return the age of this process's oldest unanswered request to a remote store, or 0."""
         return 0.0

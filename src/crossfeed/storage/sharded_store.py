@@ -1,5 +1,6 @@
 """One object store over several buckets, for more requests per second than one bucket takes."""
 
+import itertools
 import zlib
 from collections import defaultdict
 from collections.abc import Sequence
@@ -34,6 +35,12 @@ class ShardedObjectStore(ObjectStore):
         for name in names:
             groups[self._find_store(name)].append(name)
         map_concurrently(lambda store: store.delete(groups[store]), groups)
+
+    def choose_balanced_name(self, prefix: str, index: int) -> str:
+        names = (f"{prefix}n{number}" for number in itertools.count())
+        return next(
+            name for name in names if self._find_store(name) is self._stores[index % len(self._stores)]
+        )
 
     def get_wait_seconds(self) -> float:
         return max(store.get_wait_seconds() for store in self._stores)

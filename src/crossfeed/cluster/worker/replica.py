@@ -134,7 +134,8 @@ class Replica:
 
         name = request.attempt.get_object_name(self._id.build, f"{request.step_index}-{self._id.range_index}")
         replicated_names = [name for name, item in self._dataflow.layouts.items() if item.is_replicated]
-        writer = LayerWriter(self._store, name, self._range, replicated_names)
+        writer_index = request.attempt.number + self._id.range_index
+        writer = LayerWriter(self._store, name, self._range, replicated_names, writer_index)
         writer.add_deltas(result.deltas)
         mirrors = {
             name: MirrorActivity(
