@@ -26,6 +26,7 @@ ResultT = TypeVar("ResultT")
 _CONNECTED_POLL_INTERVAL = 30.0
 _MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.2, 3.0
 _POLL_INTERVAL_PER_READ_DURATION = 20
+_FIRST_POLL_INTERVAL_PER_READ_DURATION = 3
 _logger = logging.getLogger(__name__)
 
 
@@ -111,6 +112,7 @@ class CoordinatorLink:
         self._failed_lease: LeaseRecord | None = None  # As it was before the first failed attempt.
         self._read_durations = (0.0, 0.0)
         self._next_poll_at = 0.0
+        self._disconnected_poll_count = 0
 
     @property
     def is_partitioned(self) -> bool:
@@ -161,7 +163,9 @@ class CoordinatorLink:
     async def _wait_for_next_poll(self) -> None:
         if self._connection is None:
             # One slow read is no sign of overload, and would delay a takeover by seconds.
-            delay = _POLL_INTERVAL_PER_READ_DURATION * min(self._read_durations)
+            factor = _FIRST_POLL_INTERVAL_PER_READ_DURATION + self._disconnected_poll_count
+            delay = min(factor, _POLL_INTERVAL_PER_READ_DURATION) * min(self._read_durations)
+            self._disconnected_poll_count += 1
             await asyncio.sleep(min(max(_MIN_POLL_INTERVAL, delay), _MAX_POLL_INTERVAL))
         while self._connection and time.monotonic() < self._next_poll_at:
             if await wait_for_event(self._connection.closed, 0.5):
@@ -206,6 +210,6 @@ class CoordinatorLink:
                 _logger.debug("no connection to the coordinator: %r", error)
                 self._failed_lease = self._failed_lease or lease
             self._backoff.record_attempt()
-        self._failed_lease = None
+        self._failed_lease, self._disconnected_poll_count = None, 0
         if hello := self._create_hello():
             self.notify(hello)

@@ -77,7 +77,7 @@ class Builds:
         self.update_single_range_limit()
 
     def update_single_range_limit(self) -> None:
-        row_counts = [maintainer.count_mirrored_rows() for maintainer in self.maintainers.values()]
+        row_counts = [builds[-1].count_mirrored_rows() for builds in self._maintainers_by_name.values()]
         self.single_range_limit = get_single_range_limit(row_counts, self.membership.range_count)
 
 
@@ -118,7 +118,8 @@ class ViewMaintainer:
         return sum(size.row_count for size in self._latest.mirror_sizes.values())
 
     def publish_report(self) -> None:
-        error = self._state.error or transitions.describe_repair(self._latest)
+        causes = dict.fromkeys([self._state.error, transitions.describe_repair(self._latest)])
+        error = "\n".join(filter(None, causes)) or None
         is_backfilling = self._latest.version is None
         captures = filter(None, map(self._membership.captures.get, self._shard_ids))
         waits = [report.wait for report in captures if report.wait]

@@ -73,9 +73,12 @@ class ReplicaState:
         self.current_at = self.sync_started_at or time.monotonic()
 
     def is_sync_due(self) -> bool:
-        """Return whether a standby should catch up. The ranges' times are staggered over the interval."""
-        phase, interval = self.replica_id.range_index / _SYNC_PHASE_COUNT, self.standby_sync_interval
-        return int(time.monotonic() / interval + phase) > int(self.current_at / interval + phase)
+        """Return whether a standby should catch up. Those of a large view take turns over the interval."""
+        now, interval = time.monotonic(), self.standby_sync_interval
+        if interval == _MIN_STANDBY_SYNC_INTERVAL:
+            return now - self.current_at >= interval
+        phase = self.replica_id.range_index / _SYNC_PHASE_COUNT
+        return int(now / interval + phase) > int(self.current_at / interval + phase)
 
     def is_cold(self) -> bool:
         """Return whether a synchronization has to load all rows of the range."""

@@ -113,7 +113,7 @@ class _ActiveCoordinator:
             self._membership.refresh()
             for record in (await asyncio.to_thread(read_view_snapshot, metadata)).records.values():
                 self._membership.publish(ViewReport(record, _MIGRATION_MESSAGE, True))
-            await asyncio.sleep(max(_LEASE_CHECK_INTERVAL, len(connections) / _MAX_LEASE_READS_PER_SECOND))
+            await asyncio.sleep(_LEASE_CHECK_INTERVAL)
 
     async def _repeat_reports(self) -> None:
         """Keep the gateways' `complete_at` times current, also for views that have no new version."""
@@ -224,7 +224,7 @@ async def run_coordinator(
     async def report_overdue_lease(lease: Lease) -> None:
         """Connected nodes do not poll the lease, and rely on this to look for a successor."""
         while True:
-            await asyncio.sleep(_LEASE_CHECK_INTERVAL)
+            await asyncio.sleep(max(_LEASE_CHECK_INTERVAL, len(connections) / _MAX_LEASE_READS_PER_SECOND))
             connections.difference_update([item for item in connections if item.closed.is_set()])
             for connection in connections if lease.is_overdue() else ():
                 connection.notify(LeaseOverdue())

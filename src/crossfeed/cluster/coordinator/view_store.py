@@ -33,7 +33,7 @@ _LISTING_DELAYS = (2.0, 600.0)
 _MERGE_CHECK_INTERVAL = 0.5
 _MERGE_RETRY_DELAY = 2.0
 _MAX_MERGE_COUNT = 3
-_MAX_BACKGROUND_SHARE = 0.05
+_MAX_BACKGROUND_SHARE = 0.02
 """The share of time that listings may take, and likewise the choice of merges."""
 _logger = logging.getLogger(__name__)
 

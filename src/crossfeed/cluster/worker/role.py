@@ -1,7 +1,9 @@
 """The worker process. The event loop moves messages, and each replica computes in a thread of its own."""
 
 import asyncio
+import functools
 import itertools
+import os
 import time
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -42,12 +44,13 @@ from crossfeed.storage.layers import bundle_layers
 
 ResultT = TypeVar("ResultT")
 
+_SYNCHRONIZATION_NICENESS = 10
+
 
 class _HostedReplica:
     """A replica and its thread. The thread runs calls in order, even those of a cancelled request."""
 
-    def __init__(self, replica: Replica, compute_lock: ComputeLock) -> None:
-        self._compute_lock = compute_lock
+    def __init__(self, replica: Replica) -> None:
         self.replica = replica
         self._executor = ThreadPoolExecutor(1)
         self._request_task: asyncio.Task[Any] | None = None
@@ -67,8 +70,8 @@ class _HostedReplica:
         self._request_task = asyncio.current_task()
         self._busy_seconds, self._call_started_at = 0.0, None
 
-    async def call(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
-        async with self._compute_lock.acquire_time_slice():
+    async def call(self, lock: ComputeLock, function: Callable[..., ResultT], *arguments: object) -> ResultT:
+        async with lock.acquire_time_slice():
             self._call_started_at = time.monotonic()
             result = await asyncio.wrap_future(self._executor.submit(function, *arguments))
         self._busy_seconds, self._call_started_at = self.get_busy_seconds(), None
@@ -82,10 +85,16 @@ def _advance_step(rounds: Generator[Any, Any, StepDone], received: object) -> Re
         return stop.value
 
 
+def _call_at_low_priority(function: Callable[[], None]) -> None:
+    with ThreadPoolExecutor(1, "background", os.nice, (_SYNCHRONIZATION_NICENESS,)) as executor:
+        executor.submit(function).result()
+
+
 class _Worker:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._compute_lock = ComputeLock()
+        self._background_lock = ComputeLock()
         self._segments = SegmentReader(node.storage.objects)
         self._exchange = Exchange(node.network)
         self._replicas: dict[ReplicaId, _HostedReplica] = {}
@@ -143,10 +152,14 @@ class _Worker:
     async def _synchronize_replica(self, request: SynchronizeReplica) -> None:
         if request.replica_id not in self._replicas:
             replica = Replica(request.replica_id, request.plan, self._node.storage.objects, self._segments)
-            self._replicas[request.replica_id] = _HostedReplica(replica, self._compute_lock)
+            self._replicas[request.replica_id] = _HostedReplica(replica)
         hosted = self._replicas[request.replica_id]
         hosted.supersede_request()
-        await hosted.call(hosted.replica.synchronize, request.head)
+        synchronize = functools.partial(hosted.replica.synchronize, request.head)
+        if os.cpu_count() == 1:  # A standby would otherwise take half of the core from the running ranges.
+            await hosted.call(self._background_lock, _call_at_low_priority, synchronize)
+        else:
+            await hosted.call(self._compute_lock, synchronize)
 
     async def _run_group_step(self, coordinator: Connection, group: RunGroupStep) -> GroupStepDone:
         results = await asyncio.gather(
@@ -176,14 +189,14 @@ class _Worker:
         hosted.supersede_request()
         rounds = hosted.replica.run_step(request)
         round_indexes, peers = itertools.count(), StepPeers()
-        output = await hosted.call(_advance_step, rounds, None)
+        output = await hosted.call(self._compute_lock, _advance_step, rounds, None)
         while not isinstance(output, StepDone):
             received: object
             if isinstance(output, LookupBatch):
                 received = await output.send_requests(coordinator)
             else:
                 received = await self._exchange.run_round(request, next(round_indexes), output, peers)
-            output = await hosted.call(_advance_step, rounds, received)
+            output = await hosted.call(self._compute_lock, _advance_step, rounds, received)
         await self._exchange.confirm_delivery(peers)
         return output
 
