@@ -12,8 +12,25 @@ settings.register_profile(
 )
 settings.load_profile("crossfeed")
 
-# Their files run for minutes, so one that started last would leave the other workers idle.
-SLOW_DIRECTORIES = ["faults", "pipeline", "source_faults", "rebuild", "testbed", "export", "cli"]
+# These have files that run for minutes, so one that started last would leave the other workers idle.
+SLOW_PATHS = [
+    "faults/",
+    "pipeline/",
+    "source_faults/",
+    "rebuild/",
+    "serving/dialect/",
+    "sources/valkey/test_session",
+    "stored_formats/",
+    "testbed/",
+    "export/",
+    "tpch/",
+    "store/",
+    "serving/test_sharded_queries",
+    "serving/test_query_nodes",
+    "sources/mongodb/",
+    "sources/valkey_groups/",
+    "cli/",
+]
 LOGGED_ERROR_PATTERN = re.compile(r"^\S+ [\d:,]+ (?:ERROR|CRITICAL) .{0,300}", re.MULTILINE)
 REPORTED_ERROR_COUNT = 20
 
@@ -39,8 +56,7 @@ def pytest_configure(config):
 
 
 def pytest_collection_modifyitems(items):
-    ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORIES)}
-    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
+    items.sort(key=lambda item: [not item.nodeid.startswith(f"tests/{path}") for path in SLOW_PATHS])
 
 
 @pytest.hookimpl(wrapper=True)
