@@ -112,3 +112,7 @@ SELECT k, any_value(k) AS v, count(*) AS n FROM db.t0 GROUP BY ALL ORDER BY n DE
 SELECT k, n FROM db.t0 QUALIFY row_number() OVER (PARTITION BY k ORDER BY span, f DESC, n) <= 2;
 -- join on the value of a single row
 SELECT a.id, b.n FROM db.t0 a JOIN (SELECT n, (SELECT count(*) % 2 FROM db.t1) AS c FROM db.t0) b ON b.c = a.k;
+-- repeated alias in ORDER BY
+FROM (SELECT k AS z, -k AS z FROM db.t0 ORDER BY z LIMIT 1);
+-- cast that a subquery protects
+SELECT id FROM db.t0 WHERE raw IN (SELECT raw FROM db.t1 WHERE raw <> 'x') AND /* fallible */ CAST(raw AS INT) > 0;

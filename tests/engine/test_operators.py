@@ -62,7 +62,10 @@ def test_nested_operators_are_exact_and_pass_verification(seed, tmp_path, monkey
     assert_verification_passes(cluster, view.view_sql, view.describe_table, view.read_rows, tmp_path)
 
 
-@pytest.mark.parametrize("title", ["merged name in a subquery", "equal keys with several spellings"])
+@pytest.mark.parametrize(
+    "title",
+    ["merged name in a subquery", "equal keys with several spellings", "cast that a subquery protects"],
+)
 def test_rewritten_sql_passes_verification(title, tmp_path):
     view = RandomView(Random(0), sql=VIEWS[title].replace("epoch(normalized_interval(span))", "span"))
     cluster = view.create_cluster(view.plan)

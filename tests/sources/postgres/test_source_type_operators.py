@@ -65,3 +65,13 @@ def test_key_that_loses_the_source_type_is_refused(database, column_type):
     ]:
         with pytest.raises(ConfigError, match="a struct or a computed list of a PostgreSQL type"):
             plan_query(database, sql)
+
+
+def test_varchar_from_a_union_or_coalesce_compares_as_char(database):
+    load_pairs(database, "char(3)", ["a ", "b"], "varchar")
+    source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
+    for condition in ["a = coalesce(b, b)", "a IN (SELECT b FROM pairs UNION SELECT b FROM pairs)"]:
+        sql = f"SELECT id FROM pairs WHERE {condition}"
+        assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(database.execute(sql))
+    with pytest.raises(ConfigError, match="and other text"):
+        plan_query(database, "SELECT a FROM pairs UNION SELECT b FROM pairs")

@@ -40,7 +40,7 @@ CITEXT_EXPRESSIONS = [
     ),
     ("a IN ['SPRING', 'AB']", "a IN ('SPRING', 'AB')"),
     ("list_contains(list, 'Spring')", "b = 'Spring'"),
-    "list[1] = a",
+    *("list[1] = a", "a NOT IN (b::text, 'Spring', 'AB')", "a BETWEEN b::text AND 'SPRING'"),
 ]
 
 

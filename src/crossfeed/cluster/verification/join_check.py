@@ -50,15 +50,20 @@ def compare_with_join(
         database.create_function(
             name, sum_exactly, [database.sqltype(f"{sql_type}[]")], database.sqltype("VARCHAR")
         )
-    _create_views(database, definition, view_sql, describe_table)
     # A table for the join's rows drops any collation, under which different strings would be equal.
     for name in ("actual", "expected"):
         database.execute(f"CREATE TABLE {_SCHEMA}.{name} ({', '.join(define_columns(plan.columns))})")
     insert_rows(database, f"{_SCHEMA}.actual", version.read_view_rows())
-    outputs = ", ".join(f"{quote_identifier(c.name)}::{get_carried_type(c.type)}" for c in plan.columns)
+    outputs = ", ".join(f"#{number}::{get_carried_type(c.type)}" for number, c in enumerate(plan.columns, 1))
+    insert_sql = f"INSERT INTO {_SCHEMA}.expected SELECT {outputs} FROM {quote_identifier(definition.name)}"
+    try:
+        _create_views(database, definition, view_sql, describe_table, uses_try_cast=False)
+        database.execute(insert_sql)
+    except duckdb.ConversionException:  # DuckDB may evaluate a cast before the condition that protects it.
+        _create_views(database, definition, view_sql, describe_table, uses_try_cast=True)
+        database.execute(insert_sql)
     database.execute(
         f"""
-        INSERT INTO {_SCHEMA}.expected SELECT {outputs} FROM {quote_identifier(definition.name)};
         CREATE TABLE {_SCHEMA}.differences AS SELECT * EXCLUDE (weight), sum(weight) AS total FROM (
             SELECT *, 1 AS weight FROM {_SCHEMA}.actual UNION ALL SELECT *, -1 FROM {_SCHEMA}.expected
         ) GROUP BY ALL HAVING total <> 0
@@ -72,6 +77,7 @@ def _create_views(
     definition: ViewDefinition,
     view_sql: Mapping[str, str],
     describe_table: DescribeTable,
+    uses_try_cast: bool,
 ) -> None:
     """Create the configured view, the views that it reads, and the source tables that they name."""
     table_names: dict[str, str] = {}
@@ -82,6 +88,8 @@ def _create_views(
         is_rewritten = binder.rewriter.has_source_types or binder.rewriter.has_order_dependence
         for view_name, query in (rewritten if is_rewritten else queries).items():
             for node in iterate_nodes(query):
+                if uses_try_cast and node.get("class") == "CAST":
+                    node["try_cast"] = True
                 if node["type"] != "BASE_TABLE" or len(path := get_name_path(node)) == 1:
                     continue
                 table = describe_table(path[0], tuple(path[1:]))
@@ -91,7 +99,8 @@ def _create_views(
                     path[0] += " "
                 node["qualified_name"] = {"path": path}
                 _create_source_view(database, list(map(quote_identifier, path)), table, definition.plan)
-            database.execute(f"CREATE VIEW {quote_identifier(view_name)} AS {sandbox.format_query(query)}")
+            sql = sandbox.format_query(query)
+            database.execute(f"CREATE OR REPLACE VIEW {quote_identifier(view_name)} AS {sql}")
 
 
 def _create_source_view(

@@ -40,7 +40,7 @@ def find_select_item(node: Node, items: Sequence[Node]) -> Node:
             raise ConfigError(f"position {position} is not that of a listed column", "Use the column's name.")
         return items[position - 1] | {"alias": ""}
     names = [name.lower() for name in node.get("column_names", ())]
-    for item in sorted(items, key=lambda item: not item["alias"]):
+    for item in [*(item for item in reversed(items) if item["alias"]), *items]:
         if [(item["alias"] or item.get("column_names", [""])[-1]).lower()] == names:
             return item | {"alias": ""}
     return node

@@ -41,6 +41,8 @@ def resolve_union_type(branches: Sequence[Term]) -> SourceType | None:
     texts = {term.literal_text for term in branches if term.literal_text is not None}
     if source_type and source_type.kind == "char" and any(text.endswith(" ") for text in texts):
         raise build_refusal("the UNION of char(n) and a literal with trailing spaces", "Remove the spaces.")
+    if source_type is None and any(term.kind == "char" for term in branches):
+        raise build_refusal("the UNION of char(n) and other text", "Cast the char(n) to VARCHAR.")
     if source_type and source_type.kind == "enum":
         if not texts.issubset(source_type.labels):
             return None

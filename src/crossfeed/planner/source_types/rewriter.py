@@ -4,6 +4,7 @@ The rewrite is bottom-up. Each operator either has a rule here, or sees its oper
 also what PostgreSQL's functions see of a `citext`. An expression with no such column is left as it is.
 """
 
+import itertools
 from dataclasses import replace
 
 from crossfeed.model.types import quote_identifier
@@ -26,6 +27,12 @@ from crossfeed.planner.syntax import Node, build_column_reference, build_refusal
 _EQUALITIES = {
     *("COMPARE_EQUAL", "COMPARE_NOTEQUAL", "COMPARE_IN", "COMPARE_NOT_IN"),
     *("COMPARE_DISTINCT_FROM", "COMPARE_NOT_DISTINCT_FROM"),
+}
+# The operators of the comparisons with the first operand, and the one that combines them.
+_PAIRWISE_OPERATORS = {
+    "COMPARE_BETWEEN": ((">=", "<="), " AND "),
+    "COMPARE_IN": (("=",), " OR "),
+    "COMPARE_NOT_IN": (("<>",), " AND "),
 }
 _LIST_SEARCHES = {"contains", "&&", "@>", "<@"} | {
     f"{prefix}_{name}"
@@ -79,7 +86,10 @@ class ExpressionRewriter:
             else:
                 operands.append(self.rewrite_expression(child, scope))
         if not any(term.source_type or term.reads_json for term in operands):
-            return Term(replace_operands(node, operands))
+            is_varchar = name in ("OPERATOR_COALESCE", "greatest", "least") and any(
+                t.is_varchar for t in operands[:1]
+            )
+            return Term(replace_operands(node, operands), is_varchar=is_varchar)
         self.has_source_types = True
         if name == "ARRAY_CONSTRUCTOR":
             node = builder.build_term(f"[{format_parameters(len(operands))}]", *operands).node
@@ -164,6 +174,8 @@ def _rewrite_operator(builder: TermBuilder, node: Node, operands: list[Term]) ->
     kinds = {term.kind for term in operands}
     if not any(kinds):
         return Term(replace_operands(node, operands))
+    if name in _PAIRWISE_OPERATORS and comparisons.resolve_source_type(operands) is None:
+        return _rewrite_pairwise(builder, name, operands)
     if name.startswith("COMPARE_"):
         return Term(replace_operands(node, build_keys(builder, operands, name not in _EQUALITIES)))
     if name in ("OPERATOR_COALESCE", "OPERATOR_TRY", "CASE_EXPR", "if"):
@@ -181,6 +193,16 @@ def _rewrite_operator(builder: TermBuilder, node: Node, operands: list[Term]) ->
     if first.is_list and name in (*_SUBSCRIPTS, "ARRAY_SLICE", "list_filter"):
         return Term(replace_operands(node, operands), first.source_type, is_list=name not in _SUBSCRIPTS)
     return _rewrite_text_function(builder, node, operands)
+
+
+def _rewrite_pairwise(builder: TermBuilder, name: str, operands: list[Term]) -> Term:
+    """Rewrite `BETWEEN` or `IN` of mixed types, where PostgreSQL resolves a type for each comparison."""
+    operators, conjunction = _PAIRWISE_OPERATORS[name]
+    keys, parts = [], []
+    for operator, other in zip(itertools.cycle(operators), operands[1:], strict=False):
+        keys += build_keys(builder, [operands[0], other], name not in _EQUALITIES)
+        parts.append(f"${len(keys) - 1} {operator} ${len(keys)}")
+    return builder.build_term(conjunction.join(parts), *keys)
 
 
 def _rewrite_choice(builder: TermBuilder, node: Node, operands: list[Term]) -> Term:

@@ -21,7 +21,7 @@ class Term:
 
     Attributes:
         source_type: That of the value or, if `is_list`, of its elements.
-        is_varchar: Whether it is a PostgreSQL `varchar` column, which compares with `char(n)` as one.
+        is_varchar: Whether it is a PostgreSQL `varchar`, which compares with `char(n)` as one.
         reads_json: Whether it depends on a JSON column.
         json_forms: If it is the result of a JSON function: the original expression, and the one that
             returns the result with its numbers still quoted.
