@@ -71,15 +71,15 @@ class PartialView:
             rows = [row for row in rows if tuple(row[n] for n in names) in key_set]
         return pa.Table.from_pylist(rows, table.arrow_schema)
 
-    def test_predicate(self, name, rows):
+    def evaluate_predicate(self, name, rows):
         predicate = () if self.next_paths.get(name) == "mirror" else self.mirrors[name].predicate
-        return PredicateFilter(predicate, self._evaluator).test_rows(
+        return PredicateFilter(predicate, self._evaluator).evaluate_predicate(
             lambda n: rows[n].combine_chunks(), len(rows)
         )
 
     def read_passing_rows(self, name, shard, keys=None):
         rows = self.read_rows(name, shard, keys)
-        return rows.filter(self.test_predicate(name, rows))
+        return rows.filter(self.evaluate_predicate(name, rows))
 
     def list_channels(self, *paths):
         names = [name for name, path in self.paths.items() if path in paths or not paths]
@@ -97,7 +97,7 @@ class PartialView:
                 known_keys.add(key)
             is_insert = np.array(is_insert, np.bool_)
             if table.predicate and self.random.random() < 0.5:
-                is_kept = ~is_insert | self.test_predicate(channel[0], changes.rows)
+                is_kept = ~is_insert | self.evaluate_predicate(channel[0], changes.rows)
                 logs[channel] = changes.take(np.flatnonzero(is_kept))
             else:
                 logs[channel] = filter_changes(table, changes, is_insert)

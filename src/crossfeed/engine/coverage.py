@@ -72,7 +72,7 @@ class KeyCoverage:
         return self._relation.read_rows(self._names, slots[self._evaluate_predicate(slots)]).drop_null()
 
     def _evaluate_predicate(self, slots: Indexes) -> Mask:
-        is_passing = self._filter.test_rows(
+        is_passing = self._filter.evaluate_predicate(
             lambda name: self._relation.read_column(self._layout.stored_names[name], slots), len(slots)
         )
         for name in self._fallible_names if len(self._relation.error_slots) else ():

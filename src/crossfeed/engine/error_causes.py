@@ -33,7 +33,7 @@ def find_error_cells(relation: Relation, layout: RelationLayout, name: str, slot
     """Return which of `slots` have an error in the column `name`."""
     if layout.table:
         return get_validity(relation.read_column(layout.companion_names[name], slots))
-    is_marked = _test_bit(relation, get_column_bit(list(layout.stored_names).index(name)), slots)
+    is_marked = _has_error_bit(relation, get_column_bit(list(layout.stored_names).index(name)), slots)
     is_marked[is_marked] = ~get_validity(relation.read_column(layout.stored_names[name], slots[is_marked]))
     return is_marked
 
@@ -55,7 +55,7 @@ def read_existence_causes(relation: Relation, layout: RelationLayout, slots: Ind
     """Return, for each of `slots` whose row may not exist, the cause of that."""
     if layout.table or len(relation.error_slots) == 0:
         return pa.nulls(len(slots), CAUSE_TYPE)
-    is_unknown = _test_bit(relation, EXISTENCE_BIT, slots)
+    is_unknown = _has_error_bit(relation, EXISTENCE_BIT, slots)
     return relation.read_column(ERROR_CAUSE_COLUMN, np.where(is_unknown, slots, -1))
 
 
@@ -96,7 +96,7 @@ def sample_deciding_errors(relation: Relation, layout: RelationLayout, names: It
     """Return the rows of a stage's output whose existence is unknown, or one of whose columns `names` is."""
     if len(slots := relation.list_error_slots()):
         bits = {EXISTENCE_BIT, *(get_column_bit(list(layout.stored_names).index(name)) for name in names)}
-        slots = slots[_test_bit(relation, sum(bits), slots)]
+        slots = slots[_has_error_bit(relation, sum(bits), slots)]
     return _sample_causes(relation, slots)
 
 
@@ -107,7 +107,7 @@ def _sample_causes(relation: Relation, slots: Indexes) -> ErrorSample:
     return ErrorSample(len(slots), _parse_causes(causes))
 
 
-def _test_bit(relation: Relation, bit: int, slots: Indexes) -> Mask:
+def _has_error_bit(relation: Relation, bit: int, slots: Indexes) -> Mask:
     return relation.read_column(ERROR_MASK_COLUMN, slots).fill_null(0).to_numpy() & bit != 0
 
 

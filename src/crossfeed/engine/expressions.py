@@ -161,7 +161,7 @@ class PredicateFilter:
         self._condition = Expression(sql, tuple(InputColumn(0, name) for name in names))
         self._evaluator = evaluator
 
-    def test_rows(self, read_column: Callable[[str], pa.Array], row_count: int) -> Mask:
+    def evaluate_predicate(self, read_column: Callable[[str], pa.Array], row_count: int) -> Mask:
         """Return which rows pass the predicate."""
         if row_count == 0 or not self._condition.arguments:
             return np.ones(row_count, np.bool_)

@@ -180,7 +180,7 @@ class PartialResolver:
         predicate_names = list_predicate_columns(self._mirror.predicate)
         is_upsert = changes.operations == Operation.UPSERT
         is_partial = find_unchanged(list(changes.unchanged)).any(axis=0)
-        may_pass = self._test_rows(changes.rows) | find_unchanged(predicate_names).any(axis=0)
+        may_pass = self._evaluate_predicate(changes.rows) | find_unchanged(predicate_names).any(axis=0)
         may_enter = ~find_unchanged(predicate_names + self._join_names * access.is_keyed).all(axis=0)
         # The row at a move's old key may be missing, or newer than the move.
         is_move = changes.operations == Operation.MOVE
@@ -190,8 +190,8 @@ class PartialResolver:
         admitted = replace(changes, operations=operations, old_keys=None).take(np.flatnonzero(is_admitted))
         return admitted, changes.rows.select(self._table.primary_key).filter(is_missing)
 
-    def _test_rows(self, rows: pa.Table) -> Mask:
-        return self._filter.test_rows(lambda name: get_array(rows, name), rows.num_rows)
+    def _evaluate_predicate(self, rows: pa.Table) -> Mask:
+        return self._filter.evaluate_predicate(lambda name: get_array(rows, name), rows.num_rows)
 
     def _read_rows(self, names: Sequence[str], slots: Indexes) -> pa.Table:
         return pa.table({name: self._relation.read_column(self._stored_names[name], slots) for name in names})
@@ -200,7 +200,7 @@ class PartialResolver:
         self, slots: Indexes, coverage: KeyCoverage | None, hot_keys: HotKeys
     ) -> Generator[list[Delivery], Any, None]:
         """Delete the unneeded rows in `slots`. Their keys go to the ranges that may reference them."""
-        is_needed = is_passing = self._filter.test_rows(
+        is_needed = is_passing = self._filter.evaluate_predicate(
             lambda name: get_array(self._read_rows([name], slots), name), len(slots)
         )
         if coverage:
@@ -249,7 +249,7 @@ class PartialResolver:
                 batches += [(index, keys) for index in shards if keys.num_rows]
             for shard, rows in (yield Lookups(name, batches)):
                 # If the log omits the rows that fail the predicate, it would not keep them current.
-                rows = rows.filter(self._test_rows(rows)) if self._table.predicate else rows
+                rows = rows.filter(self._evaluate_predicate(rows)) if self._table.predicate else rows
                 owners = self._router.find_owners(self._resolver.compute_partitions(rows))
                 deliveries.append(((name, shard), rows, owners))
         return (yield deliveries)

@@ -35,7 +35,7 @@ def delete_changed_keys(changes: Changes, table: TableSchema, evaluator: Express
         keys = pa.concat_tables([keys, old_keys])
     parts, ranks = [replace(changes, range_deletes=())], [2 * np.arange(len(changes)) + 1]
     for item in changes.range_deletes:
-        is_deleted = PredicateFilter(item.predicate, evaluator).test_rows(
+        is_deleted = PredicateFilter(item.predicate, evaluator).evaluate_predicate(
             lambda name: replace_nulls(get_array(keys, name)), keys.num_rows
         )
         parts.append(build_deletes(keys.filter(is_deleted), table))
@@ -50,8 +50,8 @@ def delete_stored_keys(
     if not owned.range_deletes:
         return owned
 
-    def test_slots(predicate: Predicate, slots: np.ndarray) -> Mask:
-        return PredicateFilter(predicate, evaluator).test_rows(
+    def evaluate_predicate(predicate: Predicate, slots: np.ndarray) -> Mask:
+        return PredicateFilter(predicate, evaluator).evaluate_predicate(
             lambda name: replace_nulls(resolver.read_column(name, slots)), len(slots)
         )
 
@@ -62,7 +62,7 @@ def delete_stored_keys(
         zones = zones[np.any([_test_zones(item, zones, resolver, evaluator) for item in predicates], axis=0)]
         for start in range(0, len(zones), _SCAN_ZONE_COUNT):
             slots = resolver.scan_zones(shard, zones[start : start + _SCAN_ZONE_COUNT])
-            slots = slots[np.any([test_slots(predicate, slots) for predicate in predicates], axis=0)]
+            slots = slots[np.any([evaluate_predicate(predicate, slots) for predicate in predicates], axis=0)]
             slots = slots[~np.isin(slots, changed_slots)]
             keys = pa.table({name: resolver.read_column(name, slots) for name in table.key_names})
             parts.append(build_deletes(keys, table))
@@ -96,4 +96,6 @@ def _test_zones(
         )
         for implied_operator in _IMPLIED_OPERATORS
     )
-    return PredicateFilter(tuple(dict.fromkeys(clauses)), evaluator).test_rows(read_bounds, len(zones))
+    return PredicateFilter(tuple(dict.fromkeys(clauses)), evaluator).evaluate_predicate(
+        read_bounds, len(zones)
+    )
