@@ -4,16 +4,18 @@ from typing import Literal
 
 from crossfeed.testbed.mixes.base import Query, QueryMix
 from crossfeed.testbed.mixes.basic import BasicMix
+from crossfeed.testbed.mixes.dashboards import DashboardsMix
 from crossfeed.testbed.mixes.fair import FairMix
 from crossfeed.testbed.mixes.reports import ReportsMix
 from crossfeed.testbed.mixes.rich import RichMix
 
-MixName = Literal["basic", "fair", "rich", "reports"]
+MixName = Literal["basic", "fair", "rich", "reports", "dashboards"]
 MIXES: dict[str, type[QueryMix]] = {
     "basic": BasicMix,
     "fair": FairMix,
     "rich": RichMix,
     "reports": ReportsMix,
+    "dashboards": DashboardsMix,
 }
 
 __all__ = ["MIXES", "MixName", "Query", "QueryMix"]

@@ -1,4 +1,4 @@
-"""Freight reports and BI tools' queries, written independently of the other mixes. Do not tune for it."""
+"""Freight reports and BI tools' queries, written independently of the other mixes."""
 
 from random import Random
 
