@@ -54,3 +54,25 @@ other processes used too:
 
 The two baselines of a run differ by more than half, so the ratio is only known to lie between 1.1 and 2.5. Niceness 19
 was not tried: such a thread can be descheduled while it holds the interpreter lock. DuckDB cannot pause a query.
+
+## Many sessions
+
+On a host whose cores the sources saturated, a gateway answered about 10 queries a second and used under one core. Its
+threads waited for a core four times as long as they ran, and changed 350 times a query. Arrow and NumPy release the
+interpreter lock in nearly every call, and each handover is a wakeup.
+
+The figures are from a gateway in one process with a writer: 10M rows, the rich mix, 300 connections, 44,000 changes/s and
+four cores. Each is one run of 400 queries. Runs of one variant differed by up to a quarter, so only pairs that ran one
+after the other are compared.
+
+| Tried | CPU ms a query, applying included | Result |
+|---|---|---|
+| 6 connections instead of 300, in case each thread's allocator cache goes cold | 40.9 to 40.3 | No cause |
+| glibc's allocator for Arrow, with two arenas and no trimming | 42.7 to 42.3 | No gain |
+| One thread for DuckDB and scans | 42.7 to 37.5 | Not built. A second, single-threaded database for small results would gain about this: a window over 30 rows takes 4.2 ms in one, against 8.2 |
+| **A query or a write starts when its predecessor has ended, or has run for 25 ms** | 48.9 to 39.3 | Kept. p95 went from 199 to 135 ms |
+| The same at 100 queries a second | 50.7 to 69.4 | Worse. Each of 300 waiters searched the queue five times a second |
+| **Waiters poll less often in a long queue**, without and with the time slices | 46.9 and 37.9 | Kept. The gateway then answers about 40 a second |
+
+The profile is flat after that: the interpreter 29%, the operating system 25%, DuckDB 12%, the kernel 12%. A short
+aggregate takes 5 to 8 ms, and a lookup of 20 columns 10 to 12. A new shape adds 8 ms of planning.

@@ -61,11 +61,40 @@ CPU time on a machine that other jobs kept busy, so differences under 1.5 times 
 - `functools.cached_property` takes one lock for all instances in Python 3.11. It would have made every session's
   median wait for any other's.
 
+## Fewer passes over the states
+
+Timing each prefix of a program showed where 10 to 15 ns a row went. Vector instructions cost 0.1 ns. Nearly all of the
+rest was scalar: gathers, compaction, and one read-modify-write pass for each count and each sum. Figures are ns a row on
+four cores of a busy host, one run each.
+
+| Change | Before | After |
+|---|---|---|
+| One pass adds up to three terms, two counts share a word, and the block's states are prefetched. A count and a nullable sum in 1M groups | 13.5 | 3.2 |
+| The prefetch alone, in a loop by itself | 7.2 to 9.2 | 1.6 to 2.3 |
+| 16 sets of states for five groups, against 4 and 1, in a loop by itself | 0.65 and 1.54 | 0.49 |
+| A table that fits one word is a shift and a mask | 0.7 to 1.0 | 0.13 |
+| A gather only copies, and vector loops clamp and decode. The mean of all gathers | 1.04 | 0.58 |
+| Compaction from a table of positions for each byte of the mask; with it, the whole filter | 0.88 | 0.37 |
+| A block with one group is reduced in vector registers | 0.5 to 1.0 a term | 0.16 for two |
+
+A sum needs no test for NULL and no carry. The NULL word changes only bit 63, so sums are kept modulo 2^63. Where bounds
+do not prove that this suffices, the sum of `word >> 31` supplies the high part.
+
+Together, a full scan of 30M rows went from 427 to 203 ms (two sums by tier), and from 142 to 73 ms (no groups).
+[Large aggregates](large-aggregates.md) has distinct counts, quantiles and very many groups.
+
+What did not work:
+
+- Prefetching the next block's columns moved the wait but did not hide it. Loads went from 0.46 to 0.34 ns, and are now a
+  third of a scan, at about 13 GB/s a core. The prefetches would have to be spread over the other instructions.
+- A branch-free maximum, and then one that first finds the rows that raise it, left two extrema in 1M groups at
+  570 to 700 ms for 30M rows. The second is kept, and was not timed for few groups.
+- A loop over eight lanes was not vectorized, so compaction writes four 16-bit positions at a time.
+
+Compiling each shape with llvmlite was not tried. Widths differ between segments, half of the queries read under
+100,000 rows, and it would be a second executor.
+
 ## What is left
 
-The kernel is a third of a gateway's profile on the fair mix at 16M rows. The slowest queries have about as many groups
-as rows, and keep 100 of them. All those groups are decoded first, and an exact `avg` is computed for each as text.
-
-The interpreter lock limits a gateway. In process, on 2M rows with mostly new shapes, one client got 53 queries a second
-at 19 ms of CPU each, and eight clients 51 at 33 ms. A switch interval of 0.2 ms made that 45 at 45 ms, and the system
-allocator for Arrow changed nothing. The remedy is fewer Python calls for each query, or several processes.
+A key that is computed from a double, such as `floor(weight / 250)`, and `stddev` take the stream, at 60 to 110 ns a row.
+So does any function of unique text, apart from a test for NULL.

@@ -1,6 +1,7 @@
 """Sharing a gateway between sessions: admission slots and the result cache."""
 
 import contextlib
+import math
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,7 @@ import psycopg
 import pytest
 
 from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
-from crossfeed.serving.errors import SqlError
+from crossfeed.serving.errors import SqlError, SqlState
 from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count, load_view
 from tests.serving.shards import ShardedGateway
 from tests.waiting import wait_until
@@ -169,3 +170,14 @@ def test_timeout_stops_the_evaluation_of_a_scan_expression(gateway):
             connection.execute(
                 "SELECT count(*) FROM numbers WHERE levenshtein(repeat(i::TEXT, 150), repeat('ab', 500)) = 0"
             )
+
+
+def test_canceled_waiter_leaves_the_queue():
+    queue, waiter = AdmissionQueue(0), Cancellation()
+    with ThreadPoolExecutor(1) as executor, queue.hold_slot(Cancellation()):
+        future = executor.submit(queue.hold_slot(waiter).__enter__)
+        wait_until(lambda: waiter.running_seconds)
+        waiter.cancel_statement(error := SqlError(SqlState.QUERY_CANCELED, "canceled"))
+        assert future.exception() is error
+    with queue.hold_slot(successor := Cancellation()):
+        assert successor.admitted_at < math.inf

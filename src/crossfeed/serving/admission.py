@@ -18,6 +18,7 @@ POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
 MIN_USER_QUERY_COUNT = 12
 _LONG_WRITE_SECONDS = 0.3
+_TIME_SLICE_SECONDS = 0.025
 
 ResultT = TypeVar("ResultT")
 
@@ -102,8 +103,31 @@ class Cancellation:
 @dataclass(eq=False)
 class _Request:
     user_name: str
-    granted: threading.Event = field(default_factory=threading.Event)
+    wakeup: threading.Event = field(default_factory=threading.Event)
     granted_at: float = 0.0
+
+
+class _TimeSlices:
+    """Starts a thread's work once its predecessor's has ended, or has run for `_TIME_SLICE_SECONDS`.
+
+    Arrow and NumPy release the GIL in nearly every call, so short concurrent queries would hand it over
+    hundreds of times each (journal/query-overhead.md).
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._has_ended, self._deadline = threading.Event(), 0.0
+
+    @contextmanager
+    def hold_slice(self) -> Iterator[None]:
+        with self._lock:
+            self._has_ended.wait(self._deadline - time.monotonic())
+            self._has_ended = has_ended = threading.Event()
+            self._deadline = time.monotonic() + _TIME_SLICE_SECONDS
+        try:
+            yield
+        finally:
+            has_ended.set()
 
 
 class AdmissionQueue:
@@ -120,6 +144,7 @@ class AdmissionQueue:
         self._max_user_query_count = max(2 * slot_count, MIN_USER_QUERY_COUNT)
         self._waiting: deque[_Request] = deque()
         self._running: list[_Request] = []
+        self._time_slices = _TimeSlices()
         self._write_start_times: dict[object, float] = {}
 
     @contextmanager
@@ -127,7 +152,8 @@ class AdmissionQueue:
         """Admit one query per user once the body has run for long. Queries compete with it for the GIL."""
         self._write_start_times[key := object()] = time.monotonic()
         try:
-            yield
+            with self._time_slices.hold_slice():
+                yield
         finally:
             del self._write_start_times[key]
             self._grant_slots()
@@ -140,11 +166,11 @@ class AdmissionQueue:
             self._waiting.insert(0 if is_continuation else len(self._waiting), request)
         try:
             self._grant_slots()
-            while not request.granted.wait(4 * POLL_INTERVAL_SECONDS):
-                cancellation.raise_if_canceled()
-                self._grant_slots()
+            if not request.granted_at:
+                self._wait_for_slot(request, cancellation)
             cancellation.admitted_at = request.granted_at
-            yield
+            with self._time_slices.hold_slice():
+                yield
         finally:
             cancellation.admitted_at = math.inf
             with self._lock:
@@ -154,13 +180,20 @@ class AdmissionQueue:
                     self._waiting.remove(request)
             self._grant_slots()
 
+    def _wait_for_slot(self, request: _Request, cancellation: Cancellation) -> None:
+        """Waiters notice when a query has become long. In a long queue, each checks less often."""
+        with cancellation.allow_interrupt(request.wakeup.set):
+            while not request.wakeup.wait(POLL_INTERVAL_SECONDS * min(4 + len(self._waiting), 60)):
+                cancellation.raise_if_canceled()
+                self._grant_slots()
+
     def _grant_slots(self) -> None:
         with self._lock:
             while self._waiting and (request := self._choose_request()):
                 self._waiting.remove(request)
                 self._running.append(request)
                 request.granted_at = time.monotonic()
-                request.granted.set()
+                request.wakeup.set()
 
     def _choose_request(self) -> _Request | None:
         long_before = time.monotonic() - LONG_QUERY_SECONDS
