@@ -3,8 +3,8 @@
     python benchmarks/query_suite.py DIRECTORY [--python OTHER/bin/python] [--threads 4]
 
 DIRECTORY has a Parquet file for each table and an SQL file for each query. With `--python`, a second pipeline
-runs under that interpreter, and the two take turns. Each round uses another time zone, so that no cached
-result or analysis applies.
+runs under that interpreter, and the two take turns. Each query gets a further column with `random()`, so that no
+result is cached. Only the first round includes analysis and planning.
 """
 
 import argparse
@@ -37,10 +37,9 @@ def write_tables(suite_directory, lake_directory):
     return lines
 
 
-def time_queries(pipeline, queries, round_index):
+def time_queries(pipeline, queries):
     times = []
     with pipeline.connect() as connection:
-        connection.execute(f"SET TimeZone = 'Etc/GMT+{round_index}'")
         for sql in queries:
             started_at = time.perf_counter()
             connection.execute(sql)
@@ -53,9 +52,9 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--python", help="the interpreter of another installation of Crossfeed")
     parser.add_argument("--threads", type=int, default=4)
-    parser.add_argument("--rounds", type=int, choices=range(1, 14), default=6, metavar="1..13")
+    parser.add_argument("--rounds", type=int, default=8)
     arguments = parser.parse_args()
-    queries = [path.read_bytes() for path in sorted(arguments.directory.glob("*.sql"))]
+    queries = [b"SELECT *, random() FROM (%s) query" % path.read_bytes().strip().rstrip(b";") for path in sorted(arguments.directory.glob("*.sql"))]
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         lines = [
@@ -74,9 +73,9 @@ def main():
         for pipeline in pipelines.values():
             for path in arguments.directory.glob("*.parquet"):
                 pipeline.wait_until_served(path.stem, None, BACKFILL_TIMEOUT_SECONDS)
-        for round_index in range(arguments.rounds):
+        for _ in range(arguments.rounds):
             for name, pipeline in pipelines.items():
-                times = time_queries(pipeline, queries, round_index)
+                times = time_queries(pipeline, queries)
                 print(f"{name:5} {sum(times):5} ms:", *(f"{value:3}" for value in times), flush=True)
 
 

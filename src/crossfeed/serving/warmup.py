@@ -36,3 +36,4 @@ def compile_serving_kernels(database: QueryDatabase) -> None:
     kernel.merge_states(matrix, matrix, vector, (0, 0, 0))
     pruning.probe_block_indexes(matrix, vector, np.empty(0, np.bool_))
     kernel.build_word_set(vector)
+    kernel.add_bits(vector, vector)

@@ -20,8 +20,8 @@ _TOKEN = re.compile(
     r"""
       (?P<unknown>--|/\*|\$|\w')
     | (?P<prefix>[ ](?:[<>]?=|<>?|>|LIKE|~~)[ ]|\bCAST\(|(?:\(|,[ ])(?='))
-      (?P<literal>'(?:[^']++|'')*+'|\d++)(?=[),]|[ ]AS[ ])
-    | '(?:[^']++|'')*+'(?P<continuation>\s+')?
+      (?P<literal>'(?:[^']++|''|(?!))*+'|\d++)(?=[),]|[ ]AS[ ])
+    | '(?:[^']++|''|(?!))*+'(?P<continuation>\s+')?
     | "[^"]*+"
     """,
     re.VERBOSE,
@@ -37,7 +37,7 @@ def split_literals(sql: str) -> tuple[str, dict[str, str]]:
     def replace_token(match: re.Match[str]) -> str:
         nonlocal is_plain
         is_plain &= not (match["unknown"] or match["continuation"])
-        if not match["literal"]:
+        if match["literal"] in (None, "'-0'"):  # The planner must see a negative zero.
             return match[0]
         # Equal expressions must stay equal, as for GROUP BY.
         return match["prefix"] + literals.setdefault(

@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 
 from crossfeed.serving.planning.plan import JoinedRows, JoinRequest, KeyMatch
 from crossfeed.serving.scan.compiler import get_fact_index
-from crossfeed.serving.scan.kernel import Opcode, build_word_set
+from crossfeed.serving.scan.kernel import Opcode, add_bits, build_word_set
 from crossfeed.serving.scan.operands import Operand, UnsupportedError, decode_operand, get_exact_limits
 from crossfeed.serving.scan.plan import ScanPlan
 from crossfeed.serving.scan.programs import Filter
@@ -32,7 +32,7 @@ _MAX_KEPT_SHARE = 0.7
 _MAX_KEY_BYTES = 64 << 20
 _MAX_INDEXED_KEY_COUNT = 2**14
 _MAX_HASHED_KEY_COUNT = 2**17
-_SMALL_FLAG_COUNT = 2**18
+_SMALL_BITMAP_BYTES = 256 << 10
 # Costs, in units of a row that the kernel filters out.
 _PASS_COST = 200_000
 _EMITTED_ROW_COST = 4
@@ -195,10 +195,9 @@ def _build_member_test(operand: Operand, values: ColumnValues) -> Operand:
     else:
         values = np.flatnonzero(pc.is_in(operand.dictionary, values).to_numpy(zero_copy_only=False))
     low, high = (int(values.min()), int(values.max())) if len(values) else (0, 0)
-    if high - low < min(max(1024 * len(values), _SMALL_FLAG_COUNT), _MAX_KEY_BYTES):
-        flags = np.zeros(high - low + 2, np.uint8)
-        flags[values - (low - 1)] = 1
-        return Operand(Opcode.GATHER, (operand,), (0, low - 1), table=(flags, 0))
+    if (high - low) // 8 < min(max(512 * len(values), _SMALL_BITMAP_BYTES), _MAX_KEY_BYTES):
+        add_bits(bitmap := np.zeros((high - low + 1) // 64 + 1, np.int64), values - (low - 1))
+        return Operand(Opcode.TEST_BIT, (operand,), (0, low - 1), table=(bitmap, 0))
     if len(values) > _MAX_HASHED_KEY_COUNT:
         raise UnsupportedError
     return Operand(Opcode.MEMBER, (operand,), table=(build_word_set(values), 0))

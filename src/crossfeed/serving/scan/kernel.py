@@ -45,6 +45,7 @@ class Opcode(IntEnum):
     GATHER = auto()  # Element a - q of table p, or element 0 if there is no such one.
     EXTRACT = auto()  # The same, of a table whose elements are the bit fields of one word.
     MEMBER = auto()  # Whether table p, from `build_word_set`, has a.
+    TEST_BIT = auto()  # Bit a - q of table p, or bit 0 if there is no such one.
     CONSTANT = auto()  # p.
     BUCKET = auto()  # a // BUCKET_MICROSECONDS.
     ADD = auto()  # a * p + b * q.
@@ -191,6 +192,21 @@ def _look_up(opcode: int, out: Any, a: Any, table: Any, null_word: int, count: i
         for row in range(count):
             code = (fields >> out[row] * width) & ((1 << width) - 1)
             out[row] = NULL_WORD if code == 0 else code + base
+
+
+@numba.njit
+def _test_bits(words: Any, bit_count: int, out: Any, a: Any, first_word: int, count: int) -> None:
+    for row in range(count):
+        index = np.uint64(a[row]) - np.uint64(first_word)
+        out[row] = index if index < np.uint64(bit_count) else np.uint64(0)
+    for row in range(count):
+        out[row] = (words[out[row] >> 6] >> (out[row] & 63)) & 1
+
+
+@numba.njit(cache=True, nogil=True)
+def add_bits(bitmap: np.ndarray, indexes: np.ndarray) -> None:
+    for index in indexes:
+        bitmap[index >> 6] |= 1 << (index & 63)
 
 
 @numba.njit
@@ -457,6 +473,8 @@ def run_program(
                 for row in range(count):
                     is_member = members[_find_bucket(members, tables[p, 3], a[row])] == a[row]
                     out[row] = NULL_WORD if a[row] == NULL_WORD else np.int64(is_member)
+            elif opcode == Opcode.TEST_BIT:
+                _test_bits(as_pointer(tables[p, 0], np.int64), 64 * tables[p, 3], out, a, q, count)
             elif opcode <= Opcode.IF:
                 _compute(opcode, out, a, b, c, p, q, count)
             elif opcode == Opcode.SKIP_INSIDE:

@@ -24,15 +24,17 @@ class TokenKind(Enum):
     SYMBOL = "symbol"
 
 
+# Before Python 3.11.5, as on Debian 12, a possessive group keeps the text of its failed iteration.
+# A last alternative `(?!)`, which never matches, resets the position.
 _TOKEN_PATTERN = re.compile(
     r"""
-      (?P<space>(?:[ \t\r\n\f\v\ufeff]|--[^\r\n]*+)++)
+      (?P<space>(?:[ \t\r\n\f\v\ufeff]++|--[^\r\n]*+|(?!))++)
     | (?P<comment>/\*)
     | (?P<string>  # PostgreSQL joins two strings that have a line break between them.
-          [eE]'(?:[^'\\]++|\\.|'(?:[ \t]*+[\r\n]\s*+)?')*+'
-        | '(?:[^']++|'(?:[ \t]*+[\r\n]\s*+)?')*+'
+          [eE]'(?:[^'\\]++|\\.|'(?:[ \t]*+[\r\n]\s*+)?'|(?!))*+'
+        | '(?:[^']++|'(?:[ \t]*+[\r\n]\s*+)?'|(?!))*+'
         | (?P<tag>\$(?:[^\W\d]\w*)?\$).*?(?P=tag))
-    | (?P<quoted_name>"(?:[^"]++|"")*+")
+    | (?P<quoted_name>"(?:[^"]++|""|(?!))*+")
     | (?P<unterminated>['"]|\$(?:[^\W\d]\w*)?\$)
     | (?P<word>[A-Za-z_\x80-\U0010ffff][\w$\x80-\U0010ffff]*+)
     | (?P<number>[0-9][0-9_]*+(?:\.[0-9]*+)?(?:[eE][+-]?[0-9]++)?)

@@ -11,11 +11,11 @@ _DAYS_PER_400_YEARS = 146_097
 _MICROSECONDS_PER_DAY = 86_400 * 10**6
 _EPOCH_ORDINAL = date(2000, 1, 1).toordinal()
 _SPECIAL_NUMERICS = {0xC000: "NaN", 0xD000: "Infinity", 0xF000: "-Infinity"}
-_CONTINUATION = r"'(?:[ \t\f]|--[^\n\r]*+)*+[\n\r](?:\s|--[^\n\r]*+)*+'"
+_CONTINUATION = r"'(?:[ \t\f]++|--[^\n\r]*+|(?!))*+[\n\r](?:\s++|--[^\n\r]*+|(?!))*+'"
 _STRING_LITERAL = re.compile(
     rf"""
-      [eE]'(?:[^'\\]++|\\.|''|{_CONTINUATION})*+'
-    | (?:[uU]&)?'(?:[^']++|''|{_CONTINUATION})*+'(?:\s*(?i:uescape)\s*'.')?
+      [eE]'(?:[^'\\]++|\\.|''|{_CONTINUATION}|(?!))*+'
+    | (?:[uU]&)?'(?:[^']++|''|{_CONTINUATION}|(?!))*+'(?:\s*(?i:uescape)\s*'.')?
     | (\$[^$]*\$).*?\1
     """.encode(),
     re.VERBOSE | re.DOTALL,

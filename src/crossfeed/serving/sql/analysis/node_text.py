@@ -11,7 +11,7 @@ from crossfeed.serving.sql.values.expression import raise_unsupported
 RawNode = dict[str, Any]
 """A node's fields by name, with the node's name under the key `node`. Scalars are strings."""
 
-_TOKEN = re.compile(r"\d+ \[[-\d ]*\]|[(){}]|(?:[^ (){}\\]++|\\.)++")
+_TOKEN = re.compile(r"\d+ \[[-\d ]*\]|[(){}]|(?:[^ (){}\\]++|\\.)+")
 
 
 def parse_node_text(text: str) -> RawNode:

@@ -114,8 +114,6 @@ def _build_literal(text: str | None, pg_type: PgType) -> str:
             return "true" if text == "t" else "false"
         case "int4" if text.isdecimal():
             return text
-        case "float4" | "float8" if text == "-0":  # The planner must see this literal in the query's shape.
-            return f"CAST(concat('-0') AS {duckdb_type})"
         case "bytea":
             return f"unhex({quote_literal(text[2:])})"
         case "interval":
