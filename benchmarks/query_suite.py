@@ -3,8 +3,8 @@
     python benchmarks/query_suite.py DIRECTORY [--python OTHER/bin/python] [--threads 4]
 
 DIRECTORY has a Parquet file for each table and an SQL file for each query. With `--python`, a second pipeline
-runs under that interpreter, and the two take turns. Each query gets a further column with `random()`, so that no
-result is cached. Only the first round includes analysis and planning.
+runs under that interpreter, and the two take turns. Each query gets a further column with `random()`, so that
+no result is cached. Only the first round includes analysis and planning.
 """
 
 import argparse
@@ -54,7 +54,10 @@ def main():
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--rounds", type=int, default=8)
     arguments = parser.parse_args()
-    queries = [b"SELECT *, random() FROM (%s) query" % path.read_bytes().strip().rstrip(b";") for path in sorted(arguments.directory.glob("*.sql"))]
+    queries = [
+        b"SELECT *, random() FROM (%s) query" % path.read_bytes().strip().rstrip(b";")
+        for path in sorted(arguments.directory.glob("*.sql"))
+    ]
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         lines = [

@@ -3,6 +3,7 @@
 CROSSFEED_RANDOM_QUERY_COUNT lengthens the random test.
 """
 
+import itertools
 import os
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pytest
 
 from tests.serving.dialect.random_queries import QueryGenerator
 from tests.serving.dialect.reference import Verdict, compare_query, fetch_answer
+from tests.serving.gateway import load_view
 
 RANDOM_QUERY_COUNT = int(os.environ.get("CROSSFEED_RANDOM_QUERY_COUNT", "200"))
 TIME_ZONES = ["UTC", "America/New_York"]
@@ -87,4 +89,37 @@ def test_function_without_template_is_limited_by_its_distinct_arguments(unsharde
 def test_overflow_check_does_not_keep_float_arithmetic_from_the_kernel(unsharded_gateway):
     with unsharded_gateway.connect() as connection:
         plan = connection.execute("EXPLAIN SELECT sum(weight * order_id - weight) FROM freight").fetchall()
+    assert "aggregated by the kernel" in str(plan)
+
+
+def test_sums_of_quotients_of_every_magnitude(reference, unsharded_gateway):
+    types = {"a": (12, 2), "b": (18, 0), "c": (18, 17), "d": (4, 0), "e": (38, 9), "f": (9, 5)}
+    columns = [
+        f"""if(hash(i, '{name}') % 41 = 0, NULL, (1 - 2 * (hash('{name}' || i) % 2)::INT)::DECIMAL(1,0)
+        * left(
+            ['{"9" * 38}', '{10**37}', '{5 * 10**37}', md5_number(i || '{name}')::VARCHAR]
+            [least(i % 9, 3) + 1],
+            (hash(i || '{name}') % {precision})::INT + 1
+        )::DECIMAL(38,0) * {10**-scale:.{scale}f})::DECIMAL({precision},{scale}) AS {name}"""
+        for name, (precision, scale) in types.items()
+    ]
+    sql = f"SELECT i, i % 5 AS few, {', '.join(columns)} FROM range(5000) t(i)"
+    reference.load_view("operands", sql)
+    load_view(unsharded_gateway.database, "operands", sql)
+    queries = [
+        template.format(f"{left} / nullif({right}, 0)")
+        for left, right in itertools.permutations([*types, "few"], 2)
+        for template in (
+            "SELECT i / 2, sum({0}), avg({0}) FROM operands GROUP BY 1",
+            "SELECT i, sum({0}) OVER (PARTITION BY i) FROM operands WHERE i < 500",
+        )
+    ]
+    queries += [
+        "SELECT sum(a / few) FROM operands",
+        "SELECT few, avg(a / few) FILTER (WHERE few > 0), avg(coalesce(f / nullif(few, 0), 0)), "
+        "sum(CASE WHEN few > 0 THEN a / few ELSE 0 END) FROM operands GROUP BY 1",
+    ]
+    check_queries(reference, unsharded_gateway, "UTC", queries, max_refused_share=0)
+    with unsharded_gateway.connect() as connection:
+        plan = connection.execute("EXPLAIN SELECT avg(a / nullif(b, 0)) FROM operands").fetchall()
     assert "aggregated by the kernel" in str(plan)

@@ -9,6 +9,7 @@ import json
 import re
 from collections.abc import Callable, Collection, Sequence
 
+from crossfeed.model.exact.quotients import QUOTIENT_FUNCTION
 from crossfeed.model.types import quote_identifier, quote_literal
 from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.plan import PLACEHOLDER_PREFIX, format_value
@@ -206,6 +207,8 @@ def _lower_node(node: Node, operands: list[Value]) -> Value | None:
         return is_null if node_type == "OPERATOR_IS_NULL" else _build_call("(NOT {0})", [is_null], "NOT")
     if name in _UNARY_OPERATORS and len(operands) == 1:
         return _build_call(f"{name}({{0}})", operands, _UNARY_OPERATORS[name])
+    if name == QUOTIENT_FUNCTION and len(operands) == 3:
+        return _build_call(f"{name}({{0}}, {{1}}, {{2}})", operands, "QUOTIENT")
     if node_type == "OPERATOR_NOT":
         return _build_call("(NOT {0})", operands, "NOT")
     if node_type == "COMPARE_BETWEEN" and len(format_value(operands[0])) <= MAX_REPEATED_LENGTH:

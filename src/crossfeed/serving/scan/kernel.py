@@ -16,6 +16,7 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic
 
 from crossfeed.columnar.intrinsics import as_pointer, get_address, prefetch_line, store_word
+from crossfeed.model.exact.quotients import compute_quotient_part
 from crossfeed.serving.store.delete_bitmaps import PAGE_SIZE
 from crossfeed.serving.store.packed_words import unpack_block
 from crossfeed.serving.store.segments import BLOCK_ROW_COUNT, BLOCKS_PER_SEGMENT
@@ -50,6 +51,7 @@ class Opcode(IntEnum):
     BUCKET = auto()  # a // BUCKET_MICROSECONDS.
     ADD = auto()  # a * p + b * q.
     MULTIPLY = auto()
+    QUOTIENT = auto()  # The part at place q of a / b, whose scales are the bytes of p. NULL if b is 0.
     SHIFT = auto()  # a >> p.
     CLAMP = auto()  # The word in p..q that is nearest to a.
     TO_DOUBLE = auto()  # a / p.
@@ -158,6 +160,10 @@ def _compute(opcode: int, out: Any, a: Any, b: Any, c: Any, p: int, q: int, coun
     elif opcode == Opcode.LESS:
         for row in range(count):
             out[row] = NULL_WORD if min(a[row], b[row]) == NULL_WORD else np.int64(a[row] < b[row])
+    elif opcode == Opcode.QUOTIENT:
+        for row in range(count):
+            is_null = min(a[row], b[row]) == NULL_WORD or b[row] == 0
+            out[row] = NULL_WORD if is_null else compute_quotient_part(a[row], p >> 8, b[row], p & 255, q)
     elif opcode == Opcode.EQUAL:
         for row in range(count):
             out[row] = NULL_WORD if min(a[row], b[row]) == NULL_WORD else np.int64(a[row] == b[row])

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from crossfeed.model.exact.quotients import MAX_OPERAND, PART_DIGIT_COUNT, SCALE_PLACE
 from crossfeed.serving.scan.kernel import Opcode
 from crossfeed.serving.scan.operands import Operand, UnsupportedError, build_constant, get_exact_limits
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
@@ -35,6 +36,8 @@ def apply_operator(operator: str, operands: list[Operand], sql_type: str) -> Ope
             return replace(value, sql_type=sql_type)
         case "SUMMAND", [value] if sql_type == "DOUBLE" and _get_magnitude(value) <= _MAX_SUMMAND:
             return value
+        case "QUOTIENT", [dividend, divisor, place] if place.opcode == Opcode.CONSTANT:
+            return _compute_quotient_part(dividend, divisor, place)
         case "NOT", [value]:
             return Operand(Opcode.IN_RANGE, (_convert_operand(value, "BOOLEAN"),), (0, 0))
         case "AND" | "OR", _:
@@ -147,6 +150,16 @@ def _compute_arithmetic(operator: str, left: Operand, right: Operand, sql_type: 
     return _check_bounds(
         Operand(Opcode.MULTIPLY, (left, right), (0, 0), sql_type, min(products), max(products))
     )
+
+
+def _compute_quotient_part(dividend: Operand, divisor: Operand, place: Operand) -> Operand:
+    inputs, number = (dividend, divisor), place.parameters[0]
+    is_small = all(max(-item.minimum, item.maximum) <= MAX_OPERAND for item in inputs)
+    if not is_small or place.sql_type != "INTEGER" or abs(number) > SCALE_PLACE:
+        raise UnsupportedError
+    scales = _get_scale(dividend.sql_type) << 8 | _get_scale(divisor.sql_type)
+    bounds = (0, SCALE_PLACE) if number == SCALE_PLACE else (-(10**PART_DIGIT_COUNT), 10**PART_DIGIT_COUNT)
+    return Operand(Opcode.QUOTIENT, inputs, (scales, number), "BIGINT", *bounds)
 
 
 def _align_operands(left: Operand, right: Operand) -> tuple[Operand, ...]:

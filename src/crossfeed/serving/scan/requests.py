@@ -9,7 +9,7 @@ from crossfeed.model.plan import InputColumn
 
 Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
-    "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND",
+    "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND", "QUOTIENT",
 ]  # fmt: skip
 
 Value = Union[InputColumn, "Call"]
@@ -25,6 +25,7 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
             `HOURLY` is any function that
             depends only on the date and the hour of a timestamp, in some time zone. `IN` tests whether
             a value is in a constant list. `SUMMAND` returns its argument, or fails if that is beyond 1e140.
+            `QUOTIENT` is the function of `model.exact.quotients`.
         time_zone: The setting under which `template` is evaluated.
     """
 

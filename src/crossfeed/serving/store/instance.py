@@ -17,6 +17,7 @@ from pathlib import Path
 import duckdb
 
 from crossfeed.config.gateway import GatewayConfig
+from crossfeed.model.exact.quotients import register_quotient_function
 from crossfeed.model.private_database import Optimizer, open_database, open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
@@ -94,6 +95,7 @@ def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.Duc
         temp_directory=str(cache_directory / "spill"),
         **({"threads": config.threads} if config.threads else {}),
     )
+    register_quotient_function(instance)
     if not config.threads:  # DuckDB's default follows a cgroup's limit, but not the CPU affinity.
         instance.execute(f"SET threads = least(current_setting('threads'), {len(os.sched_getaffinity(0))})")
     return instance
@@ -133,6 +135,7 @@ def open_expression_database(limits: QueryLimits) -> duckdb.DuckDBPyConnection:
     database = open_private_database(
         memory_limit=f"{limits.unspillable_bytes}B", arrow_large_buffer_size=True
     )
+    register_quotient_function(database)
     return database.execute("""
         SET GLOBAL python_enable_replacements = false;
         SET allowed_configs = ['TimeZone'];

@@ -13,6 +13,7 @@ from crossfeed.serving.sql.values.comparison import (
 )
 from crossfeed.serving.sql.values.expression import (
     MAX_PRECISION,
+    Choice,
     Expression,
     get_duckdb_type,
     raise_unsupported,
@@ -70,12 +71,17 @@ def build_case(conditions: Sequence[str], results: Sequence[Expression]) -> Expr
         branches = " ".join(map("WHEN {} THEN {}".format, conditions, choices))
         return f"CASE {branches} ELSE {choices[-1]} END" if conditions else choices[-1]
 
-    return _build_choice(unify_representations(results), choose_result)
+    choice = _build_choice(unify_representations(results), choose_result)
+    return replace(choice, origin=Choice(results, choose_result))
 
 
 def build_coalesce(values: Sequence[Expression]) -> Expression:
+    def choose_result(choices: Sequence[str]) -> str:
+        return f"coalesce({', '.join(choices)})"
+
     case = build_case([f"({value.sql} IS NOT NULL)" for value in values[:-1]], values)
-    return replace(case, sql=f"coalesce({', '.join(value.sql for value in unify_representations(values))})")
+    sql = choose_result([value.sql for value in unify_representations(values)])
+    return replace(case, sql=sql, origin=Choice(values, choose_result))
 
 
 def build_extremum(function_name: str, values: Sequence[Expression]) -> Expression:

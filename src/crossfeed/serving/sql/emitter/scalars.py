@@ -22,7 +22,7 @@ from crossfeed.serving.sql.values.comparison import (
     convert_to_text_numeric,
     unify_representations,
 )
-from crossfeed.serving.sql.values.expression import Expression, bind_once, raise_unsupported
+from crossfeed.serving.sql.values.expression import Choice, Expression, bind_once, raise_unsupported
 from crossfeed.serving.sql.values.text_format import build_constant, format_text
 from crossfeed.serving.wire.pg_types import BOOL, NUMERIC, PgType
 
@@ -257,6 +257,9 @@ class ScalarEmitter(ABC):
         self._read_aliases.append(node.group_alias)
         filter_sql = self._emit_scalar(node.filter).sql if node.filter else None
 
+        def apply_filter(choices: Sequence[str]) -> str:
+            return f"CASE WHEN {filter_sql} THEN {choices[0]} END"
+
         def emit_input(input_node: tree.Scalar) -> Expression:
             """DuckDB would also evaluate it, and perhaps fail, on the rows that FILTER excludes."""
             value = self._emit_scalar(input_node)
@@ -267,9 +270,8 @@ class ScalarEmitter(ABC):
                 or isinstance(input_node, tree.ColumnReference)
             ):
                 return value
-            return value.replace_sql(
-                *(f"CASE WHEN {filter_sql} THEN {sql} END" for sql in list_stored_parts([value]))
-            )
+            filtered = value.replace_sql(*(apply_filter([sql]) for sql in list_stored_parts([value])))
+            return replace(filtered, origin=Choice([value], apply_filter))
 
         clauses = AggregateClauses(
             node.is_distinct,

@@ -1,6 +1,8 @@
 """Templates for aggregates. Averages and variances of exact types are computed from exact sums."""
 
+import functools
 from dataclasses import replace
+from decimal import Decimal
 
 from crossfeed.serving.sql.templates.integers import INTEGER_TYPES
 from crossfeed.serving.sql.templates.intervals import PART_PATTERNS, scale_interval
@@ -9,6 +11,7 @@ from crossfeed.serving.sql.templates.numerics import (
     divide_numerics,
     mark_aggregated,
     scale_integer,
+    split_quotient,
     translate_product,
 )
 from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql, get_constant
@@ -46,6 +49,8 @@ def get_clauses(call: Call) -> AggregateClauses:
 @TEMPLATES.register("count()", "count(any)")
 def _translate_count(call: Call, *values: Expression) -> str:
     clauses = get_clauses(call)
+    if values and not clauses.is_distinct and (quotient := split_quotient(values[0])):
+        return clauses.build_call("count", quotient[0])
     arguments = [build_equality_key(value) if clauses.is_distinct else value.sql for value in values]
     return clauses.build_call("count", *arguments or "*")
 
@@ -103,6 +108,8 @@ def _translate_regression(call: Call, y: Expression, x: Expression) -> str:
 @TEMPLATES.register("sum(int8)", "sum(numeric)")
 def _translate_exact_sum(call: Call, value: Expression) -> Expression | None:
     clauses = get_clauses(call)
+    if not clauses.is_distinct and (quotient := split_quotient(value)):
+        return _build_quotient_sum(clauses, *quotient)
     if value.type is NUMERIC and not value.precision:
         return None if clauses.is_distinct else _build_text_sum(clauses, value.sql)
     sql = clauses.build_call("sum", value.sql)
@@ -112,6 +119,15 @@ def _translate_exact_sum(call: Call, value: Expression) -> Expression | None:
         "max", f"CASE WHEN {value.sql} IS NOT NULL THEN {value.scale_sql} END"
     )
     return build_decimal(sql, MAX_PRECISION, value.scale, scale_sql)
+
+
+def _build_quotient_sum(clauses: AggregateClauses, scale_sql: str, parts: dict[int, str]) -> Expression:
+    terms = [
+        f"numeric_multiply(CAST({clauses.build_call('sum', sql)} AS VARCHAR), '{Decimal(10) ** -place:f}')"
+        for place, sql in parts.items()
+    ]
+    total = functools.reduce("numeric_add({}, {})".format, terms)
+    return Expression(f"numeric_trunc({total}, {clauses.build_call('max', scale_sql)})", NUMERIC)
 
 
 def _build_text_sum(clauses: AggregateClauses, text_sql: str) -> Expression:

@@ -12,11 +12,13 @@ value, and round alike unless the double is that near a boundary. Only those row
 from dataclasses import replace
 from typing import NamedTuple
 
-from crossfeed.serving.sql.templates.floats import OUT_OF_RANGE
+from crossfeed.model.exact.quotients import PART_DIGIT_COUNT, QUOTIENT_FUNCTION, SCALE_PLACE
+from crossfeed.serving.sql.templates.floats import DIVISION_BY_ZERO, OUT_OF_RANGE
 from crossfeed.serving.sql.templates.table import TemplateTable, format_sql, get_constant
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import (
     MAX_PRECISION,
+    Choice,
     Expression,
     build_decimal,
     get_duckdb_type,
@@ -36,12 +38,16 @@ _TOLERANCE = "1e-13"
 
 
 class _Approximation(NamedTuple):
-    """The origin of a finite value: its SQL in doubles, and a bound on its number of integer digits."""
+    """The origin of a finite value: its SQL in doubles, and a bound on its number of integer digits.
+
+    `operands` is set for a quotient of two values with fixed scales.
+    """
 
     sql: str
     integer_digit_count: int
     operation_count: int = 0
     is_per_row: bool = True
+    operands: tuple[Expression, Expression] | None = None
 
 
 @TEMPLATES.register("numeric(int2)", "numeric(int4)", "numeric(int8)")
@@ -134,7 +140,46 @@ def _build_approximated_operation(name: str, left: Expression, right: Expression
         digit_count = a.integer_digit_count + (right.scale if right.precision else MAX_PRECISION)
         # NULL selects the exact path, which reports the division by zero.
         origin = _Approximation(f"({a.sql} / nullif({b.sql}, 0))", digit_count, count)
+        if all(value.precision and not value.scale_sql for value in (left, right)):
+            origin = origin._replace(operands=(left, right))
     return Expression(result.sql, NUMERIC, origin=origin)
+
+
+def split_quotient(value: Expression) -> tuple[str, dict[int, str]] | None:
+    """Return the SQL of the scale, and that of the parts by place, if `value` is a quotient of DECIMALs."""
+    if isinstance(value.origin, Choice):
+        return _split_choice(value.origin)
+    if not (isinstance(value.origin, _Approximation) and value.origin.operands):
+        return None
+    left, right = value.origin.operands
+    assert right.precision
+
+    def build_part(place: int) -> str:
+        return f"{QUOTIENT_FUNCTION}({left.sql}, {right.sql}, {place})"
+
+    least_weight = -left.scale // 4 - (right.precision - right.scale - 1) // 4 - 1
+    max_scale = max(16 - 4 * least_weight, left.scale, right.scale)
+    places = range(max_scale, -value.origin.integer_digit_count, -PART_DIGIT_COUNT)
+    is_error = f"({right.sql} = 0) AND {left.sql} IS NOT NULL"
+    scale_sql = f"CASE WHEN {is_error} THEN {DIVISION_BY_ZERO} ELSE {build_part(SCALE_PLACE)} END"
+    return scale_sql, {place: build_part(place) for place in places}
+
+
+def _split_choice(choice: Choice) -> tuple[str, dict[int, str]] | None:
+    """Accept one quotient among NULLs and zeros, whose scale and parts are NULL and zero too."""
+    others = [value for value in choice.values if not (value.is_null or value.constant == "0")]
+    if len(others) != 1 or not (quotient := split_quotient(others[0])):
+        return None
+
+    def choose_part(sql: str) -> str:
+        return choice.build_sql(
+            [
+                sql if value is others[0] else f"CAST({value.constant or 'NULL'} AS BIGINT)"
+                for value in choice.values
+            ]
+        )
+
+    return choose_part(quotient[0]), {place: choose_part(sql) for place, sql in quotient[1].items()}
 
 
 def mark_aggregated(value: Expression) -> Expression:

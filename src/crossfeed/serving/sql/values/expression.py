@@ -11,9 +11,9 @@ DuckDB's equality and order are PostgreSQL's only for the keys that `comparison`
 """
 
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.wire.pg_types import NUMERIC, PgType
@@ -77,6 +77,13 @@ class Expression:
     def replace_sql(self, sql: str, scale_sql: str | None = None) -> "Expression":
         """Return another value of the same type and representation."""
         return Expression(sql, self.type, self.precision, self.scale, scale_sql)
+
+
+class Choice(NamedTuple):
+    """The origin of a value that is one of `values`. `build_sql` makes the same choice among other SQL."""
+
+    values: Sequence[Expression]
+    build_sql: Callable[[Sequence[str]], str]
 
 
 def build_decimal(sql: str, precision: int, scale: int, scale_sql: str | None = None) -> Expression:
