@@ -29,8 +29,12 @@ Two guesses were wrong:
   `date_sub`'s bounds. Wrapping the call in a list or in `xor` did not hide them. A cast to text and back does.
   Scans of Arrow data have no bounds, and were right.
 
-One difference has no switch. `min(x * 0.0), min(x * -0.0)` in one query returns the first zero twice, with every
-pass off. The two values are equal, and differ only as text.
+One difference has no switch. The binder folds constants and then merges `min(x * 0e0)` with `min(x * -0e0)`. Hiding the zero in
+`coalesce`, `concat`, a list or a lambda does not help. The scan planner gives an aggregate with a negative zero `FILTER (WHERE true)`.
+
+The IEJoin operator also returns too many rows for an anti join with a further condition (1,256 for 1,036). 400 random inner, left,
+right and full joins on inequalities agreed with the nested loop. The threshold can be set per connection, unlike `disabled_optimizers`,
+so it is lowered for a query whose tree cannot produce a semi or anti join.
 
 ## Cost
 

@@ -47,8 +47,9 @@ Known beforehand, and handled: `date_trunc('hour', ...)` moves the first occurre
 `->>` reads 19.90 as 19.9 and takes the first of duplicate keys; the cast of a wide `DECIMAL` to a double is not
 correctly rounded; `quantile_disc(x, 0.07)` of 100 rows takes the 7th, where PostgreSQL's `ceil(7.000000000000001)` takes the 8th.
 
-One difference is left. `sum` and `avg` of doubles answer where PostgreSQL's running sum, or its sum of squares,
-overflows. Whether that happens depends on the order of the rows, and detecting it would add two aggregates to every sum.
+`sum` and `avg` of doubles answered where PostgreSQL's running sum, or its sum of squares, overflows. That depends on the order
+of the rows, and detecting it exactly would add two aggregates to every sum. Refusing every result that is not finite would also refuse a
+column with one NaN. So a finite value beyond 1e290, or 1e140 for `avg`, is an error. The kernel drops the check where the column's bounds allow.
 
 ## Raising errors
 
@@ -67,5 +68,18 @@ immediate cancellation, but every cast from text would then gather its rows in t
 
 The test for overflow made `sum(weight * item_count)` an opaque call, which DuckDB computed from a stream: 315 ms on 4M rows,
 against 76 ms in plain DuckDB. Sums, differences, and products that cannot underflow now have one form that the planner passes to the
-kernel. `avg(amount / quantity)` still takes 3 µs a row, because the quotient is computed once for the sum, once for its scale and once for
-the count. One function that returns all three was not built.
+kernel.
+
+## Sums of quotients
+
+`sum(amount / quantity)` took 5 µs a row: the quotient's text was computed for the sum and again for its scale, padded to 59 places and
+added as a `BIGNUM`.
+
+| Option | |
+|---|---|
+| One `DECIMAL(38,24)` | Not built: it fails for totals over 1e14 and quotients under 1e-8 |
+| `HUGEINT` division in SQL | Not built: 666 ns a row above, and the same range |
+| **Integer parts of 15 digits, summed apart** | 110 to 137 ns a row in the kernel, on 4M rows of a busy machine. 190 as a function in DuckDB, with a filter that keeps a quarter |
+
+A double estimates 15 digits to within one, and the remainder corrects them in 64 bits. Each part repeats the division, which keeps it a
+scalar function that the kernel, query nodes and windows all handle. Uncompiled, the same function serves operands beyond 62 bits.

@@ -40,7 +40,8 @@ must keep no state:
 - A query runs in a read-only transaction that is rolled back, and volatile functions are revoked unless listed.
 - `set_config` and `crossfeed.wait_for` only send their arguments as a notice, and the gateway acts on it.
 - `now()` would be the backend's. Queries that PostgreSQL runs call functions of the same names that read the
-  session's start time. The literal `'now'` is converted inside the input function, and stays the statement's time.
+  session's start time. A word such as `'now'` is converted inside the input function. So the tree locates
+  the literals that have one, and the query is analyzed again with their values. In computed text it is an error.
 
 **The server ends by the parent-death signal.** That signal follows the spawning *thread*, so one permanent thread
 spawns. The server has its own session: killed with the gateway's process group, it would leak a System V segment
@@ -56,6 +57,23 @@ It also asks PostgreSQL for parameter types, and reads casts where PostgreSQL ca
   queries. The repeated analysis now holds the lock.
 - **Parameters should be substituted as literals and analyzed again.** Passing them to the emitter analyzes a prepared
   statement once, and keeps their text out of SQL.
+
+## An independent review
+
+A model that had not written the gateway read it, and used a restricted account with `memory_limit = "1GB"`.
+
+| Finding | Fix |
+|---|---|
+| In DuckDB's dialect, its macro `pg_get_viewdef` showed the definitions of all views, with their columns | Denied. A test lists every macro that reads DuckDB's catalog |
+| Folded constants were shared by time zone only, so one user's `DateStyle` or `search_path` changed another's answer | Both are in the key |
+| The fallback ignored `DateStyle` | It is in the request |
+| `repeat(tier, 500000)` through the fallback took 4.4 GB | A limit for each vector |
+| A gateway hung when a view was redeclared during an analysis. psycopg's `describe_prepared` waits with the interpreter locked | It is sent asynchronously |
+| Under Debian 12's Python 3.11.2, `'a' THEN` was a syntax error: possessive groups are faulty there | A last alternative that never matches. Atomic groups worked too, but took 2.7 GB for a 16 MB literal |
+
+The result, translation and plan caches kept users apart. Lists, percentiles and recursion ended with SQLSTATE 53200 within 2.1 s, at up to
+1.4 GB for the whole process. Translating and planning cannot be interrupted: under a timeout of 1 s, queries near the token limit ended
+after 2 to 10 s on an overloaded machine. The gateway also ran as `nobody`, with a PostgreSQL 18.6 found on `PATH`.
 
 ## Tools
 

@@ -87,3 +87,14 @@ exactly what a scan computes.
 `tests/serving/dialect/test_query_structures.py` compares names, types and text with a real PostgreSQL, on one query
 or more for each kind of node, and on random nestings of joins, groups, subqueries and set operations. A run of 700
 such nestings had no difference and no refusal.
+
+Of 1,300 queries of PostgreSQL's regression tests that read a table, 1,002 were equal, 236 failed on both sides and 40 were refused.
+The tests came from its development branch, and the reference was 18.6. The other 22:
+
+| Count | Cause | How it was confirmed |
+|---|---|---|
+| 9 | Ties in a window's order | PostgreSQL gave the gateway's answer for another order of the table's rows. One, with two windows, was checked by reading |
+| 12 | Faults of 18.6's planner, for which those tests were added | 11 equal the tests' expected output. The corrected PostgreSQL refuses the other, a full join, whose 9 rows were checked by reading |
+| 1 | The OID of a view's row type | The rows equal the expected output |
+
+That run also found a fault of ours: the kernel's membership test made `NULL NOT IN (an empty subquery)` unknown instead of true.

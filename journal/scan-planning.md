@@ -56,10 +56,9 @@ The last gains little until the key's column has an index, which these three run
 | Query | Ours | Plain | Cause |
 |---|---|---|---|
 | The top 100 customers of 30 days by `avg(amount)` | 76 to 126 | 7 to 9 | An exact quotient and its sort key for every group |
-| The top 3 rows of each city by `row_number()` | 101 | 10 | The pass for it is disabled |
-| `NOT EXISTS` over all rows, for a week's customers | 336 | 102 | Too many keys to reduce by, so the rows are streamed |
+| The top 3 rows of each city by `row_number()` | 101 | 10 | The pass for it is disabled, as on 420ae71, and cannot be enabled for one connection |
 
-## Joins of several views are slower than before
+## Joins of several views
 
 TPC-H at scale 1, with each table as a view, through a gateway with four threads. Each figure sums the best of three
 runs of the 22 queries, on a busy machine. The target was 1.2 times the old total.
@@ -71,6 +70,28 @@ runs of the 22 queries, on a busy machine. The target was 1.2 times the old tota
 | Grouping below a join only if the keys' bounds allow at most a quarter as many groups as rows. Chosen | 4.7 | 9.1 |
 | Also telling DuckDB each stream's greatest row count, through its private `Source.rows` | 5.4 | 9.3 |
 
-The row counts cut Q9 from 660 to 290 ms and raised Q5 from 398 to 1,082, so they did not justify a private interface.
-A stream gives DuckDB no statistics for the join order, cannot take the filters that a hash join derives from its
-build side, and is produced by one thread. Q18 spends a second in the kernel on 1.5M hashed groups.
+The row counts cut Q9 from 660 to 290 ms and raised Q5 from 398 to 1,082, so they did not help alone.
+A stream gave DuckDB no statistics for the join order, could not take the filters that a hash join derives from its
+build side, and was produced by one thread. Q18 spent a second in the kernel on 1.5M hashed groups.
+
+So the scans of one process now reduce each other in the kernel (`scan/joins.py`). Keys passed through SQL cost 5 to 40 ms for each
+attempt, and were declined beyond 10,000, which was most of the time. Query nodes still get theirs that way.
+
+CPU ms in process, the best of four runs. The load average was 100 to 400 on 32 cores, and one setting varied by up to 40%.
+
+| Change | All 22 | Q5 | Q9 | Q21 |
+|---|---|---|---|---|
+| 420ae71 | 2,604 | 96 | 244 | 188 |
+| Before | 8,363 | 678 | 2,043 | 1,692 |
+| Row counts from 48 sampled blocks, instead of bounds | 4,847 | 297 | 544 | 863 |
+| And semijoin reduction, from the smallest table on, also into correlated subqueries | 2,409 | 86 | 235 | 221 |
+
+These could not be separated from the noise in CPU time: reading ahead on idle threads, which is for wall time; bitmaps in place of byte
+tables; evaluating uncorrelated subqueries before the reduction (Q20 from 164 to 65 ms); reusing a table's keys; and undoing DuckDB's guess
+that a filter keeps a fifth, with which Q13 hashed 1.5M rows. Assuming that a joined row costs 10 or 5 filtered ones, instead of 20, took 18% longer.
+
+Finished Arrow tables were not needed: a stream with a count is planned alike, and its memory is bounded. A join order of our own was not needed either, since
+after the reduction no intermediate result of TPC-H is much larger than its inputs.
+
+What is left has no single cause. A third of the CPU is outside DuckDB and the kernel: opening scans, sampling, registering each stream (1 ms)
+and binding twice. That part is serial. `execute` would bind once, but it computes the whole result before the first row.

@@ -43,11 +43,17 @@ _WORD_TYPES = ("BOOLEAN", "DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
 
 @dataclass
 class _Table:
-    """`reductions` has the keys that `scan` is restricted to, and their source's row count at that time."""
+    """The scan of a joined table.
+
+    Attributes:
+        reductions: The keys that `scan` is restricted to, and their source's row count at that time.
+        keys: Its own keys that have been read since it was last reduced.
+    """
 
     rows: JoinedRows
     scan: ViewScan
     reductions: dict[KeyMatch, tuple[ColumnValues, int]] = field(default_factory=dict)
+    keys: dict[Value, ColumnValues] = field(default_factory=dict)
     is_reduced: bool = False
 
 
@@ -76,12 +82,15 @@ class JoinReducer:
                 for match in request.matches
                 if match.source_number == number and self._is_worthwhile(match, largest_cost)
             ]
-            keys = _read_keys(source.scan, list(dict.fromkeys(match.source_key for match in matches)))
-            for match in matches if keys else ():
+            unread_keys = [match.source_key for match in matches if match.source_key not in source.keys]
+            source.keys |= _read_keys(source.scan, list(dict.fromkeys(unread_keys)))
+            for match in matches:
+                if (values := source.keys.get(match.source_key)) is None:
+                    continue
                 target = self._tables[match.target_number]
-                target.reductions[match] = (keys[match.source_key], source.scan.row_count)
-                if _restrict_scan(target.scan, match.target_key, keys[match.source_key]):
-                    target.is_reduced = True
+                target.reductions[match] = (values, source.scan.row_count)
+                if _restrict_scan(target.scan, match.target_key, values):
+                    target.is_reduced, target.keys = True, {}
                     pending.add(match.target_number)
 
     def _get_table(self, rows: JoinedRows) -> _Table:

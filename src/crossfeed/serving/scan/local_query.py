@@ -25,6 +25,8 @@ from crossfeed.serving.store.stored_table import TableVersion
 NOT_SUMMARIZED_STATE = "CF100"
 # For fewer rows, compiling an expression costs more than DuckDB needs to evaluate it.
 _MIN_COMPILED_ROW_COUNT = 50_000
+# DuckDB assumes that any filter keeps a fifth of the rows, and may then hash the larger side of a join.
+_FILTER_FACTOR = 5
 
 
 class LocalQuery(PlanRunner):
@@ -143,7 +145,7 @@ class LocalQuery(PlanRunner):
             )
         self._streams.append(scan.read_rows(list(indexes), top))
         if self._has_joins:
-            self._streams[-1].estimated_row_count = scan.row_count
+            self._streams[-1].estimated_row_count = scan.row_count * (_FILTER_FACTOR if scan.residuals else 1)
         return request.format_select(self._register_table(self._streams[-1]), format_operand)
 
 
