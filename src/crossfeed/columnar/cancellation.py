@@ -48,11 +48,13 @@ class DeletedKeys:
         inserted, deleted = ([table for flag, table in batch if flag == kind] for kind in (False, True))
         is_delete = np.repeat([flag for flag, _ in batch], [table.num_rows for _, table in batch])
         is_kept = np.ones(len(is_delete), np.bool_)
-        keys = get_arrays(pa.concat_tables(table.select(key_names) for _, table in batch), key_names)
-        if any(newer[0] and not older[0] for newer, older in itertools.pairwise(batch)):
+        self._index_latest()
+        has_pairs = any(newer[0] and not older[0] for newer, older in itertools.pairwise(batch))
+        if has_pairs or (inserted and self._indexed):
+            keys = get_arrays(pa.concat_tables(table.select(key_names) for _, table in batch), key_names)
+        if has_pairs:
             key_ids, key_count = assign_group_ids_by_hash(keys)
             _cancel_pairs(key_ids, is_delete, np.full(key_count, -1), is_kept)
-        self._index_latest()
         if inserted and self._indexed:
             candidates = np.flatnonzero(is_kept & ~is_delete)
             keys = [key.take(candidates) for key in keys] if deleted else keys
