@@ -107,7 +107,7 @@ def test_lost_log_is_repaired_and_the_mirrors_are_verified(shop):
             drop_slot(shop.url)
             shop.execute("UPDATE events SET amount = 1 WHERE amount = 49 AND ctid > '(50,0)'")
         wait_for_present(shop)
-        shop.pipeline.run_command("verify")
+        shop.pipeline.run_command("verify", "--view", "named")
     assert shop.pipeline.read_generations("named", "shop") == [2]
 
 
