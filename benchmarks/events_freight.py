@@ -78,13 +78,14 @@ class Event(NamedTuple):
     def __str__(self) -> str:
         return f"{self.kind}={self.size}:{self.mode}"
 
-    def list_partition_sizes(self) -> list[int]:
-        return {"partitions": [self.size], "transactions": [self.size]}.get(self.kind, [])
+    @property
+    def has_partition(self) -> bool:
+        return self.kind in ("partitions", "transactions")
 
 
 def compute_partition_bounds(events: Sequence[Event]) -> tuple[int, ...]:
     """Partition 0 is empty, 1 never changes, the last has the load, and the others belong to `events`."""
-    sizes = [size for event in events for size in event.list_partition_sizes()]
+    sizes = [event.size for event in events if event.has_partition]
     return tuple(np.cumsum([0, _FIXED_ORDER_COUNT, *sizes]).tolist())
 
 
@@ -161,7 +162,7 @@ class EventRunner(ExitStack):
         if event.kind == "backfill":
             run(event.size)
             return
-        self._partition_index += len(event.list_partition_sizes())
+        self._partition_index += event.has_partition
         baseline_start = self._wait_for_baseline()
         started_at, initial = time.monotonic(), self._read_source_counters()
         change_counts: dict[str, int] = {}
@@ -340,8 +341,9 @@ class EventRunner(ExitStack):
         time.sleep(_WINDOW_SECONDS)
         for name in other_views:
             self._pipeline.wait_until_served(name, timeout_seconds=TIMEOUT_SECONDS)
-        for (has_tls,) in self._postgres.execute(_SENDER_TLS_SQL):
-            assert has_tls == (mode != "plaintext"), f"capture has not switched to the mode {mode}"
+        while self._postgres.execute(_SENDER_TLS_SQL).fetchall() == [(mode == "plaintext",)]:
+            self._pipeline.check_running()
+            time.sleep(0.1)
 
     def _read_source_counters(self) -> Counter[str]:
         excluded_names = [self._get_partition()[0]]

@@ -172,6 +172,12 @@ def test_polling_resumes_without_spilling_a_large_transaction_that_has_ended(ord
         start_polling(orders, replica)
         orders.execute(LARGE_INSERT.format(100))
         orders.assert_replicated(replica)
+
+        def has_copy_after_checkpoint():
+            orders.execute("CHECKPOINT")  # Logs a restart point.
+            return orders.fetch_value(COPY_COUNT)
+
+        replica.read_until(has_copy_after_checkpoint)
         start_polling(orders, replica)
         assert not orders.fetch_value(
             "SELECT sum(spill_bytes) FROM pg_stat_replication_slots JOIN pg_replication_slots "
