@@ -3,6 +3,7 @@
 import random
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -167,19 +168,25 @@ def test_large_transaction_arrives_before_its_commit_without_its_aborted_parts(o
 
 
 def test_polling_resumes_without_spilling_a_large_transaction_that_has_ended(orders):
+    def has_copy_after_checkpoint():
+        orders.execute("CHECKPOINT")  # Logs a restart point.
+        return orders.fetch_value(COPY_COUNT)
+
     orders.execute("ALTER TABLE orders ALTER note SET STORAGE PLAIN")
-    with orders.replicate("orders", source=create_postgres_source(orders.url, **BILLED)) as replica:
+    source = create_postgres_source(orders.url, **BILLED)
+    with orders.replicate("orders", source=source) as replica, orders.connect() as old_transaction:
         start_polling(orders, replica)
+        old_transaction.execute("BEGIN; DELETE FROM orders WHERE id = 2")  # Holds the restart point.
         orders.execute(LARGE_INSERT.format(100))
         orders.assert_replicated(replica)
-
-        def has_copy_after_checkpoint():
-            orders.execute("CHECKPOINT")  # Logs a restart point.
-            return orders.fetch_value(COPY_COUNT)
-
-        replica.read_until(has_copy_after_checkpoint)
-        start_polling(orders, replica)
+        next_check_at = time.monotonic() + 2  # The reader considers polling once a second.
+        replica.read_until(lambda: time.monotonic() > next_check_at)
+        orders.execute("DELETE FROM orders WHERE id = 3")
+        orders.assert_replicated(replica)
         assert not orders.fetch_value(
             "SELECT sum(spill_bytes) FROM pg_stat_replication_slots JOIN pg_replication_slots "
             "USING (slot_name) WHERE temporary AND database = current_database()"
         )
+        old_transaction.execute("COMMIT")
+        replica.read_until(has_copy_after_checkpoint)
+        orders.assert_replicated(replica)
