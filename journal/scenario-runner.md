@@ -12,7 +12,7 @@ history's checks. So no runner could check the whole target scenario with realis
 
 | Option | Verdict |
 |---|---|
-| Share helpers, and keep four runners | The gaps would stay, since each sequence of phases decides what is recorded |
+| Share more functions, and keep four runners | The gaps would stay, since each sequence of phases decides what is recorded |
 | Run everything as a scenario for many machines, with loopback addresses as hosts | Faults would follow a schedule instead of waiting for each recovery, and the benchmark would no longer test `crossfeed run`. That changes what is tested |
 | One sequence of phases, history, checker and report, on an interface for deployments | Chosen. A deployment starts the pipeline, injects its faults, and supplies the load, the counters and the oracle |
 

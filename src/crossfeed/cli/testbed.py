@@ -16,7 +16,7 @@ ShipmentRate = Annotated[float, typer.Option(min=0, help="Changes per second to 
 ShardCount = Annotated[int, typer.Option(min=1, help="Number of shards.")]
 AnalystCount = Annotated[int, typer.Option(min=0, help="SQL clients, each with a query per 15 s on average.")]
 Mix = Annotated[
-    Literal["basic", "fair", "rich", "reports"],
+    Literal["basic", "fair", "rich", "reports", "dashboards"],
     typer.Option(help="The analysts' queries. With analysts, it also sets the view."),
 ]
 
