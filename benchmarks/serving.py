@@ -11,6 +11,7 @@ import argparse
 import itertools
 import math
 import random
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -189,13 +190,15 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> bool:
         parent_directory=directory,
         report_progress=report_progress,
     ) as environment:
+        storage = tempfile.TemporaryDirectory(dir=arguments.storage_directory or directory)
+        environment.storage_directory = Path(storage.name)
         environment.write_config(
             f"[gateway]\nshard_count = {arguments.shards}\nthreads = {arguments.threads}\n"
         )
         pipeline = Pipeline(environment.config_path, arguments.workers, arguments.shards)
         pipeline.python_path = arguments.python or pipeline.python_path
         run = ServingRun(pipeline, size, arguments)
-        with pipeline:
+        with storage, pipeline:
             pipeline.wait_until_served(FREIGHT_VIEW_NAME, None, BACKFILL_TIMEOUT_SECONDS, report_progress)
             with environment.create_load(rates) as load:
                 run.run_phases()
@@ -218,6 +221,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=8, help="of each gateway and query node")
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--storage-directory", help="for the pipeline, if not on the sources' disk")
     parser.add_argument("--python", help="the interpreter of another installation of Crossfeed")
     arguments = parser.parse_args()
     with create_command_directory() as directory:
