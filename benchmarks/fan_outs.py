@@ -146,8 +146,8 @@ def measure_memory(processes):
 
 
 @contextmanager
-def record_samples(pipeline):
-    """Yield the analyst's latencies and the pipeline's memory, as lists that grow."""
+def record_samples(pipeline, role=None):
+    """Yield the analyst's latencies and the memory of `role` or of all roles, as lists that grow."""
 
     def repeat_query(is_stopped):
         with pipeline.connect() as connection:
@@ -160,7 +160,8 @@ def record_samples(pipeline):
         while not is_stopped.wait(0.5):
             sizes.append(measure_memory(processes))
 
-    processes = [process for role in pipeline.get_role_processes().values() for process in role]
+    roles = pipeline.get_role_processes()
+    processes = roles[role] if role else [process for group in roles.values() for process in group]
     latencies, sizes = [], [measure_memory(processes)]
     with run_in_background(repeat_query, sample_memory):
         yield latencies, sizes
@@ -199,13 +200,13 @@ def measure_events(pipeline, connection, source, events, expected_totals):
 
 def measure_open_transaction(pipeline, connection, duration_seconds):
     sql = "SELECT count(*), max(written_at), sum(cost) FROM freight WHERE order_id > {}"
-    with connection.transaction(), record_samples(pipeline) as (_, sizes):
+    with connection.transaction(), record_samples(pipeline, "gateway") as (_, sizes):
         expected = connection.execute(sql.format(-1)).fetchall()
         for index in range(10):
             time.sleep(duration_seconds / 10)
             assert connection.execute(sql.format(-2 - index)).fetchall() == expected
     _, max_age = watch_order(connection, "true", 1)
-    print(f"An open transaction: {sizes[0]:.2f} GB, at most {max(sizes):.2f}; then a lag of {max_age:.1f} s")
+    print(f"The gateway had {sizes[0]:.2f} GB, then at most {max(sizes):.2f}; final lag {max_age:.1f} s")
 
 
 def measure_endless_queries(pipeline, connection):
