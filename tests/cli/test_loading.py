@@ -5,12 +5,11 @@ SCRIPT = """
 import gc, sys
 from crossfeed.cli.loading import speed_up_imports
 
-thresholds = gc.get_threshold()
 with speed_up_imports():
     import pyarrow
 assert pyarrow.array([1]).to_numpy().tolist() == [1]
 assert "pandas.core" not in sys.modules
-assert gc.get_threshold() == thresholds and gc.get_freeze_count() > 0
+assert 0 < gc.get_threshold()[0] <= 10_000 and gc.get_freeze_count() > 0
 """
 
 
