@@ -35,6 +35,10 @@ A random read of one column went from 6 to 12 ns, and costs nearly as much as a 
 eighth slot went from 24 to 43 ns, of which the new stamps take 9. A probe verifies inside its loop over matches,
 whose branches are unpredictable. A branch-free pass before that loop was not tried.
 
+A later profile of `freight` was flat: 29% in all kernels, 20% in Python, 16% in Arrow and zstd, 11% in Linux and 10% in
+NumPy. The checks stayed as they were, and their share was not measured again. The join now makes fewer of them: it reads
+a row's partition and key together, and makes no padding probes for an updated right row.
+
 LLVM vectorized a plain sum of 128-bit products, and the checksum of a byte range ran at 1.8 GB/s. With a serial
 dependency it stays scalar and reaches 11.8 GB/s from memory, where NumPy's `max` reached 13.4.
 
