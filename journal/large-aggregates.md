@@ -48,6 +48,18 @@ Roaring bitmaps would be smaller for sparse sets, but cost a Python call for eac
 
 The summaries are tested for exactness, and have not been timed.
 
+## A shard of 500M rows
+
+`scenarios/serving-shard.toml` ran once, before time slices and without the oracle. Three replicas of 8 cores answered
+16.5 of 20 queries a second, at 0.7 CPU-seconds each, of which the kernel had 57%. The p95 was 54 s in every family,
+lookups included, while the nodes were only 55% busy. So queries were queueing for something other than cores.
+
+The likely cause is the rule that limits each user to one query while a write has taken 0.3 s. All analysts were one
+user, and a write from S3 took over a second there, so a lookup waited for every large query before it. The rule now starts
+at 4 s. More queries then run at once, on nodes that already used 30 of 32 GB. So aggregations that can reach their memory
+limit now wait for one of a few slots. **The scenario has not been run since.** Two replicas would need 14 of their 16
+cores, so a p95 of 2 s with one killed probably takes cached aggregates too.
+
 ## Not built
 
 A top N of very many groups over several shards still returns all groups, and fails at `gateway.max_gathered_bytes`.

@@ -1,5 +1,7 @@
 """The methods that only large scans use: histograms, bitmaps, sorts in several passes, and wide sums."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pyarrow.compute as pc
 import pytest
 
@@ -109,3 +111,19 @@ def test_groups_beyond_the_memory_limit_are_filtered_in_parts(long_table, thread
     assert long_table.fetch_texts("FROM actual", actual=groups) == long_table.fetch_texts(query)
     assert sum(part_sizes) == 2000003
     assert max(part_sizes) < 1000000
+
+
+def test_only_a_large_aggregation_waits_for_memory(table, monkeypatch):
+    def check_canceled():
+        raise TimeoutError
+
+    monkeypatch.setattr("crossfeed.serving.scan.aggregation._LARGE_STATE_COUNT", 1000)
+    distinct_counts, plan = [Aggregate("count_distinct", CUSTOMER)], Scan(table.context, table.version).plan
+    with ThreadPoolExecutor(1) as executor:
+        with plan.reserve_memory():
+            waiting = executor.submit(Scan(table.context, table.version).aggregate_rows, [], distinct_counts)
+            assert table.check_groups([], [CITY], [Aggregate("sum", AMOUNT)])
+            with pytest.raises(TimeoutError):
+                Scan(table.context, table.version, (), check_canceled).aggregate_rows([], distinct_counts)
+            assert not waiting.done()
+        assert len(waiting.result()) == 1

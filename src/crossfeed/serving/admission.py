@@ -17,7 +17,7 @@ from crossfeed.serving.priority import QueryThread
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
 MIN_USER_QUERY_COUNT = 12
-_LONG_WRITE_SECONDS = 0.3
+_LONG_WRITE_SECONDS = 4.0  # An ordinary write from S3 on a busy node takes over a second.
 _TIME_SLICE_SECONDS = 0.025
 
 ResultT = TypeVar("ResultT")

@@ -2,6 +2,7 @@
 
 import functools
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 
 import numpy as np
 import pyarrow as pa
@@ -29,6 +30,7 @@ from crossfeed.serving.scan.sorted_values import count_distinct_words, list_dist
 from crossfeed.serving.scan.summaries import summarize_bitmaps
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD
 
+_LARGE_STATE_COUNT = 2**23
 _LIMB_BITS = 31
 _MAX_BITMAP_BITS_PER_ROW = 64  # With more, sorting is faster.
 
@@ -57,7 +59,12 @@ def compute_groups(
         arrays = [*split_combined(states.numbers, operands), *(read_result() for read_result in readers)]
         return filter_groups(pa.table(arrays, [get_data_name(index) for index in range(len(arrays))]))
 
-    return compute_in_ranges(plan, key_operands, 8 * (2 + len(aggregates)), compute_part)
+    keeps_values = any(item.function not in ("count", "sum", "min", "max") for item in aggregates)
+    state_count = plan.max_row_count if keeps_values else combine_operands(key_operands).maximum
+    with (
+        plan.reserve_memory() if min(state_count, plan.max_row_count) > _LARGE_STATE_COUNT else nullcontext()
+    ):
+        return compute_in_ranges(plan, key_operands, 8 * (2 + len(aggregates)), compute_part)
 
 
 def _add_aggregates(

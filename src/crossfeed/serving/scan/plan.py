@@ -11,13 +11,14 @@ import os
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import TypeVar
 
 import duckdb
 import numpy as np
 
+from crossfeed.serving.admission import POLL_INTERVAL_SECONDS
 from crossfeed.serving.scan.compiler import Compiler, get_fact_index
 from crossfeed.serving.scan.evaluation import EvaluationContext, Evaluator
 from crossfeed.serving.scan.kernel import Counter, Opcode
@@ -37,7 +38,10 @@ _MAX_CACHED_TABLE_LENGTH = 2**15
 
 
 class ScanContext:
-    """What all scans of a node share. `max_state_bytes` limits the groups or sorted values of one."""
+    """What all scans of a node share.
+
+    `max_state_bytes` limits the groups or sorted values of one, and `large_scan_count` scans may approach it.
+    """
 
     def __init__(
         self,
@@ -45,11 +49,13 @@ class ScanContext:
         thread_count: int,
         niceness: int,
         max_state_bytes: int,
+        large_scan_count: int = 1,
     ) -> None:
         self.evaluation = EvaluationContext(open_cursor)
         self.thread_count = thread_count
         self.executor = ThreadPoolExecutor(thread_count, "scan", os.nice, (niceness,))
         self.max_state_bytes = max_state_bytes
+        self.large_scan_slots = threading.Semaphore(large_scan_count)
 
 
 @dataclass
@@ -162,6 +168,16 @@ class ScanPlan:
             # Rows that fail a filter need not be within the operand's bounds.
             results.append(zones[item.selection.blocks].clip(operand.minimum, operand.maximum))
         return results
+
+    @contextmanager
+    def reserve_memory(self) -> Iterator[None]:
+        """Wait until the scan may use `max_state_bytes`. Long queries hold no admission slot."""
+        while not self.context.large_scan_slots.acquire(timeout=POLL_INTERVAL_SECONDS):
+            self._check_canceled()
+        try:
+            yield
+        finally:
+            self.context.large_scan_slots.release()
 
     def watch_tasks(self, tasks: Iterable[TaskT]) -> Iterator[TaskT]:
         for task in tasks:

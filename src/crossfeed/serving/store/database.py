@@ -58,7 +58,11 @@ class QueryDatabase:
         self.buffer_pool = BufferPool(cache_directory / "segments", limits.row_bytes)
         self._expression_database = open_expression_database(limits)
         self.scan_context = ScanContext(
-            self._expression_database.cursor, limits.thread_count, QUERY_NICENESS, limits.memory_bytes
+            self._expression_database.cursor,
+            limits.thread_count,
+            QUERY_NICENESS,
+            limits.memory_bytes,
+            limits.slot_count,
         )
         self._views: ViewStates = {}
         self._lock = threading.Lock()
