@@ -1,8 +1,11 @@
 import json
 import re
 import signal
+import socket
 import subprocess
 import sys
+from contextlib import ExitStack, suppress
+from urllib.parse import urlsplit
 
 import psycopg
 import pytest
@@ -14,6 +17,8 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, fetch_view_rows, run_command, write_config
 from tests.rebuild.support import ObservedPipeline
 from tests.waiting import wait_until
+
+DEFAULT_PORT = 9433
 
 SETTINGS = '[storage]\nurl = "./data"\n[monitoring]\nlisten = "127.0.0.1:0"\nlog_format = "json"'
 
@@ -141,6 +146,24 @@ def test_reload_applies_a_price_and_a_new_column_and_shows_a_refusal(tmp_path):
             assert not pipeline.reload()
             wait_until(lambda: re.search("refused.*absent", run_command("status", config_path).stdout))
 
+            # The default port is shared with concurrent tests, so this page first leaves it.
             page_url = wait_until(lambda: fetch_status()["page_url"])
-            pipeline.kill_role("coordinator")
-            wait_until(lambda: pipeline.log_path.read_text().count(f"status page: {page_url}") == 2)
+            while urlsplit(page_url).port == DEFAULT_PORT:
+                page_url = restart_coordinator(pipeline)
+            wait_until(lambda: fetch_status()["page_url"] == page_url)
+            assert restart_coordinator(pipeline) == page_url
+
+
+def restart_coordinator(pipeline):
+    """Return the new page URL. `DEFAULT_PORT` is occupied during the restart."""
+
+    def list_page_urls():
+        return re.findall(r"status page: (\S+)", pipeline.log_path.read_text())
+
+    start_count, processes = len(list_page_urls()), pipeline.get_role_processes()["coordinator"]
+    pipeline.kill_role("coordinator")
+    wait_until(lambda: not processes[0].is_running())
+    with ExitStack() as sockets:
+        with suppress(OSError):
+            sockets.enter_context(socket.create_server(("127.0.0.1", DEFAULT_PORT)))
+        return wait_until(lambda: list_page_urls()[start_count:])[0]
