@@ -87,11 +87,26 @@ CPU ms in process, the best of four runs. The load average was 100 to 400 on 32 
 | And semijoin reduction, from the smallest table on, also into correlated subqueries | 2,409 | 86 | 235 | 221 |
 
 These could not be separated from the noise in CPU time: reading ahead on idle threads, which is for wall time; bitmaps in place of byte
-tables; evaluating uncorrelated subqueries before the reduction (Q20 from 164 to 65 ms); reusing a table's keys; and undoing DuckDB's guess
+tables; reusing a table's keys; and undoing DuckDB's guess
 that a filter keeps a fifth, with which Q13 hashed 1.5M rows. Assuming that a joined row costs 10 or 5 filtered ones, instead of 20, took 18% longer.
+Evaluating uncorrelated subqueries before the reduction cut Q20 from 164 to 65 ms.
 
 Finished Arrow tables were not needed: a stream with a count is planned alike, and its memory is bounded. A join order of our own was not needed either, since
 after the reduction no intermediate result of TPC-H is much larger than its inputs.
 
-What is left has no single cause. A third of the CPU is outside DuckDB and the kernel: opening scans, sampling, registering each stream (1 ms)
-and binding twice. That part is serial. `execute` would bind once, but it computes the whole result before the first row.
+The target is still missed. In whole pipelines that took turns, a round took 1.4 to 1.85 times as long as on 420ae71, and 1.6 in the median. In the profile,
+DuckDB has 40% of the CPU and the kernel 11%, and no function has 5%. Half of the CPU is in the query's own thread, which opens the scans, samples them, registers
+each stream (1 ms) and binds twice, so the wall time falls less than the CPU time. `execute` would bind once, but it computes the whole result before the first row.
+
+CPU ms a query on 4M flat rows, in process, for 24 queries of each family. The first pass includes each shape's plan and the process's warm-up.
+
+| Family | 420ae71 | Now, first pass | Now, second pass |
+|---|---|---|---|
+| Windows | 66 | 91 | 27 |
+| CTEs | 77 | 64 | 40 |
+| Subqueries | 66 | 77 | 35 |
+| Self-joins | 34 | 54 | 27 |
+| Analyses | 71 | 52 | 30 |
+| One `NOT EXISTS` over all rows, for a week's customers | 109 | 81 | 59 |
+| One range self-join of 20,000 rows | 50 | 64 | 43 |
+| One query for the top 3 of each city among 1M rows | 459 | 638 | 609 |

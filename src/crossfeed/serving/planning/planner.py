@@ -161,9 +161,8 @@ class QueryPlanner:
             return
         sources, conditions = self._list_sources(select), syntax.split_conjunction(select.get("where_clause"))
         for source in sources:
-            source.conditions += filter(
-                None, map(source.converter.find_value, conditions * source.is_preserved)
-            )
+            if source.is_preserved:
+                source.conditions += filter(None, map(source.converter.find_value, conditions))
         correlations = [
             (source, subquery, equality)
             for source, subquery in itertools.product(sources, subqueries)
