@@ -136,8 +136,7 @@ class Binder:
             converted.append(
                 [v if v.type == sql_type else cast_scalar(v, sql_type, is_fallible=True) for v in values]
             )
-            is_varchar = bool(values[0].variable and values[0].variable.is_varchar)
-            value = Scalar.from_variable(Variable(column.name, sql_type, is_varchar))
+            value = Scalar.from_variable(Variable(column.name, sql_type, values[0].is_varchar))
             terms = [_get_output_term(b, index) for b in branches if b.outputs[index][1].type != NULL_TYPE]
             source_type = source_types.pop() if len(source_types) == 1 else resolve_union_type(terms)
             outputs.append((column.name, replace(value, source_type=source_type)))

@@ -1,7 +1,7 @@
 """Scalar expressions over variables, as SQL text that composes by concatenation."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.types import SourceType
@@ -31,6 +31,7 @@ class Scalar:
         is_collated: Whether the expression contains `COLLATE`, so that it may not compare by bytes.
         conjuncts: Of a conjunction that `conjoin_scalars` has built, in the order of their evaluation.
         source_type: That of the value, or of a list's elements.
+        is_varchar: Whether PostgreSQL would give it the type `varchar`.
     """
 
     parts: tuple[str | Variable, ...]
@@ -39,10 +40,11 @@ class Scalar:
     is_collated: bool = False
     conjuncts: tuple["Scalar", ...] = ()
     source_type: SourceType | None = None
+    is_varchar: bool = field(default=False, compare=False)
 
     @staticmethod
     def from_variable(variable: Variable) -> "Scalar":
-        return Scalar((variable,), variable.type)
+        return Scalar((variable,), variable.type, is_varchar=variable.is_varchar)
 
     @property
     def variables(self) -> tuple[Variable, ...]:
@@ -93,7 +95,7 @@ def guard_scalar(condition: Scalar | None, scalar: Scalar) -> Scalar:
     if condition is None:
         return scalar
     guarded = compose_scalar(scalar.type, "CASE WHEN ", condition, " THEN ", scalar, " END")
-    return replace(guarded, source_type=scalar.source_type)
+    return replace(guarded, source_type=scalar.source_type, is_varchar=scalar.is_varchar)
 
 
 def conjoin_scalars(conditions: Sequence[Scalar]) -> Scalar | None:

@@ -67,11 +67,23 @@ def test_key_that_loses_the_source_type_is_refused(database, column_type):
             plan_query(database, sql)
 
 
-def test_varchar_from_a_union_or_coalesce_compares_as_char(database):
+def test_computed_varchar_compares_as_char(database):
     load_pairs(database, "char(3)", ["a ", "b"], "varchar")
     source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
-    for condition in ["a = coalesce(b, b)", "a IN (SELECT b FROM pairs UNION SELECT b FROM pairs)"]:
-        sql = f"SELECT id FROM pairs WHERE {condition}"
-        assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(database.execute(sql))
+    choice = "CASE WHEN id > 0 THEN b END"
+    for condition in [
+        *("a = coalesce(b, b)", "a = coalesce(NULL, b)", "a = nullif(b, 'x')", f"a = {choice}"),
+        "a = CASE WHEN a < 'z' THEN b ELSE 'x' END",
+        "a = CASE WHEN id > 0 THEN b ELSE b || '' END",
+        "a IN (SELECT b FROM pairs UNION SELECT b FROM pairs)",
+        f"a IN (SELECT {choice} FROM pairs UNION SELECT b FROM pairs)",
+        f"a IN (SELECT {choice} FROM pairs GROUP BY 1)",
+        "a = (SELECT b FROM pairs WHERE id = p.id)",
+        "a = (SELECT max(b) FROM pairs WHERE id = p.id)",
+        f"a IN (SELECT c FROM pairs LEFT JOIN (SELECT id, {choice} AS c FROM pairs) q USING (id))",
+    ]:
+        sql = f"SELECT id FROM pairs p WHERE {condition}"
+        rows = compute_rows(plan_query(database, sql), source_rows)
+        assert Counter(rows) == Counter(database.execute(sql)), condition
     with pytest.raises(ConfigError, match="and other text"):
         plan_query(database, "SELECT a FROM pairs UNION SELECT b FROM pairs")

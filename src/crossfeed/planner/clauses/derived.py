@@ -31,7 +31,7 @@ class Call:
 
 
 def create_variable(value: Scalar, default_name: str) -> Variable:
-    return replace(value.variable) if value.variable else Variable(default_name, value.type)
+    return replace(value.variable) if value.variable else Variable(default_name, value.type, value.is_varchar)
 
 
 def build_aggregate(
@@ -178,7 +178,7 @@ def _build_projection(
 def _store_value(values: dict[Variable, Scalar], value: Scalar) -> Variable:
     """Return the variable that has `value` in `values`, and add one if there is none."""
     known = (variable for variable, other in values.items() if other == value)
-    variable = next(known, value.variable or Variable("value", value.type))
+    variable = next(known, value.variable or Variable("value", value.type, value.is_varchar))
     values[variable] = value
     return variable
 

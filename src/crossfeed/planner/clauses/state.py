@@ -153,4 +153,5 @@ class QueryState:
 
     def _bind_term(self, term: Term) -> Bound:
         value = bind_expression(term.node, self.scope, self.sandbox)
-        return Bound(replace(value, source_type=term.source_type), self.restore_syntax(term.node))
+        value = replace(value, source_type=term.source_type, is_varchar=term.is_varchar)
+        return Bound(value, self.restore_syntax(term.node))

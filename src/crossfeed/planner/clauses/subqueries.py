@@ -80,7 +80,7 @@ def bind_scalar_subquery(state: QueryState, query: Query) -> Scalar:
         "BOOLEAN", "CASE WHEN ", row_count, " > 1 THEN ", failure, " ELSE true END", is_fallible=True
     )
     result = compose_scalar(value.type, "CASE WHEN ", check, " THEN ", Scalar.from_variable(first), " END")
-    return replace(result, source_type=value.source_type)
+    return replace(result, source_type=value.source_type, is_varchar=value.is_varchar)
 
 
 def bind_membership(state: QueryState, operands: Sequence[Bound], query: Query, is_condition: bool) -> Scalar:

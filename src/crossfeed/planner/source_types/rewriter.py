@@ -86,10 +86,7 @@ class ExpressionRewriter:
             else:
                 operands.append(self.rewrite_expression(child, scope))
         if not any(term.source_type or term.reads_json for term in operands):
-            is_varchar = name in ("OPERATOR_COALESCE", "greatest", "least") and any(
-                t.is_varchar for t in operands[:1]
-            )
-            return Term(replace_operands(node, operands), is_varchar=is_varchar)
+            return Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
         self.has_source_types = True
         if name == "ARRAY_CONSTRUCTOR":
             node = builder.build_term(f"[{format_parameters(len(operands))}]", *operands).node
@@ -114,7 +111,8 @@ class ExpressionRewriter:
             sql_type = builder.find_type(result)
             if "VARCHAR" in sql_type and sql_type != "VARCHAR":
                 self.erased_nested_types.add(sql_type)
-        return replace(result, reads_json=any(term.reads_json for term in operands))
+        reads_json = any(term.reads_json for term in operands)
+        return replace(result, reads_json=reads_json, is_varchar=_returns_varchar(name, operands))
 
     def _rewrite_reference(self, node: Node, builder: TermBuilder) -> Term:
         names = node["column_names"]
@@ -130,7 +128,7 @@ class ExpressionRewriter:
             node,
             value.source_type,
             is_list=value.type.endswith("[]"),
-            is_varchar=bool(value.variable and value.variable.is_varchar),
+            is_varchar=value.is_varchar,
             reads_json=any(variable.type == "JSON" for variable in value.variables),
         )
 
@@ -156,6 +154,15 @@ class ExpressionRewriter:
         self.has_source_types |= any(term.source_type for row in fields for term in row)
         keys = [build_keys(builder, column, is_ordered) for column in zip(*fields, strict=True)]
         return [Term(replace_operands(row, [key[index] for key in keys])) for index, row in enumerate(rows)]
+
+
+def _returns_varchar(name: str, operands: list[Term]) -> bool:
+    """PostgreSQL gives a choice the type of its first result that is no literal, starting with `ELSE`."""
+    if name in ("CASE_EXPR", "if"):
+        operands = operands[-1:] + operands[1::2]
+    elif name not in ("OPERATOR_COALESCE", "greatest", "least"):
+        return False
+    return next((term.is_varchar for term in operands if not term.is_literal), False)
 
 
 def _rewrite_integer_equality(builder: TermBuilder, operands: list[Term]) -> Term | None:
