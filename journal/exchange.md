@@ -58,5 +58,7 @@ CPU time alone thus allows 67% to 79% at 64 workers. On separate machines a vers
 the rest of that is presumably the wait for the slowest machine at each hop, and for the slowest write. A run that
 was to show this failed on a fault in my set-up. The goal is missed by 18 points.
 
+Small steps now use a third route, through relays (versions.md).
+
 One range still reads all of a shard's changes in a step, and a failed worker still costs the whole attempt.
 Losing 17 of 340 workers cost one retry, and did not raise the maximum lag, so partial retries were not built.

@@ -19,6 +19,19 @@ Without a directory, it generates data of the same shape.
 
 ## Results
 
+With checksummed local state and the graph of operators, on an otherwise idle virtual machine with 8 cores. Flink ran
+without mini-batches. Thousands of changes per CPU-second:
+
+| Round | Flink | Versions of 100,000 changes | Ratio | Versions of 1M | Ratio |
+|---|---|---|---|---|---|
+| 1 | 54.3 | 395 | 7.3 | 840 | 15 |
+| 2 | 50.2 | 334 | 6.7 | 791 | 16 |
+| 3 | 41.2 | 350 | 8.5 | 714 | 17 |
+
+Against Flink's best run, small versions are 6.2 to 7.3 times as fast, and large ones 13 to 15 times.
+
+## Release 0.1.0
+
 Commit `49b4966`, which has the product code of `e4fac3d`, on an otherwise idle machine. Flink ran without mini-batches.
 Thousands of changes per CPU-second:
 

@@ -57,3 +57,70 @@ I did not find the cause. That code had no limit on concurrent loads yet (contro
   that held the data, 1,100 changes/s took half a core.
 - Pausing the coordinator looked like a cheap way to build a backlog, and so to measure capacity. It measured
   recovery instead (control-plane.md). A long version interval gives large versions without a fault.
+
+## Two lost reports
+
+The first runs of `1000-machines-rehearsal` and `throughput` with relays were exact, but I released the machines without
+checking that the director's output had been copied. Only the nodes' logs remained. `throughput` ran again. The second
+rehearsal failed in its set-up: I had chained it after `throughput`, so the four hosts that only it uses started five
+minutes before the director, and timed out. Print a report before releasing anything, and start each scenario apart.
+
+## Figures of release 0.1.0
+
+These runs used the `version_interval_seconds` shown, and `silence_timeout_seconds = 10` where that is 5. The scenario
+files have changed since. From `analysts`, 2 billion rows and 300 analysts were estimated to need 1,200 query cores.
+
+| Scenario | `50-machines` | `throughput` | `analysts` | `1000-machines-rehearsal` |
+|---|---|---|---|---|
+| Machines | 50 | 216 | 220 | 220 |
+| Orders, shipments | 30M, 9M | 40M, 12M | 200M, 20M | 20M, 6M |
+| Changes/s, for | 49,000, 120 s | 400,000, 120 s | 40,000, 170 s | 40,000, 90 s |
+| Source shards, workers, query nodes | 23, 10, 10 | 129, 24, 16 | 45, 40, 120 | 403, 340, 170 |
+| `version_interval_seconds` | 1 | 1 | 1 | 5 |
+| Lag p50, p99, maximum (s) | 1.5, 2.5, 3.2 | 1.8, 8.0, 10.1 | 1.8, 2.8, 3.5 | 7.6, 12.0, 14.0 |
+| Killed | A worker | A worker, then the coordinator | | 17 workers |
+| Fan-out, and its lag | 3M rows, 1.9 s | 3M rows, 1.5 s | All rates, 2.4 s | 3M rows, 9.7 s |
+| Cores used by capture, workers, coordinator | 0.9, 0.8, 0.1 | 4.3, 2.8, 0.2 | 1.3, 3.0, 0.2 | 8.3, 10.2, 0.2 |
+| Cores used by query nodes, gateways | 2.7, 0.4 | 2.1, 0.2 | 57, 1.4 | 4.1, 0.6 |
+| Backfill | 68 s | 75 s | 202 s | 63 s |
+| Read from the sources: backfill, log (GB) | 2.0, 1.2 | 2.6, 11.1 | 13.7, 1.6 | 1.3, 0.9 |
+| Object writes, reads a second | 70, 91 | 305, 259 | 177, 443 | 305, 421 |
+| etcd requests a second | 93 | 242 | 176 | 217 |
+| Most connections of a coordinator, a worker | 55, 30 | 227, 75 | 232, 40 | 961, 169 |
+
+- **`throughput`** gives capture, workers, compactors and coordinators 58 cores. The p99 lag of every 10 s was
+  at most 3.0 s, the worker's loss included, except for the commits around the coordinator's loss.
+- **`analysts`** has 300 connections that each query every 15 s on average. 2,705 queries took 0.49 s at the
+  median and 1.14 s at p95, but 4.1 s at p95 in their first 15 s. They raised the p99 lag from 2.4 s to at most
+  3.0 s.
+
+### 1,000 machines
+
+The scenario `1000-machines` has 456 source shards, 300 workers, 150 query nodes and 60 buckets. It runs 400,000
+changes/s and ten analysts for 240 s, with `version_interval_seconds = 5`. A tier change of 3M rows is scheduled
+every 90 s, and 15 workers are killed at 90 s.
+
+| Figure | Result |
+|---|---|
+| Backfill of 2 billion orders and 600 million shipments | 344 s, including 50 s of planning |
+| A version under load | 1.85M changes, in 0.7 to 1.5 s. Capture drops changes to unused fields of shipments |
+| Lag in `crossfeed.positions`, read every 5 s | Median 10.2 s, and 21.4 s at most, after the workers' loss. Otherwise 13.7 s at most |
+| Version sampled at 190 s | 2,060,869,717 rows, equal to the from-scratch join by count and checksum |
+
+The machines were released before the run's report was complete. So **this lag is the pipeline's own figure**, not
+one measured from each commit. With the gaps between readings, it bounds the maximum at 33 s. Only that one
+version was checked, and there are no figures for single fan-outs, queries or resource use.
+
+### Throughput per worker
+
+The scenarios `4-workers`, `16-workers` and `64-workers` give each worker the same data, and about 63,000 changes
+in a version. The rate is over four such versions, from the start of each until its commit, so it leaves out the
+standbys' work. The CPU time covers the whole run, with standbys and idle time.
+
+| Workers | Changes/s | Per worker | Relative to 4 workers | Changes per worker CPU-second |
+|---|---|---|---|---|
+| 4 | 775,000 | 194,000 | 100% | 340,000 |
+| 16 | 1,915,000 | 120,000 | 62% | 250,000 |
+| 64 | 6,415,000 | 100,000 | 52% | 190,000 |
+
+This misses the goal of 70%. A version waits for its slowest worker, and above 12 workers rows cross the network twice.

@@ -38,3 +38,23 @@ is a suspicion. Because a late source also causes that, and a capture's writes m
 to one in two minutes.
 
 At this load the coordinator and a worker need less than 4 Mbit/s, so those two cells show nothing about moves.
+
+## On separate machines
+
+docs/scaling.md has the 24 cells of one run. Its logs showed:
+
+- A slow coordinator lost its lease after 5 s. Its nodes stayed with it for up to 2.5 s more, until it noticed. It now asks
+  them to watch the lease while it is being compared.
+- Its successor then took 2.0 to 2.6 s to start a version. I suspect the import of the connectors, with which it estimates
+  the tables, so a standby now loads them in advance.
+- Behind 4 Mbit/s, three captures moved after 5 s, and the fourth after 10 s. A holder did not probe if its read of the
+  standby's record timed out, which is likeliest when it is slow. It now does.
+
+The run was not repeated after these changes to the coordinator's and the capture's takeover. A slow disk cost nothing,
+because 2 million orders fit in the page cache. State that does not fit was not tried.
+
+The test machine's kernel has no `netem`, so `delayed-link` sends packets through a TUN device. `slow-disk` stops the whole
+process in proportion to its file I/O, which is harsher than a disk that blocks single threads.
+
+After runs that began with only the kernels that nodes compile at start, no worker, query node or gateway had compiled
+another on a version's path. The first `avg` of decimals did compile for 13 s, so those kernels now compile at start too.

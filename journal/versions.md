@@ -79,4 +79,41 @@ of all others. An index by name, and a limit of 500 passes a second, let it publ
 | Views that share mirrors, steps and commits | The real cure for many views, and a change to the engine and to the stored format |
 | Nodes connected to the standby in advance | It saves a handshake, and doubles the connections |
 
-A run on separate machines failed in its set-up, so none of this is confirmed at the sizes of the problem.
+## On separate machines
+
+Each row is one run with 340 workers and 170 query nodes on 85 one-core machines. Every sample was exact.
+
+| Code | Shards | Steps | Until the commit | Until served | Lag p50 |
+|---|---|---|---|---|---|
+| 0.1.0 | 387 | | 3.4 s | | 10.2 s |
+| The changes above, relayed rows, inlined dimensions | 71 | 1.0 to 1.5 s | 1.68 s | 0.4 to 0.9 s more | 3.9 s |
+| Also forwarded steps, fewer standby syncs, idle connections closed, rarer garbage collections | 403 | 0.75 s | 0.91 s | 0.27 s more | Lost (many-machine-test-bed.md) |
+
+The changes of one row were not measured apart. Six processes on a core need about 0.4 s of CPU for a version, which is
+this layout's floor for the present code.
+
+- **Relayed rows.** An exchange among 340 ranges had 12,000 messages, most nearly empty. Through one range of each group it has 1,000.
+- **Inlined dimensions.** All 510 readers fetched a few changed tiers from one object, and so from one bucket's core.
+- **Forwarded steps.** I expected the workers to be the limit. But the coordinator's host was 91% busy while its process
+  used 32%, presumably with packets in the tunnel, and an almost empty step took 0.6 s. It now sends 18 requests instead of 340, and the
+  relays write the bundles. A retry goes directly, because a relay that is cut off would blame its members one by one.
+- **Batches by volume.** A fifth of the rehearsal's writes allows 160 segments a second, and a p99 of 2 s in `throughput`
+  needs about 300. So a batch ends at 500 changes, within 0.6 to 1.25 times the earlier duration. With 400 quiet shards
+  that is 2.5 s, so a p99 of 3 s is out of reach there until segments are bundled.
+
+In `throughput`, a version takes 0.31 s of steps, 0.07 s to commit and 0.11 s to be served. Half a batch and half a
+cycle add about 0.4 s, and the measured median is 1.0 to 1.1 s, against the floor of 0.3 s above.
+
+| `throughput` | Versions after the worker's loss | At the coordinator's loss |
+|---|---|---|
+| First run, from the coordinators' logs | 1.0 to 2.3 s for all of 19 s | About 9 s |
+| Standbys at a low priority on a single core, and faster first polls of the lease | 1.3 to 2.4 s for 8 s, then about 1.1 s | 5.7 s |
+
+The standbys' loads were thus only a part of it. The rest is probably the worker that runs two ranges, and was not profiled.
+
+**Throughput per worker** at 64 workers is 59% of that at 4, and was 52%. That is no gain: it fell from 100,000 to 86,000
+changes/s, and three sets of 4 machines gave 123,000, 140,000 and 174,000 at the same time, against 194,000 before. Layers
+are now spread evenly over 16 buckets instead of by hash over 12, with no visible effect. Equal ranges wait for the slowest
+of 64 machines. Ranges sized by each worker's speed would address that, and are not built.
+
+**100 views** on 4 pinned cores of an idle machine had median lags of 0.96, 1.05 and 1.01 s.
