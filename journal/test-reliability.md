@@ -1,0 +1,28 @@
+# Intermittent test failures
+
+Four whole runs in a row each failed in a different test. To find more such failures, the suite ran on a machine
+that slowed it by a factor of 3 to 8. Reruns of failed tests were ruled out, and they would have hidden two product bugs.
+
+| Cause | Fix |
+|---|---|
+| A paused exporter deleted its successor's marker | See `delta-export.md` |
+| A gateway thread waited for a PostgreSQL lock while it held the GIL. pytest-timeout needs the GIL too, so the run never ended | Fixed in the gateway. `faulthandler` now ends such a test |
+| "No worker is running" replaced the message about a repair after 13 s | The status has both |
+| With an empty Numba cache, all nodes compiled the same kernels, and gateways were not ready in 180 s | `make test` compiles them once, in 40 CPU-seconds |
+| Another test's coordinator took the default status port during a restart | The test leaves that port first |
+| `psutil.wait_procs` raised `FileNotFoundError` for a process that was being reaped | Polling |
+| A test read the command lines of processes that were exiting | It reads them before the signal |
+| Idle polling of MongoDB, about 700 B/s, exceeded a third of a 125 KB backfill | The same limit on five times the data |
+| One timeout covered a pipeline's start, or hundreds of synced writes | A timeout for each step |
+
+A file lock around compilation would also help users' first starts. It was not built, because a paused node would then
+block every other node on its machine.
+
+Beyond some load, failures carry no information. Tests with a fixed rate of changes need a fixed share of CPU: with
+about 0.6 cores each, the fault tests' gateways never came within the 3 s of lag at which the first fault starts. More
+pytest workers on the same cores only made that worse, and those limits were left as they are.
+
+A query thread with a low priority can stall its process, because it holds the GIL while it waits for a core. With three
+busy processes on one core, another thread's longest wait was 42 ms at niceness 0, 104 ms at 5, 259 ms at 10 and 859 ms
+at 15 (8 s each, one run, in a synthetic program). That may be why a read of `crossfeed.positions` took 1.5 s in those
+runs. It was not confirmed in a gateway.
