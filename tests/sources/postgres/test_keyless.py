@@ -114,6 +114,14 @@ def test_backfill_and_repair_under_concurrent_writes(database, replica):
     replica.assert_exact()
 
 
+def test_repair_finds_nulls_in_a_table_of_only_integers(database):
+    database.execute("""
+        CREATE TABLE events (kind int, amount bigint); ALTER TABLE events REPLICA IDENTITY FULL;
+        INSERT INTO events VALUES (1, 2), (1, NULL), (NULL, NULL)""")
+    with MultisetReplica(database) as replica:
+        assert replica.load(is_repair=True) == replica.read_source()
+
+
 def test_log_has_whole_rows_and_truncations(database, replica):
     replica.load()
     for statement in [

@@ -91,7 +91,8 @@ class PostgresChecksums(TableChecksums):
                 descriptors = backfill.plan_chunks(connection, self._range_table, catalog, range_row_count)
                 self._ranges = [msgspec.json.decode(data, type=backfill.KeyRange) for data in descriptors]
         self.range_count = len(self._ranges)
-        self._has_integer_key = all(
+        # The integer hash is NULL for a NULL, which the columns of a keyless table can have.
+        self._has_integer_key = bool(table.primary_key) and all(
             self._types[name].wire_format in INTEGER_FORMATS for name in self._key_names
         )
 
