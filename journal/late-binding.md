@@ -46,3 +46,30 @@ only to the rows that are older than itself.
 
 A change to a partitioned table, to one of more than 10M rows, or to one with a left join condition on both sides is
 applied in one step, and the view's other sources wait for it. Staging used to slice some of these.
+
+A rewrite of 3M rows first took about 10 s. Of the workers' 8.7 CPU-seconds, 3.8 were one `np.isin` and 1.5 Arrow's
+dictionary encoding of distinct slots. Without those it takes 4.7 to 6.4 s.
+
+## Changing every row of a dimension
+
+Re-tiering 1M customers still raises the orders' lag by 2 to 3 s, because they share its version. With two workers:
+
+| Phase | Seconds |
+|---|---|
+| PostgreSQL decodes, and capture stores. Orders still advance | 1.8 to 2.3 |
+| One worker reads and routes the changes | 0.1 to 0.4 |
+| Workers resolve them against the mirror | 0.1 to 0.4 |
+| Every worker receives and applies all of them, for the check of errors | 0.6 to 0.9 |
+| The layer is written | 0.1 |
+| The gateway applies it | 0.7 to 0.85 |
+
+Looking up dense ids in an array took the gateway's part from 0.85 to between 0.15 and 0.3 s in a warm process. In the
+pipeline it gained little, and the time is in calls that first touch new memory. Raising glibc's thresholds changed
+nothing in the warm process. An added lag of 0.5 s would need the change to be prepared beside the versions, which is
+staging again. That was not built.
+
+## Endless queries
+
+Eight endless self-joins triple or quadruple another user's p95. The interpreter lock is held only 23% of that time,
+while DuckDB's pool, at niceness 10, fills all cores beside scans at niceness 5. `SCHED_IDLE` for the pool is the next
+thing to try, but short queries use the same pool.

@@ -83,11 +83,25 @@ names.
 | A new rate card; a new tier for each of 1M customers | 1.3 to 1.9 ms; 290 to 480 ms |
 | Bytes a row in segments | 69, and 49 once hexadecimal ids were packed and lost their offsets |
 
-The index adds 11 to 16 bytes a row, and always stays in memory, as dimensions do.
+The index added 11 to 16 bytes a row, so 500M rows did not fit 32 GB, and would have loaded for four minutes. A view of
+20M rows or more is therefore saved every minute, as hard links to the chunks' files, and the coordinator keeps the
+later layers for five minutes after a node has gone. The key index is not saved, since all of it would be written every
+time.
 
-At that rate 500M rows would load for four minutes. So a view of 20M rows or more is saved every minute, as hard links
-to the chunks' files, and the coordinator keeps the later layers for five minutes after a node has gone. The index is
-not saved, since all of it would be written every time. A restart of a view of that size has not been timed.
+After the changes to the index and the encodings, with `python -m benchmarks.store --rows 50000000`. Its rows now have a
+shipment in only 30%, so the two tables differ in their data too. The changes were not measured apart.
+
+| Measure | Keys in time order | Shuffled |
+|---|---|---|
+| Bytes a row in segments, and in the index | 35.5, 7.2 | 39.5, 7.2 |
+| A version of 12,000 updates | 23 ms | 22 ms |
+| A new tier for each of 1M customers | 207 ms | 117 ms |
+| Growing from empty, as during a backfill | 1,050 ns a row | 1,060 ns |
+
+The last figure has doubled, probably because the index is built again at each 29% of growth. A load knows its size and
+builds it once: 500M rows took 113 s and 457 CPU-seconds on 8 cores, of which the single thread that fills the index was
+busy for two thirds. A restart took 22 s. On the rich view a version went only from 35 to 33 ms: gathering strings in one
+pass helped, and the rest of the profile is flat.
 
 ## Mistakes
 
