@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import bson
 import numpy as np
@@ -31,8 +31,6 @@ from crossfeed.testbed.oracle import ViewSample, read_sample
 from crossfeed.testbed.record import annotate_rows
 from crossfeed.testbed.runner.resources import measure_directory_bytes
 from crossfeed.testbed.servers import PostgresServer
-
-Figures = dict[str, Any]
 
 ROUND_TRIP_SECONDS = 0.002
 EGRESS_COST_PER_GB = 0.09
@@ -156,11 +154,11 @@ class EventRunner(ExitStack):
         self._probe = stack.enter_context(self.timer.create_lag_probe())
 
     def run_event(self, event: Event) -> None:
-        run: Callable[[int], Figures] = getattr(self, f"_run_{event.kind.replace('-', '_')}")
+        run_kind: Callable[[int], None] = getattr(self, f"_run_{event.kind.replace('-', '_')}")
         if event.mode != self._mode:
             self._reload_config(event.mode)
         if event.kind == "backfill":
-            run(event.size)
+            run_kind(event.size)
             return
         self._partition_index += event.has_partition
         baseline_start = self._wait_for_baseline()
@@ -170,7 +168,7 @@ class EventRunner(ExitStack):
             self.timer.measure_phase(str(event), change_counts) as figures,
             sample_peaks(self._measure_temporary_files) as peaks,
         ):
-            figures |= run(event.size)
+            run_kind(event.size)
             ended_at, counters = time.monotonic(), self._read_source_counters() - initial
             change_counts |= {source: counters[source] for source in ("erp", "tms")}
             lag = self._probe.summarize_lag(started_at, ended_at, FREIGHT_VIEW_NAME, "erp")
@@ -184,17 +182,15 @@ class EventRunner(ExitStack):
             }
         self._sample_view()
 
-    def _run_steady(self, seconds: int) -> Figures:
+    def _run_steady(self, seconds: int) -> None:
         time.sleep(seconds)
-        return {}
 
-    def _run_backfill(self, repeat_count: int) -> Figures:
+    def _run_backfill(self, repeat_count: int) -> None:
         for _ in range(repeat_count):
             self.start_backfill()
             self._sample_view()
-        return {}
 
-    def _run_bad_value(self, repeat_count: int) -> Figures:
+    def _run_bad_value(self, repeat_count: int) -> None:
         order_id, shipment_id = self._shipment["order_id"], bson.ObjectId(self._shipment["_id"])
         [(amount,)] = self._postgres.execute("SELECT amount FROM orders WHERE order_id = %s", [order_id])
 
@@ -205,23 +201,16 @@ class EventRunner(ExitStack):
             self._shipments.update_one({"_id": shipment_id}, {"$set": {"carrier_id": value}})
 
         self._reload_config(self._mode, **OTHER_VIEWS)
-        figures = {
-            "other_view_lag_rise_and_correction": {
-                source: [self._measure_bad_value(source, *arguments) for _ in range(repeat_count)]
-                for source, arguments in {
-                    "tms": ("cities", set_carrier, "12 kg", self._shipment["carrier_id"]),
-                    "erp": ("customer_orders", set_amount, "NaN", amount),
-                }.items()
-            }
-        }
+        for _ in range(repeat_count):
+            self._measure_bad_value("tms", "cities", set_carrier, "12 kg", self._shipment["carrier_id"])
+            self._measure_bad_value("erp", "customer_orders", set_amount, "NaN", amount)
         for name in OTHER_VIEWS:
             self._sample_view(name)
         self._reload_config(self._mode)
-        return figures
 
     def _measure_bad_value(
         self, source: str, other_view: str, set_value: Callable[[object], None], bad_value: str, value: object
-    ) -> tuple[float, float]:
+    ) -> None:
         baseline_start = self._wait_for_baseline()
         started_at = time.monotonic()
         set_value(bad_value)
@@ -233,39 +222,35 @@ class EventRunner(ExitStack):
         set_value(value)
         correction_seconds = self._measure_commit_lag(source)
         time.sleep(1)
-        return self._measure_lag_rise(baseline_start, started_at, other_view), correction_seconds
+        lag_rise = self._measure_lag_rise(baseline_start, started_at, other_view)
+        self.timer.print_result(f"bad value in {source}", served_after=correction_seconds, lag_rise=lag_rise)
 
-    def _run_partitions(self, row_count: int) -> Figures:
+    def _run_partitions(self, row_count: int) -> None:
         name, keys = self._get_partition()
         bound = f"FOR VALUES FROM ({keys[0]}) TO ({keys[0] + row_count})"
-        figures = {
-            "drop_empty": self._measure_statement("DROP TABLE orders_0", keys[:0], is_deleted=True),
-            "detach": self._measure_statement(
-                f"ALTER TABLE orders DETACH PARTITION {name}", keys, is_deleted=True
-            ),
-            "attach": self._measure_statement(f"ALTER TABLE orders ATTACH PARTITION {name} {bound}", keys),
-        }
+        self._measure_statement("drop empty", "DROP TABLE orders_0", keys[:0])
+        self._measure_statement(
+            "detach", f"ALTER TABLE orders DETACH PARTITION {name}", keys, is_deleted=True
+        )
+        self._measure_statement("attach", f"ALTER TABLE orders ATTACH PARTITION {name} {bound}", keys)
         self._sample_view()
         self._postgres.execute("CREATE TABLE orders_0 PARTITION OF orders FOR VALUES FROM (MINVALUE) TO (0)")
-        return figures | {"drop": self._measure_statement(f"DROP TABLE {name}", keys, is_deleted=True)}
+        self._measure_statement("drop", f"DROP TABLE {name}", keys, is_deleted=True)
 
-    def _run_transactions(self, row_count: int) -> Figures:
+    def _run_transactions(self, row_count: int) -> None:
         name, keys = self._get_partition()
         self._order_codes[keys, ORDERS.code_names.index("amount")] += 100
-        update = self._measure_statement(f"UPDATE {name} SET amount = amount + 1", keys)
+        self._measure_statement("update", f"UPDATE {name} SET amount = amount + 1", keys)
         self._sample_view()
-        return {
-            "update": update,
-            "delete": self._measure_statement(f"DELETE FROM {name}", keys, is_deleted=True),
-        }
+        self._measure_statement("delete", f"DELETE FROM {name}", keys, is_deleted=True)
 
-    def _run_cut(self, seconds: int) -> Figures:
+    def _run_cut(self, seconds: int) -> None:
         self._proxy.cut()
         time.sleep(seconds)
         self._proxy.restore()
         return self._measure_recovery()
 
-    def _run_late_log(self, seconds: int) -> Figures:
+    def _run_late_log(self, seconds: int) -> None:
         """The server answers queries, but withholds its log for a standby that is not receiving."""
         self._postgres.execute("SELECT pg_create_physical_replication_slot('standby', true)")
         self._postgres.execute("ALTER SYSTEM SET synchronized_standby_slots = 'standby'")
@@ -275,28 +260,25 @@ class EventRunner(ExitStack):
         self._postgres.execute("SELECT pg_reload_conf(), pg_drop_replication_slot('standby')")
         return self._measure_recovery()
 
-    def _measure_recovery(self) -> Figures:
+    def _measure_recovery(self) -> None:
         repaired_at = time.monotonic()
         self._probe.wait_until_fresh(_FRESH_LAG_SECONDS)
-        return {"fresh_after": time.monotonic() - repaired_at}
+        self.timer.print_result("recovery", fresh_after=time.monotonic() - repaired_at)
 
-    def _measure_statement(self, sql: str, keys: np.ndarray, is_deleted: bool = False) -> Figures:
+    def _measure_statement(self, label: str, sql: str, keys: np.ndarray, is_deleted: bool = False) -> None:
         """Commit `sql`, which deletes the orders `keys` or gives them their current codes."""
         baseline_start = self._wait_for_baseline()
         started_at = time.monotonic()
         with self._postgres.transaction():
             self._postgres.execute(sql.encode())
             [(xid,)] = self._postgres.execute("SELECT pg_current_xact_id()::xid::text::bigint")
-        figures = {
-            "statement": time.monotonic() - started_at,
-            "served_after": self._measure_commit_lag("erp"),
-        }
+        seconds, served_after = time.monotonic() - started_at, self._measure_commit_lag("erp")
         time.sleep(_WINDOW_SECONDS / 2)
-        figures["lag_rise"] = self._measure_lag_rise(baseline_start, started_at, FREIGHT_VIEW_NAME)
+        lag_rise = self._measure_lag_rise(baseline_start, started_at, FREIGHT_VIEW_NAME)
+        self.timer.print_result(label, seconds=seconds, served_after=served_after, lag_rise=lag_rise)
         rows = self._environment.dataset.render_rows(ORDERS, keys, self._order_codes[keys])
         # The xid also orders the images of one key.
         self._environment.record.append_rows(ORDERS.name, annotate_rows(rows, 0, xid, is_deleted, token=xid))
-        return figures
 
     def _measure_commit_lag(self, source: str) -> float:
         """Return the seconds until the view has all that `source` has committed so far."""

@@ -41,9 +41,21 @@ the rebuild at the first child, but stored mirrors lack it and most tables never
 A child inherits no primary key, and PostgreSQL fails the updates of a published table without a replica identity. So a
 child without a key is refused, and never published.
 
+## Zone maps
+
+Workers first read the partition key of every stored row, which at 2 billion rows would read their whole state from disk.
+
+| Option (reasoning) | Outcome |
+|---|---|
+| An ordered index on the partition key | Exact, but every row pays its bytes and every change its merge |
+| A list of slots for each partition | Workers would need the bounds, which change with DDL |
+| The minimum and maximum of each key column in 128 adjacent slots (chosen) | 1/8 B a row and column, and no stored format. It depends on the backfill's order, which is the primary key's |
+
+An updated row moves to a new zone, and widens it. So a removal reads at most 128 slots for each such row, and narrows
+the zones that it has read. A test counts the slots. The gain in seconds was not measured by itself.
+
 ## Not done
 
-- Workers scan the partition key in their mirror, since it has no ordered index. That part follows the table's size.
-  The figures are in [docs/sources/postgres.md](../docs/sources/postgres.md#partitions).
+- A partition key that is text, or is unrelated to the primary key's order, is still scanned.
 - Hash bounds need PostgreSQL's hash functions, and text ranges its collations. Both fall back to a table's repair.
 - A partitioned [table without a key](keyless-tables.md) is refused.

@@ -81,6 +81,9 @@ def find_command_problems(text):
     for module in re.findall(r"python -m ([\w.]+)", text):
         if importlib.util.find_spec(module) is None:
             yield f"there is no module {module}"
+    for path in re.findall(r"(?<![\w/])(?:benchmarks|scenarios|src|tests)/[\w./-]*\w", text):
+        if not (ROOT / path).exists():
+            yield f"there is no file {path}"
 
 
 @for_each_page
@@ -90,7 +93,7 @@ def test_commands_and_options_exist(page):
 
 def test_wrong_commands_are_found():
     text = "`crossfeed chek`\ncrossfeed run a.toml --worker=2 --listen x\n`make tset` python -m tests.missing"
-    assert len(list(find_command_problems(text))) == 4
+    assert len(list(find_command_problems(f"{text} python benchmarks/missing.py"))) == 5
 
 
 def list_anchors(page):
