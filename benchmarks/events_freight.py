@@ -173,7 +173,9 @@ class EventRunner(ExitStack):
             change_counts |= {source: counters[source] for source in ("erp", "tms")}
             lag = self._probe.summarize_lag(started_at, ended_at, FREIGHT_VIEW_NAME, "erp")
             figures |= {
-                "max_lag_before": self._probe.summarize_lag(baseline_start, started_at).max_seconds,
+                "max_lag_before": self._probe.summarize_lag(
+                    baseline_start, started_at - _FRESH_LAG_SECONDS
+                ).max_seconds,
                 "order_lag_p50_p99_max": [lag.p50_seconds, lag.p99_seconds, lag.max_seconds],
                 "rows_read_from_other_partitions": counters["read_rows"],
                 "shipment_queries": counters["queries"],
@@ -248,7 +250,7 @@ class EventRunner(ExitStack):
         self._proxy.cut()
         time.sleep(seconds)
         self._proxy.restore()
-        return self._measure_recovery()
+        self._measure_recovery()
 
     def _run_late_log(self, seconds: int) -> None:
         """The server answers queries, but withholds its log for a standby that is not receiving."""
@@ -258,7 +260,7 @@ class EventRunner(ExitStack):
         time.sleep(seconds)
         self._postgres.execute("ALTER SYSTEM RESET synchronized_standby_slots")
         self._postgres.execute("SELECT pg_reload_conf(), pg_drop_replication_slot('standby')")
-        return self._measure_recovery()
+        self._measure_recovery()
 
     def _measure_recovery(self) -> None:
         repaired_at = time.monotonic()

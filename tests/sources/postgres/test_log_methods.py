@@ -1,13 +1,19 @@
 """Polling, catch-up and transactions that are decoded before their commit."""
 
 import random
+import struct
 import subprocess
 import sys
 import time
+from contextlib import closing
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from crossfeed.model.errors import LogGapError
+from crossfeed.sources.postgres.connection import ConnectionPool
+from crossfeed.sources.postgres.log_reader import has_backlog
+from crossfeed.sources.postgres.transactions import emit_barrier
 from tests.sources.postgres.database import LARGE_TEXT, create_postgres_source
 
 BILLED = {"egress_cost_per_gb": 0.09}
@@ -190,3 +196,17 @@ def test_polling_resumes_without_spilling_a_large_transaction_that_has_ended(ord
         old_transaction.execute("COMMIT")
         replica.read_until(has_copy_after_checkpoint)
         orders.assert_replicated(replica)
+
+
+def test_backlog_must_be_both_large_and_old(orders):
+    def build_begin(age_seconds):
+        elapsed = datetime.now(UTC) - timedelta(seconds=age_seconds) - datetime(2000, 1, 1, tzinfo=UTC)
+        return struct.pack(">cQqI", b"B", 0, elapsed // timedelta(microseconds=1), 0)
+
+    with closing(ConnectionPool(orders.source.context)) as pool, pool.acquire_reserved() as connection:
+        while (lsn := emit_barrier(connection)) < 256 << 20:
+            orders.execute("SELECT pg_switch_wal()")
+        assert has_backlog(connection, 0, build_begin(60))
+        assert has_backlog(connection, 0, b"")
+        assert not has_backlog(connection, 0, build_begin(-600))
+        assert not has_backlog(connection, lsn, build_begin(60))

@@ -23,15 +23,20 @@ from crossfeed.sources.postgres.pgoutput import (
     LogPart,
     Relation,
     get_commit_lsn,
+    get_commit_time,
 )
 from crossfeed.sources.postgres.polling_reader import PollingReader
 from crossfeed.sources.postgres.projection import Projection
 from crossfeed.sources.postgres.replication import connect_replication
 from crossfeed.sources.postgres.slot_copy import UnpollableRangeError
 from crossfeed.sources.postgres.stream_reader import StreamReader
-from crossfeed.sources.postgres.transactions import fetch_flush_lsn
+from crossfeed.sources.postgres.transactions import format_lsn
 
-_CATCH_UP_START_BYTES = 256 << 20
+# With full-page images, 256 MB can be two seconds of WAL. Commit times count microseconds from the year 2000.
+_BACKLOG_QUERY = """
+SELECT pg_current_wal_flush_lsn() - %s::pg_lsn >= 256 << 20
+    AND now() - '2000-01-01 00:00+00' >= make_interval(secs => %s::int8 / 1e6 + 8)
+"""
 _CHECK_INTERVAL = 1.0
 _RETRY_DELAY = 60.0
 _MAX_RANGE_SECONDS = 20.0
@@ -39,6 +44,11 @@ _MAX_CURRENT_RANGE_SECONDS = 5.0
 # The server spends time on each field that a projection walks past.
 _CHEAP_FIELD_COUNT, _BILLED_FIELD_COUNT = 8, 128
 _logger = logging.getLogger(__name__)
+
+
+def has_backlog(connection: Connection, lsn: int, last_begin: bytes) -> bool:
+    """Return whether the log after `lsn` is large enough to poll, and `last_begin` is old enough or empty."""
+    return connection.query(_BACKLOG_QUERY, [format_lsn(lsn), get_commit_time(last_begin)])[0][0]
 
 
 class LogReader:
@@ -57,6 +67,7 @@ class LogReader:
         self._relations: dict[int, Relation] = {}
         self._prefers_polling = choose_log_method(pool.context.config)[0] == "poll"
         self._lsn = lsn
+        self._last_begin = b""
         self._has_reached_checkpoint = self._is_at_boundary = self._is_skipping = False
         self._check_at, self._stream_until_lsn, self._min_restart_lsn = 0.0, 0, 0
         self._switch_lock = threading.Lock()
@@ -82,6 +93,8 @@ class LogReader:
         part = self._remove_repeated_transactions(part)
         if part.lsn is not None and part.lsn < self._lsn and not self._has_reached_checkpoint:
             return None
+        if self._check_at:  # A backlog at the session's start is polled whatever its age.
+            self._last_begin = part.messages.read_begin(-1) or self._last_begin
         self._relations |= {relation.oid: relation for _, relation in part.messages.read_relations()}
         self._is_at_boundary = part.lsn is not None
         if part.lsn is None:
@@ -127,7 +140,7 @@ class LogReader:
             return
         self._check_at = time.monotonic() + _CHECK_INTERVAL
         with self._pool.acquire_reserved() as connection:
-            if not self._prefers_polling and fetch_flush_lsn(connection) - self._lsn < _CATCH_UP_START_BYTES:
+            if not self._prefers_polling and not has_backlog(connection, self._lsn, self._last_begin):
                 return
             # Every call would write a large transaction after the restart point to the server's disk.
             if slot.restarts_before(connection, self._min_restart_lsn):

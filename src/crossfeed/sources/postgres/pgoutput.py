@@ -25,6 +25,10 @@ def get_commit_lsn(begin: bytes) -> int:
     return int.from_bytes(begin[1:9])
 
 
+def get_commit_time(begin: bytes) -> int:
+    return int.from_bytes(begin[9:17])
+
+
 @dataclass(frozen=True)
 class RelationColumn:
     name: str

@@ -28,7 +28,7 @@ from crossfeed.sources.postgres.slot import check_slot
 from crossfeed.sources.postgres.slot_copy import SlotCopy, advance_slot
 from crossfeed.sources.postgres.transactions import fetch_flush_lsn
 
-MIN_RANGE_SIZE, _FIRST_RANGE_SIZE, _MAX_RANGE_SIZE = 16 << 20, 64 << 20, 256 << 20
+MIN_RANGE_SIZE, _FIRST_RANGE_SIZE, _MAX_RANGE_SIZE = 16 << 20, 64 << 20, 1 << 30
 _TARGET_RESULT_BYTES = 64 << 20
 _MAX_PART_MESSAGE_COUNT = 250_000
 _MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.25, 1.0
