@@ -8,7 +8,7 @@ import pyarrow as pa
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.schema import Column, TableDescription, TableSchema
 
-HIDDEN_KEY = "__crossfeed_key"
+HIDDEN_KEY = "__crossfeed_shard_key"
 LONG_TEXT = "a text longer than 16 bytes, é"
 
 # By column name: the type, and the possible values in carried form.
