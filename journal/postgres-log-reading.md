@@ -54,8 +54,7 @@ backlog of 150 s in 33 to 35 s, against an estimated 118 s for the stream.
 
 ## What was built
 
-- **Ranges on copies.** Each copy skips forward to its range. Separate copies were simpler than a leader that is copied for
-  every range, and were not compared with it.
+- **Ranges on copies.** Each range's copy is made from its predecessor's, and skips forward by one range.
 - **Projection by walking the fields** in SQL replaces the prefix. It cannot cut a value, and one byte stands for a run of
   removed fields, so 53 columns with the used ones last take 86 B. An unbilled backlog is projected only within the first 8
   fields. That limit is an estimate.
@@ -72,10 +71,33 @@ backlog of 150 s in 33 to 35 s, against an estimated 118 s for the stream.
 The resume check used `peek_binary_changes`, and so failed at `temp_file_limit` after a large transaction. It now reads one Begin
 message from a stream that starts at that transaction.
 
-## Results
+## The connector alone
 
-docs/benchmarks.md has the figures. The gains of ranges and of projection were not measured apart. Receiving a transaction
-early helps only by as long as the statement runs: the sender's rate still sets the rest.
+Over TLS through a proxy that adds 2 ms, with 300,000 rows, on an overloaded machine. The gains of ranges and of projection
+were not measured apart.
 
-Catch-up reaches well under the prototype's rate. The runs include the reconnection and the copies' start, pass through a
-Python proxy, and shared an overloaded machine. Which of those matters most is not known.
+| Figure | With polling and `streaming` | 0.1.0 |
+|---|---|---|
+| A backlog of 3M, thousand changes/s | 208 to 231 | 94 to 106 |
+| The same with 5 of 52 columns used | 225 to 259 | 63 to 71 |
+| Bytes a change: 100-row transactions, one-row transactions, used columns last | 83, 117, 86 | 265, 460, 825 |
+| Seconds after the commit of a 3M-row `UPDATE`: TLS, plaintext | 16.5, 8.3 | 23.8, 20.7, with 834 MB spilled |
+
+## Whole pipelines under load
+
+`benchmarks/events.py` showed five faults that the small, idle table had hidden.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| The return to the stream read the whole backlog again. An advance moves `restart_lsn` only to the first restart point after the previous confirmed LSN | 10 of the 20.9 s after a 65 s cut at 5M orders, and half of a 53-column backlog's 18 s | Polling goes on until the slot has been advanced twice at the head |
+| For the same reason, a copy that skipped three ranges read most of them twice | PostgreSQL's `LogicalIncreaseRestartDecodingForSlot` | Copies form a chain. Not measured by itself |
+| A wait for `synchronized_standby_slots` counted as a slow call, so a late log was drained by the stream | Reading the code | The wait is not timed |
+| After a large transaction, each call decoded it again and spilled it to the server's disk | A test: 67 MB for a transaction of 77 MB | Polling waits until `restart_lsn` has passed it |
+| Limits in bytes assumed 700 B of WAL a change. At 50M orders, full-page images make it 2,900 B. A call read up to 15 s, or 1.7 GB, again for a range of 256 MB, and two seconds of delay started polling | 39 to 44 s after a 65 s cut on 32 idle cores, with only 60 MB of temporary files | Ranges of up to 1 GB gave 20.3 s on 20 cores. A backlog must also be 8 s old |
+
+Before that last change, capture began to poll during a 3M-row statement in plaintext, and had to return to the stream. The
+statement was served 28 to 32 s after its commit. That run was not repeated. Over TLS, the WAL sender used a whole core for
+50 of the 59 s from an `UPDATE`'s start until it was served, and capture, the workers and the gateway took the rest. One
+transaction cannot be split into ranges, so only a scan of the changed rows could be faster (reasoning).
+
+A 10-minute outage at 50M orders retains about 70 GB of WAL, and has not been run.
