@@ -280,8 +280,9 @@ def test_every_served_version_is_whole_through_resharding_and_failovers(cluster,
         pipeline.wait_for(lambda: all(served_counts.get(pair, 0) > counts[pair] for pair in counts))
 
     (tmp_path / "crossfeed.toml").write_text(PIPELINE_CONFIG.replace("URL", cluster.nodes[0].url))
+    # A new node refuses commands for 2 s, which would fail the check of a first start.
+    standbys = [cluster.add_replica(node) for node in cluster.nodes[:2]]
     with ObservedPipeline(tmp_path / "crossfeed.toml", worker_count=1) as pipeline:
-        standbys = [cluster.add_replica(node) for node in cluster.nodes[:2]]
         pipeline.wait_until_served("ledger")
         with (
             pipeline.connect() as connection,
