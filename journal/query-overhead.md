@@ -76,3 +76,21 @@ after the other are compared.
 
 The profile is flat after that: the interpreter 29%, the operating system 25%, DuckDB 12%, the kernel 12%. A short
 aggregate takes 5 to 8 ms, and a lookup of 20 columns 10 to 12. A new shape adds 8 ms of planning.
+
+## The whole gateway
+
+The figures above come from a harness that calls the reader in one process, on four cores. It gave 39 ms a query for the
+rich mix with applying, and a capacity near 40 queries a second. **`benchmarks/serving.py` did not confirm that.** On an idle
+32-core machine, three runs gave 68 to 83 ms and 16 to 20 queries a second. It differs from the harness in the wire
+protocol, 300 sessions, eight threads a query, and caches that warm for only 12 s. Each has yet to be measured by itself.
+
+These are the CPU milliseconds a query on 10M orders, with shuffled keys in parentheses. The first two columns are single
+runs on a busy host, so they do not compare cleanly with the third.
+
+| Queries | 0.1.0 | The first version of the store | Now |
+|---|---|---|---|
+| Fair mix | 232 (307) | 101 (105) | |
+| Rich mix | 248 (400) | 87 (87) | 68 to 83 |
+| Its windows | 58 (178) | 76 (86) | 66 to 83 |
+| Its self-joins | 68 (228) | 108 (110) | 110 to 120 |
+| Reports mix, before any tuning for it | 215 (315) | 98 (116) | |
