@@ -79,10 +79,10 @@ aggregate takes 5 to 8 ms, and a lookup of 20 columns 10 to 12. A new shape adds
 
 ## The whole gateway
 
-The figures above come from a harness that calls the reader in one process, on four cores. It gave 39 ms a query for the
-rich mix with applying, and a capacity near 40 queries a second. **`benchmarks/serving.py` did not confirm that.** On an idle
-32-core machine, three runs gave 68 to 83 ms and 16 to 20 queries a second. It differs from the harness in the wire
-protocol, 300 sessions, eight threads a query, and caches that warm for only 12 s. Each has yet to be measured by itself.
+**`benchmarks/serving.py` did not confirm those 39 ms and 40 queries a second.** With the whole pipeline on an otherwise
+idle 32-core machine, three runs gave 68 to 83 ms and 16 to 20 queries a second. Among the differences are eight threads a
+query instead of four, versions that are read from storage, and caches that warm for only 12 s. None has been measured by
+itself.
 
 These are the CPU milliseconds a query on 10M orders, with shuffled keys in parentheses. The first two columns are single
 runs on a busy host, so they do not compare cleanly with the third.
