@@ -81,8 +81,9 @@ aggregate takes 5 to 8 ms, and a lookup of 20 columns 10 to 12. A new shape adds
 
 **`benchmarks/serving.py` did not confirm those 39 ms and 40 queries a second.** With the whole pipeline on an otherwise
 idle 32-core machine, three runs gave 68 to 83 ms and 16 to 20 queries a second. Among the differences are eight threads a
-query instead of four, versions that are read from storage, and caches that warm for only 12 s. None has been measured by
-itself.
+query instead of four, versions that are read from storage, and caches that warm for only 12 s. On the harness's own
+machine the benchmark kept up with 20 queries a second: at 86 ms a query with eight threads and 69 with two, against 91 to
+95 for DuckDB, in one run each. With two, the interpreter lock was held about 45% of the time, and its profile was flat.
 
 These are the CPU milliseconds a query on 10M orders, with shuffled keys in parentheses. The first two columns are single
 runs on a busy host, so they do not compare cleanly with the third.
