@@ -17,6 +17,7 @@ from typing import IO
 from crossfeed.cluster.reload import START_MESSAGE, SUPERVISED_VARIABLE
 from crossfeed.config.pipeline import SECRET_VARIABLE, Config
 from crossfeed.model.addresses import Address
+from crossfeed.model.concurrency import count_cores
 from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE
 
 _MIN_RESTART_INTERVAL = 2.0
@@ -98,7 +99,7 @@ def supervise(
     children: dict[tuple[tuple[str, ...], int], _Child] = {}
     config = get_config()
     try:
-        for key in _number_nodes(list_nodes(config))[: len(os.sched_getaffinity(0)) - 1]:
+        for key in _number_nodes(list_nodes(config))[: count_cores() - 1]:
             children[key] = _Child(key[0], environment, config)
         prepare_storage()
         for signal_number in (signal.SIGINT, signal.SIGTERM):

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, get_array
+from crossfeed.columnar.arrays import Indexes, expand_ranges, get_array
 from crossfeed.columnar.hashing import compute_partitions
 from crossfeed.engine.error_causes import sample_cell_errors
 from crossfeed.engine.layout import COPY_KEY_SCHEMA, SHARD_COLUMN
@@ -109,5 +109,4 @@ def _build_keys(shard: int, digests: pa.Array, numbers: Indexes) -> list[pa.Arra
 def _list_ranges(starts: Indexes, ends: Indexes) -> tuple[Indexes, Indexes]:
     """Return each pair of an index `i` and a number in `range(starts[i], ends[i])`, as two arrays."""
     lengths = np.maximum(ends - starts, 0)
-    indexes = np.repeat(np.arange(len(lengths)), lengths)
-    return indexes, np.arange(len(indexes)) + (ends - lengths.cumsum())[indexes]
+    return np.repeat(np.arange(len(lengths)), lengths), expand_ranges(starts, lengths)

@@ -17,6 +17,7 @@ from pathlib import Path
 import duckdb
 
 from crossfeed.config.gateway import GatewayConfig
+from crossfeed.model.concurrency import count_cores
 from crossfeed.model.exact.quotients import register_quotient_function
 from crossfeed.model.private_database import Optimizer, open_database, open_private_database
 from crossfeed.model.schema import Column
@@ -97,7 +98,7 @@ def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.Duc
     )
     register_quotient_function(instance)
     if not config.threads:  # DuckDB's default follows a cgroup's limit, but not the CPU affinity.
-        instance.execute(f"SET threads = least(current_setting('threads'), {len(os.sched_getaffinity(0))})")
+        instance.execute(f"SET threads = least(current_setting('threads'), {count_cores()})")
     return instance
 
 

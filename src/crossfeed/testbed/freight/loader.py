@@ -11,6 +11,7 @@ from itertools import chain
 
 import numpy as np
 
+from crossfeed.model.concurrency import count_cores
 from crossfeed.testbed.freight.dataset import Dataset, TableState
 from crossfeed.testbed.freight.tables import ORDERS, TABLES, FreightTable
 from crossfeed.testbed.record import CommitRecord, annotate_rows
@@ -67,7 +68,7 @@ def load_dataset(dataset: Dataset, report_progress: Callable[[str], None]) -> No
 
 def _create_executor(dataset: Dataset) -> Executor:
     """Building BSON documents holds the GIL, so many shipments are worth the start-up time of processes."""
-    core_count = len(os.sched_getaffinity(0))
+    core_count = count_cores()
     if "shipments" not in dataset.tables or dataset.get_row_count("shipments") < _MIN_SHIPMENTS_FOR_PROCESSES:
         return ThreadPoolExecutor(min(_MAX_THREAD_COUNT, core_count))
     return ProcessPoolExecutor(
