@@ -10,7 +10,13 @@ from crossfeed.model.types import quote_identifier
 from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.plan import SortValue, format_value
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA, Node
-from crossfeed.serving.planning.values import MAX_REPEATED_LENGTH, ValueConverter, escape_braces, is_constant
+from crossfeed.serving.planning.values import (
+    MAX_REPEATED_LENGTH,
+    ValueConverter,
+    build_constant,
+    escape_braces,
+    is_constant,
+)
 from crossfeed.serving.scan.requests import Call, Value
 from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.sql.lexer import fold_case
@@ -73,6 +79,8 @@ class Source:
 
     def find_order(self, items: Sequence[Node], expressions: Sequence[Node]) -> tuple[SortValue, ...] | None:
         """Convert the ORDER BY `items`, with `expressions` in place of theirs."""
+        if any(node["class"] == "POSITIONAL_REFERENCE" for node in expressions):
+            return None  # In a query's ORDER BY, `#2` is an output and not a column of the source.
         values = self.converter.find_values(expressions)
         if values is None or any(map(is_constant, values)):
             return None
@@ -189,5 +197,10 @@ def _convert_outputs(select: Node, source: Source) -> list[tuple[str, Value]] | 
         value, key = source.converter.find_value(item), source.find_column_name(item)
         if not value or len(format_value(value)) > MAX_REPEATED_LENGTH or not (item["alias"] or key):
             return None
+        # A literal takes the type of the operand beside it, and a column does not.
+        if format_value(value) == "NULL":
+            return None
+        if is_constant(value) and item["class"] not in ("CAST", "COLUMN_REF"):
+            value = build_constant(f"coalesce({format_value(value)}, NULL)")
         columns.append((item["alias"] or source.columns[key or ""][0], value))
     return columns

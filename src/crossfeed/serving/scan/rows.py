@@ -139,7 +139,7 @@ class RowStream:
             row_size += max(
                 item.chunks[index].buffer.size // item.row_count for item in self._segments.values()
             )
-        row_count = min(_MAX_BATCH_BYTES // row_size, _MAX_BATCH_ROW_COUNT, self._plan.max_row_count)
+        row_count = min(_MAX_BATCH_BYTES // max(row_size, 1), _MAX_BATCH_ROW_COUNT, self._plan.max_row_count)
         return max(row_count, BLOCK_ROW_COUNT)
 
     def _build_batch(self, words: np.ndarray) -> pa.RecordBatch:
@@ -218,6 +218,8 @@ def restrict_to_top_rows(plan: ScanPlan, top: TopRows, residuals: Sequence[Value
                 threshold = int(leading[0])
         is_pending, block_count = is_pending & ~is_read, (4 if is_evaluated else 16) * block_count
     if len(leading) >= top.row_count:
+        if pa.types.is_floating(get_arrow_type(operand.sql_type)):
+            threshold = max(threshold - 1, -MAX_WORD)  # -0.0 and 0.0 tie, and have adjacent words.
         passes[0].selection = selection.filter_blocks(best_words >= threshold)
         plan.filters.insert(0, Filter(operand, *sorted((sign * threshold, sign * MAX_WORD))))
 
