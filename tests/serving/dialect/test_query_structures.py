@@ -119,3 +119,62 @@ def test_unsupported_construct_is_refused_by_name(unsharded_gateway, sql, constr
 def test_deep_nesting_is_refused(unsharded_gateway):
     with unsharded_gateway.connect() as connection, pytest.raises(psycopg.errors.StatementTooComplex):
         connection.execute(f"SELECT {' + '.join(['id'] * 900)} FROM typed")
+
+
+def test_intervals_are_ordered_by_length_whatever_their_fields(reference, unsharded_gateway):
+    source = "(SELECT id, b, iv, i2 * interval '1 day' - i4 * interval '17 hours' AS span FROM typed) s"
+    shapes = [
+        "SELECT id, least(span, interval '48 hours'), greatest(iv, span, interval '30 days') FROM {}",
+        "SELECT id, greatest(ARRAY[span], ARRAY[iv]), ARRAY[span] < ARRAY[iv] FROM {}",
+        "SELECT id FROM {} ORDER BY span, id",
+        "SELECT id FROM {} ORDER BY span, id LIMIT 20",
+        "SELECT id FROM {} ORDER BY ARRAY[span], id",
+        "SELECT id % 9, min(span), max(span), array_agg(id ORDER BY span, id) FROM {} GROUP BY 1",
+        "SELECT id % 9, min(ARRAY[span]) FROM {} GROUP BY 1",
+        "SELECT id, rank() OVER (ORDER BY span) FROM {}",
+    ]
+    check_equal_answers(reference, unsharded_gateway, [shape.format(source) for shape in shapes])
+
+
+def test_decimal_in_a_list_does_not_truncate_the_other_numerics(reference, unsharded_gateway):
+    first, second = "(id || '.2341')::numeric", "(id || '.2349')::numeric"
+    tests = [f"= ANY(ARRAY[n2, {second}])", f"<> ALL(ARRAY[{second}, n2])", f"= ANY(ARRAY[n2, {first}])"]
+    check_equal_answers(
+        reference, unsharded_gateway, [f"SELECT id, {first} {test} FROM typed" for test in tests]
+    )
+
+
+def test_distinct_on_never_drops_the_rows_of_a_postponed_unnest(reference, unsharded_gateway):
+    with (
+        unsharded_gateway.connect() as connection,
+        pytest.raises(psycopg.errors.FeatureNotSupported, match="DISTINCT ON"),
+    ):
+        connection.execute("SELECT DISTINCT ON (b) b, unnest(ia) FROM typed ORDER BY b, id")
+    queries = [
+        "SELECT DISTINCT ON (b) b, unnest(ia) FROM typed ORDER BY 1, 2",
+        "SELECT count(*) FROM (SELECT DISTINCT ON (b) b, unnest(ia) FROM typed) s",
+    ]
+    check_equal_answers(reference, unsharded_gateway, queries)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "(SELECT coalesce(amount, 0) FROM tied WHERE key = id ORDER BY day LIMIT 1)",
+        "coalesce((SELECT amount FROM tied WHERE key = id ORDER BY day LIMIT 1), 0)",
+        "coalesce((SELECT amount FROM tied WHERE key = id LIMIT 1), 0)",
+        "coalesce((SELECT DISTINCT ON (key) amount FROM tied WHERE key = id ORDER BY key, day), 0)",
+    ],
+)
+def test_repeated_subquery_picks_the_same_tied_row_in_any_input_order(unsharded_gateway, expression):
+    answers = []
+    for direction in ("ASC", "DESC"):
+        view_sql = f"""
+            SELECT i % 48 AS key, 1 AS day, if(i >= 48, i + 0.34, NULL)::DECIMAL(12,2) AS amount
+            FROM range(144) t(i) ORDER BY i {direction}
+        """
+        load_view(unsharded_gateway.database, "tied", view_sql)
+        with unsharded_gateway.connect() as connection:
+            sql = f"SELECT {expression}::text FROM typed ORDER BY id"
+            answers.append(connection.execute(sql).fetchall())
+    assert answers[0] == answers[1]

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 
+from crossfeed.serving.sql.templates.intervals import build_interval_length
 from crossfeed.serving.sql.values.comparison import (
     build_comparable_decimal,
     build_equality_key,
@@ -42,8 +43,10 @@ def is_decided_by_keys(operator: str | None, left: PgType, right: PgType) -> boo
 
 
 def build_comparison_keys(operator: str, values: Sequence[Expression]) -> list[str]:
+    """Return keys with which the first of `values` can be compared with each of the others."""
     decimals = [value for value in values if value.precision and value.scale < MAX_PRECISION]
-    if len(decimals) == 1 and not decimals[0].is_constant:  # The common case is a column against an average.
+    # The common case is a column against an average. The DECIMAL must be an operand of every comparison.
+    if len(decimals) == 1 and not decimals[0].is_constant and (len(values) == 2 or decimals[0] is values[0]):
         values = [
             value if value.precision else build_comparable_decimal(value, decimals[0]) for value in values
         ]
@@ -87,7 +90,7 @@ def build_coalesce(values: Sequence[Expression]) -> Expression:
 def build_extremum(function_name: str, values: Sequence[Expression]) -> Expression:
     """Return `greatest` or `least`, which is the first of the values that compare equal."""
     values = unify_representations(values)
-    keys = list(map(build_sort_key, values))
+    keys = list(map(_build_extremum_key, values))
     extremum = f"{function_name}({', '.join(keys)})"
 
     def choose_result(choices: Sequence[str]) -> str:
@@ -95,6 +98,15 @@ def build_extremum(function_name: str, values: Sequence[Expression]) -> Expressi
         return extremum if choices == keys else f"list_extract([{', '.join(choices)}], {index})"
 
     return _build_choice(values, choose_result)
+
+
+def _build_extremum_key(value: Expression) -> str:
+    """DuckDB's `greatest` and `least` compare intervals field by field, unlike its operators."""
+    if value.type.name == "interval":
+        return build_interval_length(value.sql)
+    if value.type.element and value.type.element.name == "interval":
+        return f"list_transform({value.sql}, lambda element: {build_interval_length('element')})"
+    return build_sort_key(value)
 
 
 def _build_choice(values: Sequence[Expression], choose_result: Callable[[Sequence[str]], str]) -> Expression:

@@ -37,12 +37,13 @@ class QueryEmitter(ScalarEmitter):
 
     def emit_query(self, query: tree.Query) -> Rows:
         hoisted_unnests, self._hoisted_unnests = self._hoisted_unnests, None
+        unnest_count = self._unnest_count
         if isinstance(query, tree.SetOperation):
             operands = list(map(self.emit_query, query.operands))
             rows = combine_rows(query.operator, query.keeps_duplicates, operands, self._names)
         else:
             rows = self._emit_select(query)
-        self._hoisted_unnests = hoisted_unnests
+        self._hoisted_unnests, self._unnest_count = hoisted_unnests, unnest_count
         return rows
 
     def _emit_select(self, select: tree.Select) -> Rows:
@@ -56,7 +57,15 @@ class QueryEmitter(ScalarEmitter):
         call_counts = (self._volatile_call_count, self._unnest_count)
         projections, known_values = self._projections, self._known_values
         projection = self._project_window_keys(select)
-        values = list(map(self._emit_scalar, nodes))
+        values, unnesting_nodes = [], set()
+        for node in nodes:
+            unnest_count = self._unnest_count
+            values.append(self._emit_scalar(node))
+            if self._unnest_count > unnest_count:
+                unnesting_nodes.add(node)
+        if select.distinct_keys and select.order and unnesting_nodes and unnesting_nodes.isdisjoint(keys):
+            # PostgreSQL postpones these calls until it has removed the duplicates.
+            raise_unsupported("a set-returning function in the select list of DISTINCT ON with ORDER BY")
 
         clauses_sql = (f"FROM {_join_late(sources)}" if sources else "") + where_sql
         if grouping:
@@ -69,7 +78,9 @@ class QueryEmitter(ScalarEmitter):
             rows = rows.wrap_in_subquery(
                 next(self._names)
             )  # Later clauses must not repeat or drop these calls.
-        rows = self._apply_modifiers(select, nodes, rows)
+        rows = self._apply_modifiers(
+            select, nodes, rows, self._decide_tie_breaking(select, bool(unnesting_nodes))
+        )
         keywords = "WITH RECURSIVE" if any(cte.is_recursive for cte in select.ctes) else "WITH"
         with_sql = f"{keywords} {_join_late(ctes)} "
         return Rows(rows.values[: len(select.outputs)], rows.clauses_sql, with_sql if ctes else "")
@@ -110,13 +121,36 @@ class QueryEmitter(ScalarEmitter):
         self._projections = self._projections | dict.fromkeys(aliases, projection)
         return projection
 
-    def _apply_modifiers(self, select: tree.Select, nodes: Sequence[tree.Scalar], rows: Rows) -> Rows:
+    def _decide_tie_breaking(self, select: tree.Select, has_unnest: bool) -> bool:
+        """Return whether to also sort by the outputs, so that each copy of a subquery keeps the same rows.
+
+        Templates and display scales repeat a subquery's text, and DuckDB evaluates each copy by itself.
+        The order that rows have from an array or from an inner query must stay as it is.
+        """
+        drops_ties = (
+            select.limit
+            or select.offset
+            or not set(select.distinct_keys or select.outputs) >= set(select.outputs)
+        )
+        if not (self._is_in_repeated_subquery and drops_ties):
+            return False
+        reads_only_tables = all(map(_reads_only_tables, select.sources))
+        breaks_ties = not (has_unnest or select.has_ties) and (bool(select.order) or reads_only_tables)
+        self._order_dependency_count += not breaks_ties
+        return breaks_ties
+
+    def _apply_modifiers(
+        self, select: tree.Select, nodes: Sequence[tree.Scalar], rows: Rows, breaks_ties: bool
+    ) -> Rows:
         """Apply DISTINCT, ORDER BY, OFFSET and LIMIT to `rows`, whose values are those of `nodes`."""
 
         def format_order() -> str:
             items = [SortItem(rows.values[nodes.index(key.value)], *key[1:]) for key in select.order]
-            keys = ", ".join(item.sql for item in items if not item.value.is_constant)
-            return f"ORDER BY {keys}" if keys else ""
+            keys = [item.sql for item in items if not item.value.is_constant]
+            if breaks_ties:  # A constant display scale would be read as the position of an output.
+                parts = list_stored_parts(value for value in rows.values if not value.is_constant)
+                keys += [sql for sql in parts if sql not in keys and not sql.isdecimal()]
+            return f"ORDER BY {', '.join(keys)}" if keys else ""
 
         if select.distinct_keys:
             keys = [rows.values[nodes.index(key)] for key in select.distinct_keys]
@@ -240,7 +274,10 @@ class QueryEmitter(ScalarEmitter):
 
     def _emit_subquery(self, node: tree.Subquery) -> Expression:
         outer_aliases, read_count = set(self._sources), len(self._read_aliases)
+        was_repeated, dependency_count = self._is_in_repeated_subquery, self._order_dependency_count
+        self._is_in_repeated_subquery = node.kind != "EXISTS"
         rows = self.emit_query(node.query)
+        self._is_in_repeated_subquery = was_repeated
         if node.kind == "EXISTS":
             return Expression(f"(EXISTS ({rows.format_select([])}))", BOOL)
         if node.kind == "ARRAY":
@@ -249,6 +286,8 @@ class QueryEmitter(ScalarEmitter):
             )
         if node.kind == "SCALAR":
             [value] = rows.values
+            if self._order_dependency_count > dependency_count:
+                value = convert_to_text_numeric(value)  # The digits and the scale must come from one row.
             return value.replace_sql(
                 *(f"({rows.format_select([sql])})" for sql in list_stored_parts([value]))
             )
@@ -291,6 +330,12 @@ def _list_aliases(sources: Sequence[tree.Source]) -> list[str]:
             _list_aliases([source.left, source.right]) if isinstance(source, tree.Join) else [source.alias]
         )
     return aliases
+
+
+def _reads_only_tables(source: tree.Source) -> bool:
+    if isinstance(source, tree.Join):
+        return _reads_only_tables(source.left) and _reads_only_tables(source.right)
+    return isinstance(source, tree.TableSource)
 
 
 def _read_group_key(grouping: Grouping, value: Expression, key: str) -> Expression:

@@ -50,6 +50,8 @@ class ScalarEmitter(ABC):
         self._read_aliases: list[str] = []
         self._volatile_call_count = 0
         self._unnest_count = 0
+        self._is_in_repeated_subquery = False
+        self._order_dependency_count = 0
         self._hoisted_unnests: DerivedTable | None = None
 
     def get_volatility(self) -> Volatility:
@@ -255,6 +257,7 @@ class ScalarEmitter(ABC):
 
     def _emit_aggregate(self, node: tree.Aggregate) -> Expression:
         self._read_aliases.append(node.group_alias)
+        self._order_dependency_count += node.window is not None
         filter_sql = self._emit_scalar(node.filter).sql if node.filter else None
 
         def apply_filter(choices: Sequence[str]) -> str:

@@ -38,6 +38,13 @@ def parse_interval(text: str) -> tuple[int, int, int]:
     return years * 12 + months, days, -time if match[4] == "-" else time
 
 
+def build_interval_length(interval_sql: str) -> str:
+    """Return the microseconds by which PostgreSQL compares intervals. A month counts as 30 days."""
+    months, days, microseconds = PART_PATTERNS.values()
+    pattern = f"(CAST({months} * 30 + {days} AS HUGEINT) * {DAY_MICROSECONDS} + {microseconds})"
+    return format_sql(pattern, interval_sql)
+
+
 @TEMPLATES.register("interval_mul(interval,float8)")
 def _translate_product(_: Call, interval: Expression, factor: Expression) -> str:
     return scale_interval(interval.sql, "*", factor.sql)
