@@ -178,7 +178,7 @@ def test_prepared_statement_reads_the_version_and_types_current_at_execution(pos
         apply_delta(postgres_gateway.database, build_status(version=2), build_keys([1]), [])
         assert len(await statement.fetch()) == 999
         load_view(postgres_gateway.database, "freight", "SELECT 'text' AS order_id", version=3)
-        with pytest.raises(asyncpg.FeatureNotSupportedError, match="must not change result type"):
+        with pytest.raises(asyncpg.InvalidCachedStatementError):
             await statement.fetch()
         await connection.close()
 

@@ -71,10 +71,24 @@ class SqlError(CrossfeedError):
     """Fails the current statement. `state` is a SqlState, or any SQLSTATE that PostgreSQL has raised."""
 
     detail = ""
+    routine = ""
 
     def __init__(self, state: str, message: str, hint: str | None = None) -> None:
         super().__init__(message, hint)
         self.state = state
+
+
+class ResultChangedError(SqlError):
+    """A statement's columns differ from its description. Drivers prepare it again if they see `routine`."""
+
+    routine = "RevalidateCachedQuery"
+
+    def __init__(self) -> None:
+        super().__init__(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "cached plan must not change result type",
+            "prepare the statement again; if no view has changed, cast its parameters",
+        )
 
 
 class FatalSqlError(SqlError):

@@ -49,6 +49,8 @@ class DuckDbQuery(NamedTuple):
     references: QueryReferences
     columns: list[ResultColumn] | None = None
     view_columns: Sequence[tuple[str, tuple[Column, ...]]] = ()
+    description_sql: str | None = None
+    """In DuckDB's dialect, `sql` with NULL for each parameter, if there is one."""
 
 
 class QueryCompiler:
@@ -112,7 +114,9 @@ class QueryCompiler:
         references = check_query(self._parser, sql, self._get_views(), self._catalog, is_client_text=True)
         for name in references.view_names:
             self._check_access(name)
-        return DuckDbQuery(sql, references)
+        nulls = [duckdb_dialect.build_literal(None, pg_type) for pg_type in types]
+        description_sql = duckdb_dialect.build_query_text(query.tokens, nulls) if nulls else None
+        return DuckDbQuery(sql, references, description_sql=description_sql)
 
     def close(self) -> None:
         self._parser.close()

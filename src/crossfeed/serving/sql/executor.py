@@ -55,11 +55,15 @@ class TransactionStatus(Enum):
 
 @dataclass
 class PreparedStatement:
-    """A parsed statement. `columns` is the result description that the client has been given."""
+    """A parsed statement. `columns` is the result description that the client has been given.
+
+    `portal_columns` is the last description of one of its portals. JDBC reuses that for later portals.
+    """
 
     tokens: list[Token]
     type_oids: tuple[int, ...]
     columns: list[ResultColumn] | None = None
+    portal_columns: list[ResultColumn] | None = None
 
 
 @dataclass
@@ -75,6 +79,7 @@ class Portal:
     stream: RowStream | None = None
     cursor: DeclareCursor | None = None
     is_held: bool = False
+    statement: PreparedStatement | None = None
 
 
 @dataclass
@@ -178,6 +183,8 @@ class Executor:
             portal = self._open_cursor(portal.command.name, portal.binary_flags)
         elif isinstance(portal.command, Query | Show) and not portal.cursor:
             self._start_portal(portal)
+            if portal.statement:
+                portal.statement.portal_columns = portal.columns
         return portal.columns, expand_format_flags(portal.binary_flags or (), len(portal.columns or ()))
 
     def execute_portal(self, portal: Portal, max_row_count: int | None) -> None:
@@ -188,6 +195,8 @@ class Executor:
                 self.client.write_message(b"I")
                 return
             case Query() | Show():
+                if portal.statement and portal.columns is None:
+                    portal.columns = portal.statement.portal_columns
                 row_count = self._write_rows(self._start_portal(portal), max_row_count)
                 if row_count == max_row_count:
                     self.client.write_message(b"s")
@@ -257,7 +266,12 @@ class Executor:
     def _write_rows(self, stream: RowStream, max_row_count: int | None, is_discarded: bool = False) -> int:
         row_count = 0
         while row_count != max_row_count:
-            self.cancellation.raise_if_canceled()
+            try:
+                self.cancellation.raise_if_canceled()
+            except SqlError:  # Clients discard the rows of a failed statement, so a retry would skip them.
+                message = "the cursor cannot be run, because an earlier fetch from it was canceled"
+                stream.close(SqlError(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message))
+                raise
             rows = stream.take_rows(None if max_row_count is None else max_row_count - row_count)
             if not len(rows):
                 break

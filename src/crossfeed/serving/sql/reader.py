@@ -24,7 +24,13 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
-from crossfeed.serving.errors import SqlError, SqlState, translate_query_errors, translate_transient_errors
+from crossfeed.serving.errors import (
+    ResultChangedError,
+    SqlError,
+    SqlState,
+    translate_query_errors,
+    translate_transient_errors,
+)
 from crossfeed.serving.planning.runner import PlanRunner
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, SnapshotLostError
 from crossfeed.serving.sharding.query import ShardedQuery
@@ -248,7 +254,8 @@ class SnapshotReader:
                 )
                 cache = self._context.result_cache
                 result = cache.get_or_compute((sql, inputs), compute_result, self._cancellation)
-                _check_result_types(result.columns, row_format.expected_columns)
+                if not result.later_chunks:  # Only a complete result can be another statement's.
+                    self._check_description(query, result.columns, row_format.expected_columns)
             else:
                 result = compute_result()
             stream = RowStream(result.first_chunk, result.later_chunks)
@@ -266,7 +273,7 @@ class SnapshotReader:
                 if prefix
                 else query.columns or _describe_relation(self._cursor.sql(sql), references)
             )
-            _check_result_types(columns, row_format.expected_columns)
+            self._check_description(query, columns, row_format.expected_columns)
             flags = expand_format_flags(row_format.binary_flags, len(columns))
             is_generated, batches = query.columns is not None, None
             runner = self._create_runner(references, prefix, resources) if references.view_names else None
@@ -299,6 +306,22 @@ class SnapshotReader:
                 later_chunks = self._stream_chunks(encoder, references, resources.pop_all())
                 next(later_chunks)
         return QueryResult(columns, first_chunk, later_chunks)
+
+    def _check_description(
+        self, query: DuckDbQuery, columns: list[ResultColumn], expected_columns: list[ResultColumn] | None
+    ) -> None:
+        """DuckDB names a column by its expression, which includes the values of the parameters."""
+        if (
+            query.description_sql
+            and expected_columns
+            and _list_names(columns) != _list_names(expected_columns)
+        ):
+            described = _describe_relation(self._cursor.sql(query.description_sql), query.references)
+            if _list_names(described) == _list_names(expected_columns) and len(described) == len(columns):
+                columns = [
+                    column._replace(name=other.name) for column, other in zip(columns, described, strict=True)
+                ]
+        _check_result_types(columns, expected_columns)
 
     def _create_runner(self, references: QueryReferences, prefix: str, resources: ExitStack) -> PlanRunner:
         if not self._context.query_nodes:
@@ -488,11 +511,12 @@ def _describe_relation(relation: duckdb.DuckDBPyRelation, references: QueryRefer
 
 
 def _check_result_types(columns: list[ResultColumn], expected_columns: list[ResultColumn] | None) -> None:
-    if expected_columns and [column.type for column in columns] != [
-        column.type for column in expected_columns
+    """As in PostgreSQL, the names are part of a result's type."""
+    if expected_columns and [(column.name, column.type) for column in columns] != [
+        (column.name, column.type) for column in expected_columns
     ]:
-        raise SqlError(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "cached plan must not change result type",
-            "prepare the statement again; if no view has changed, cast its parameters",
-        )
+        raise ResultChangedError
+
+
+def _list_names(columns: list[ResultColumn]) -> list[str]:
+    return [column.name for column in columns]

@@ -123,7 +123,7 @@ class ClientSocket:
 
     def _write_report(self, message_type: bytes, severity: str, error: SqlError) -> None:
         fields = {"S": severity, "V": severity, "C": error.state, "M": error.message}
-        fields |= {"D": error.detail, "H": error.hint or ""}
+        fields |= {"D": error.detail, "H": error.hint or "", "R": error.routine}
         body = b"".join(encode_string(code + text) for code, text in fields.items() if text)
         self.write_message(message_type, body + b"\0")
 

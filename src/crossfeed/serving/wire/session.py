@@ -166,7 +166,9 @@ class Session:
             )
         flags = tuple(expand_format_flags(parameter_flags, len(values)))
         command = self._bind_tokens(statement.tokens, Parameters(statement.type_oids, values, flags))
-        self._executor.add_portal(portal_name, Portal(command, result_flags, statement.columns))
+        self._executor.add_portal(
+            portal_name, Portal(command, result_flags, statement.columns, statement=statement)
+        )
         self._client.write_message(b"2")
 
     def _handle_describe(self, body: MessageBody) -> None:
