@@ -313,3 +313,45 @@ def test_every_served_version_is_whole_through_resharding_and_failovers(cluster,
         pipeline.config_path.write_text(PIPELINE_CONFIG.replace("URL", standbys[0].url))
         assert pipeline.reload()
         pipeline.run_command("verify")
+
+
+def test_seed_node_outside_the_cluster_is_skipped(cluster, tmp_path):
+    with ValkeyClusterNode(tmp_path / "removed") as removed:
+        url = f"valkey://127.0.0.1:{removed.port},127.0.0.1:{cluster.nodes[0].port}"
+        assert build_source(url, TABLES).describe_table(["counts"]).estimated_row_count == PAIR_COUNT
+        with pytest.raises(TransientError, match="0 of 16384 slots"):
+            build_source(removed.url, TABLES).describe_table(["counts"])
+
+
+def test_failed_target_of_a_first_migration_is_not_skipped(cluster):
+    target, source = cluster.add_node(), cluster.owners[0]
+    cluster.wait_until_ready()
+    with start_replica(source.url, TABLES) as replica:
+        run_commands(target.client, f"CLUSTER SETSLOT {key_slot(b'0')} IMPORTING {source.node_id}")
+        run_commands(source.client, f"CLUSTER SETSLOT {key_slot(b'0')} MIGRATING {target.node_id}")
+        run_commands(source.client, f"MIGRATE 127.0.0.1 {target.port} {list_keys(0)[0]} 0 60000")
+        cluster.nodes.pop().kill()
+        for node in cluster.nodes:
+            run_commands(node.client, "CONFIG SET cluster-node-timeout 3000")
+        wait_until(
+            lambda: all(b",fail " in n.client.execute_command("CLUSTER", "NODES") for n in cluster.nodes)
+        )
+        with pytest.raises(TransientError, match="importing"):
+            replica.reopen()
+
+
+def test_detached_replica_does_not_inherit_the_stored_copy(cluster):
+    standby = cluster.add_replica(primary := cluster.nodes[0])
+    if standby.node_id > primary.node_id:  # Copies are assigned in the order of node IDs.
+        wait_until(lambda: try_planned_failover(standby.client))
+        primary, standby = standby, primary
+        wait_until(lambda: standby.client.info("replication").get("master_link_status") == "up")
+    with start_replica(primary.url, TABLES) as replica:
+        offset = primary.client.info("replication")["master_repl_offset"]
+        wait_until(lambda: standby.client.info("replication")["master_repl_offset"] >= offset)
+        run_commands(standby.client, "CLUSTER REPLICATE NO ONE")
+        follow_until(replica, lambda: replica.checkpoint.position.text.count(",") == 2)
+        pair = next(pair for pair, owner in cluster.owners.items() if owner is cluster.nodes[0])
+        primary.client.delete(*list_keys(pair))
+        replica.catch_up()
+        assert (pair,) not in replica.rows["counts"]

@@ -103,3 +103,15 @@ def test_primary_that_still_runs_is_left_after_a_failover(service):
         )
         replica.reopen()
         assert_converges(replica, connect(standby))
+
+
+def test_sentinel_with_a_lower_epoch_does_not_replace_the_primary(service, tmp_path):
+    _, standby, sentinel, _ = service
+    wait_until(lambda: start_failover(sentinel))
+    wait_until(lambda: connect(sentinel).info("sentinel")["master0"]["address"].endswith(f":{standby.port}"))
+    with build_server(tmp_path / "old") as old, SentinelServer(tmp_path / "stale", old) as stale:
+        url = f"valkey://127.0.0.1:{stale.port},127.0.0.1:{sentinel.port}?sentinel_service=main"
+        with start_replica(url) as replica:
+            sentinel.kill()
+            replica.reopen()
+            assert_converges(replica, connect(standby))

@@ -81,12 +81,18 @@ class Cluster(ServerGroup):
         self._primaries = list_primaries(client)
         self._nodes = list(map(create_node, token.nodes if token else ()))
         numbers = itertools.count(token.next_node_number if token else 0)
+        servers = []
         for primary in self._primaries:
             own_client = Client(self._context, primary.address, self._url.login)
             self._resources.enter_context(contextlib.closing(own_client))
             self._check_primaries(own_client)
-            info = own_client.fetch_info("replication")
-            inherited_ids = (info["master_replid"], info["master_replid2"])
+            servers.append((primary, own_client, own_client.fetch_info("replication")))
+        current_ids = {info["master_replid"] for _, _, info in servers}
+        for primary, own_client, info in servers:
+            inherited_ids = [info["master_replid"]]
+            # A detached replica keeps its primary's ID too, but has deleted its keys without logging that.
+            if primary.has_slots and info["master_replid2"] not in current_ids:
+                inherited_ids.append(info["master_replid2"])
             node = next(
                 (n for n in self._nodes if n.token.replication_id in inherited_ids and not n.client), None
             )

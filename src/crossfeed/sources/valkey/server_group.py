@@ -7,14 +7,13 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 import msgspec
 
-from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.follower import Follower
-from crossfeed.sources.valkey.state import ResumeToken
+from crossfeed.sources.valkey.state import ResumeToken, SentinelPrimary
 from crossfeed.sources.valkey.stream import StreamStart, open_stream
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
@@ -32,12 +31,18 @@ class ServerGroup(ABC):
     copies: dict[str, TableCopy]
 
     def __init__(
-        self, context: ShardContext, url: SourceUrl, position: Position, resources: contextlib.ExitStack
+        self,
+        context: ShardContext,
+        url: SourceUrl,
+        position: Position,
+        resources: contextlib.ExitStack,
+        sentinel_primary: SentinelPrimary | None,
     ) -> None:
         self._context = context
         self._url = url
         self._generation, self._offset = position.log_offset
         self._resources = resources
+        self._sentinel_primary = sentinel_primary
 
     @abstractmethod
     def create_copies(
@@ -97,7 +102,7 @@ class SingleServer(ServerGroup):
         self._client = client
         self._token = token or ResumeToken(None, None)
         self._sentinel_executor = ThreadPoolExecutor(1, "sentinel")
-        self._sentinel_answer: Future[Address] | None = None
+        self._sentinel_answer: Future[SentinelPrimary] | None = None
         self._resources.callback(self._sentinel_executor.shutdown, wait=False)
 
     def open_streams(self) -> None:
@@ -130,7 +135,12 @@ class SingleServer(ServerGroup):
 
     def commit_position(self) -> Checkpoint:
         stream = self._follower.stream
-        token = ResumeToken(stream.replication_id, self._follower.interpreter.selected_database)
+        token = ResumeToken(
+            stream.replication_id,
+            self._follower.interpreter.selected_database,
+            url_addresses=self._url.addresses,
+            sentinel_primary=self._sentinel_primary,
+        )
         position = Position(self._generation, stream.offset, f"{stream.replication_id}:{stream.offset}")
         return Checkpoint(position, msgspec.msgpack.encode(token))
 
@@ -138,8 +148,10 @@ class SingleServer(ServerGroup):
         """A replaced primary may not know it. Sentinels that do not answer stop or delay nothing."""
         if (answer := self._sentinel_answer) and not answer.done():
             return
-        if answer and not answer.exception() and answer.result() != self._client.connection.address:
-            raise TransientError(f"{self._client.connection.label}: Sentinel has promoted {answer.result()}.")
+        if answer and not answer.exception():
+            if (address := answer.result().address) != self._client.connection.address:
+                raise TransientError(f"{self._client.connection.label}: Sentinel has promoted {address}.")
+            self._sentinel_primary = answer.result()
         self._sentinel_answer = self._sentinel_executor.submit(
-            find_sentinel_primary, self._context, self._url
+            find_sentinel_primary, self._context, self._url, self._sentinel_primary
         )

@@ -31,12 +31,13 @@ from crossfeed.sources.base import (
     SourceSession,
     limit_chunk_row_count,
 )
+from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.cluster import Cluster
 from crossfeed.sources.valkey.server_group import SingleServer
 from crossfeed.sources.valkey.state import ChunkDescriptor, ResumeToken, StateLog, decode_record
 from crossfeed.sources.valkey.table_copy import Difference
 from crossfeed.sources.valkey.table_layout import TableLayout
-from crossfeed.sources.valkey.topology import connect_client
+from crossfeed.sources.valkey.topology import connect_client, find_sentinel_primary
 from crossfeed.sources.valkey.urls import parse_url
 
 _MAX_BATCH_BYTES = 64 << 20
@@ -61,16 +62,22 @@ class ValkeySession(SourceSession):
         )
         token = decode_record(request.checkpoint.resume_token, ResumeToken) if request.checkpoint else None
         url = parse_url(context.url, context.label)
-        known_nodes = token.nodes if token and token.url_addresses == url.addresses else []
+        known = token if token and token.url_addresses == url.addresses else ResumeToken(None, None)
+        primary = (
+            find_sentinel_primary(context, url, known.sentinel_primary) if url.sentinel_service else None
+        )
         self._connections = contextlib.ExitStack()
         with contextlib.ExitStack() as on_error:
             on_error.enter_context(self._connections)
-            client = connect_client(context, url, [node.address for node in known_nodes])
+            if primary:
+                client = Client(context, primary.address, url.login)
+            else:
+                client = connect_client(context, url, [node.address for node in known.nodes])
             self._connections.callback(client.close)
             if token and bool(token.nodes) != client.is_cluster_node:
                 raise LogGapError(f"{context.label} has entered or left cluster mode.")
             group_type = Cluster if client.is_cluster_node else SingleServer
-            self._servers = group_type(context, url, position, self._connections)
+            self._servers = group_type(context, url, position, self._connections, primary)
             self._servers.create_copies(client, list(self._layouts.values()), token)
             self._restore_copies(request.state, url.login.database)
             self._servers.open_streams()

@@ -36,11 +36,19 @@ class NodeToken(msgspec.Struct, frozen=True, array_like=True):
     imports: ImportedRanges = {}
 
 
+class SentinelPrimary(msgspec.Struct, frozen=True, order=True):
+    """The primary of `service` in a configuration `epoch`."""
+
+    epoch: int
+    address: Address
+    service: str
+
+
 class ResumeToken(Record):
-    """The first two fields are for a single server, and the others for a cluster.
+    """`nodes` and `next_node_number` are for a cluster, and the first two fields for a single server.
 
     Attributes:
-        url_addresses: The addresses of `nodes` are tried only while the URL still has these.
+        url_addresses: `nodes` and `sentinel_primary` are tried only while the URL still has these.
     """
 
     replication_id: str | None
@@ -48,6 +56,7 @@ class ResumeToken(Record):
     nodes: list[NodeToken] = []
     next_node_number: int = 0
     url_addresses: list[Address] = []
+    sentinel_primary: SentinelPrimary | None = None
 
 
 class ChunkDescriptor(Record):

@@ -12,9 +12,11 @@ from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
+from crossfeed.sources.valkey.state import SentinelPrimary
 from crossfeed.sources.valkey.urls import SourceUrl, parse_url
 
 _SENTINEL_TIMEOUT_SECONDS = 2.0
+_SLOT_COUNT = 16384
 
 
 class Primary(NamedTuple):
@@ -22,6 +24,7 @@ class Primary(NamedTuple):
 
     node_id: str
     address: Address
+    has_slots: bool
 
 
 def connect_client(
@@ -29,7 +32,7 @@ def connect_client(
 ) -> Client:
     """Connect to the URL's server, to the primary that its Sentinels name, or to any node of its cluster."""
     if url.sentinel_service:
-        return Client(context, find_sentinel_primary(context, url), url.login)
+        return Client(context, find_sentinel_primary(context, url).address, url.login)
     errors = []
     for address in dict.fromkeys([*url.addresses, *fallback_addresses]):
         try:
@@ -43,6 +46,15 @@ def connect_client(
                 f"{client.connection.label} is not in cluster mode, but its URL has several hosts.",
                 "List independent servers as separate entries of urls.",
             )
+        with ExitStack() as on_error:
+            on_error.callback(client.close)
+            try:
+                if client.is_cluster_node:
+                    list_primaries(client)  # A removed node still answers, as a cluster without slots.
+            except TransientError as error:
+                errors.append(error)
+                continue
+            on_error.pop_all()
         return client
     raise errors[0]
 
@@ -53,17 +65,25 @@ def connect_to_primaries(context: ShardContext) -> Iterator[list[Client]]:
     url = parse_url(context.url, context.label)
     with closing(connect_client(context, url)) as client, ExitStack() as stack:
         primaries = list_primaries(client) if client.is_cluster_node else []
-        yield [stack.enter_context(closing(Client(context, p.address, url.login))) for p in primaries] or [
-            client
-        ]
+        clients = [stack.enter_context(closing(Client(context, p.address, url.login))) for p in primaries]
+        for primary_client in clients:
+            list_primaries(primary_client)  # Only a migration's source names its target.
+        yield clients or [client]
 
 
-def find_sentinel_primary(context: ShardContext, url: SourceUrl) -> Address:
-    """Ask all Sentinels. One that has missed a failover answers with a lower configuration epoch."""
-    assert url.sentinel_service
-    request = ("SENTINEL", "MASTER", url.sentinel_service)
+def find_sentinel_primary(
+    context: ShardContext, url: SourceUrl, known_primary: SentinelPrimary | None = None
+) -> SentinelPrimary:
+    """Ask all Sentinels. One that has missed a failover answers with a lower configuration epoch.
 
-    def ask_sentinel(address: Address) -> tuple[int, Address] | CrossfeedError:
+    `known_primary` counts as the answer of any that is unreachable. If all answer with lower epochs, they
+    have been recreated.
+    """
+    service = url.sentinel_service
+    assert service
+    request = ("SENTINEL", "MASTER", service)
+
+    def ask_sentinel(address: Address) -> SentinelPrimary | CrossfeedError:
         try:
             with closing(Connection(context, address, url.sentinel_login, _SENTINEL_TIMEOUT_SECONDS)) as link:
                 (reply,) = link.execute_pipeline([request])
@@ -75,18 +95,25 @@ def find_sentinel_primary(context: ShardContext, url: SourceUrl) -> Address:
                 "Check that the URL's hosts are Sentinels, and its sentinel_service and sentinel_password.",
             )
         fields = dict(zip(reply[::2], reply[1::2], strict=True))
-        return int(fields[b"config-epoch"]), Address(fields[b"ip"].decode(), int(fields[b"port"]))
+        primary_address = Address(fields[b"ip"].decode(), int(fields[b"port"]))
+        return SentinelPrimary(int(fields[b"config-epoch"]), primary_address, service)
 
     results = list(map_in_threads(ask_sentinel, url.addresses, len(url.addresses)))
-    if answers := [result for result in results if isinstance(result, tuple)]:
-        return max(answers)[1]
+    if answers := [result for result in results if isinstance(result, SentinelPrimary)]:
+        if known_primary and len(answers) < len(results) and known_primary.epoch > max(answers).epoch:
+            return known_primary
+        return max(answers)
     raise next(result for result in results if isinstance(result, CrossfeedError))
 
 
 def list_primaries(client: Client) -> list[Primary]:
-    """Return the primaries that `client`'s node knows, by node ID. One without slots may be importing."""
-    primaries = []
-    for line in client.execute("CLUSTER", "NODES").decode().splitlines():
+    """Return the primaries that `client`'s node knows, by node ID. One without slots may be importing.
+
+    Raises `TransientError` unless they own every slot and include the targets of the node's migrations.
+    """
+    primaries, slot_count = [], 0
+    nodes_text = client.execute("CLUSTER", "NODES").decode()
+    for line in nodes_text.splitlines():
         node_id, endpoint, flag_text, _, _, _, _, _, *slots = line.split()
         flags = set(flag_text.split(","))
         socket_text, hostname = [*endpoint.split(","), ""][:2]
@@ -95,10 +122,22 @@ def list_primaries(client: Client) -> list[Primary]:
             continue
         if flags.isdisjoint({"fail", "noaddr", "handshake"}):
             host = hostname or ip or client.connection.address.host
-            primaries.append(Primary(node_id, Address(host, int(port))))
+            ranges = [text.split("-") for text in slots if not text.startswith("[")]
+            slot_count += sum(int(bounds[-1]) - int(bounds[0]) + 1 for bounds in ranges)
+            primaries.append(Primary(node_id, Address(host, int(port)), bool(ranges)))
         elif slots:
             raise TransientError(
                 f"{client.connection.label}: the cluster's primary {socket_text} has failed, and no replica "
                 "has taken over its slots."
             )
+        elif f"->-{node_id}]" in nodes_text:
+            raise TransientError(
+                f"{client.connection.label}: the cluster's primary {socket_text} has failed while importing "
+                "a slot, and may hold some of its keys."
+            )
+    if slot_count != _SLOT_COUNT:
+        raise TransientError(
+            f"{client.connection.label} knows the owners of {slot_count} of {_SLOT_COUNT} slots.",
+            "Check that the node is a member of the cluster, and that every slot is assigned.",
+        )
     return sorted(primaries)
