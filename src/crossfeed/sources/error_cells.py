@@ -35,7 +35,7 @@ def convert_cells(stored: pa.Array, convert: Callable[[pa.Array], pa.Array], car
     """Apply `convert`, which raises if any value does not fit. Bisection finds those, since they are rare."""
     try:
         return Cells.from_causes(convert(stored), {})
-    except (pa.ArrowInvalid, duckdb.DataError) as error:
+    except (pa.ArrowInvalid, duckdb.DataError, duckdb.InvalidInputException) as error:
         if len(stored) <= 1:
             cause = CellError.INEXACT if "lose data" in str(error) else CellError.OUT_OF_RANGE
             cause = CellError.INVALID_UTF8 if "UTF8" in str(error) else cause

@@ -63,6 +63,7 @@ class TypeMapping:
 
     def _cast_values(self, values: pa.Array) -> pa.Array:
         values = values.cast(self.arrow_type)
+        values.validate(full=True)  # The server does not enforce a Decimal's precision.
         is_nested = pa.types.is_nested(self.arrow_type)
         return format_as_text(values, self.sql_type).combine_chunks() if is_nested else values
 
@@ -86,6 +87,8 @@ def map_type(type_name: str) -> TypeMapping | None:
             )
         case "Decimal", (precision, scale) if precision <= 38:
             sql_type, template = f"DECIMAL({precision},{scale})", "{}"
+            limit = f"toDecimal256('1{'0' * (precision - scale)}', {scale})"
+            failure_template = f"abs(toDecimal256({{}}, {scale})) >= {limit}"
         case "DateTime64", (precision, *_) if precision > 6:
             # Keeps the nanoseconds, so that the cast to microseconds fails if there are any.
             sql_type, template = _TIMESTAMP_TYPE, "toDateTime64({}, 9, 'UTC')"

@@ -46,6 +46,8 @@ def convert_values(values: pa.Array, sql_type: str, *, is_key: bool) -> Cells:
     if (integers := _parse_canonical_integers(texts, get_arrow_type(sql_type))) is not None:
         return Cells(integers, errors)
     condition = "text = value::VARCHAR" if is_key else _build_exactness_condition(sql_type)
+    if is_key and sql_type in ("FLOAT", "DOUBLE"):
+        condition += " AND text NOT IN ('-0.0', '-nan')"  # These equal 0.0 and nan.
     with _get_database().cursor() as cursor:
         cursor.register("texts", pa.table({"text": texts}))
         result = cursor.sql(
