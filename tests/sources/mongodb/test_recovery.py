@@ -223,3 +223,13 @@ def test_log_behind_the_snapshot_history_recovers(database, caplog, has_post_ima
         replica.catch_up()
         assert get_rows(replica)["0"] == ('{"a":1}',)
         assert len(get_rows(replica)) == len(read_snapshot(database.shipments, replica.checkpoint))
+
+
+def test_forced_reconfiguration_without_a_captured_change_is_a_gap(tmp_path):
+    with MongoServer(tmp_path) as server, pymongo.MongoClient(server.url) as client:
+        client.db.shipments.insert_one({"_id": 1})
+        with build_replica(server.url) as replica:
+            replica.backfill()
+            config = client.admin.command("replSetGetConfig")["config"]
+            client.admin.command("replSetReconfig", config, force=True)
+            assert_gap_on_resume(replica, "reconfigured")

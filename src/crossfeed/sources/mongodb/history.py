@@ -6,6 +6,7 @@ nor its no-ops, so the resume token holds three other facts:
 
 - The UUID of each collection. If it differs now, the log must contain the drop or rename that explains it.
 - The ids of the server processes. A restore restarts them all, so a known process has not been restored.
+  They count only in the same configuration version, since a forced reconfiguration can promote a late member.
 - The time of the last event, if it is later than everything that backfill assumed to precede the log. Unless
   the oplog has rolled over it, the log must contain an event at that time.
 
@@ -43,6 +44,7 @@ class ResumeToken(msgspec.Struct, frozen=True):
     last_event_time: int | None
     process_ids: list[bytes] = []
     tables_digest: bytes = b""
+    config_version: int | None = None
 
 
 class History:
@@ -66,6 +68,7 @@ class History:
     ) -> None:
         self._client = client
         self._process_ids = client.list_process_ids()
+        self._config_version = client.hello.get("setVersion")
         stored = ResumeToken(1, {}, None)
         if request.checkpoint:
             stored = msgspec.msgpack.decode(request.checkpoint.resume_token, type=ResumeToken)
@@ -93,7 +96,14 @@ class History:
 
     def encode_resume_token(self) -> bytes:
         return msgspec.msgpack.encode(
-            ResumeToken(1, self.collections, self._last_event_time, self._process_ids, self._tables_digest)
+            ResumeToken(
+                1,
+                self.collections,
+                self._last_event_time,
+                self._process_ids,
+                self._tables_digest,
+                self._config_version,
+            )
         )
 
     def record_event(self, cluster_time: int) -> None:
@@ -174,12 +184,13 @@ class History:
                 "so this is a different replica set or a restored backup",
                 _URL_HINT,
             )
-        if self._client.hello["topologyVersion"]["processId"].binary in stored.process_ids:
+        is_known = self._client.hello["topologyVersion"]["processId"].binary in stored.process_ids
+        if is_known and stored.config_version in (None, self._config_version):
             return
         if not has_event:
             raise LogGapError(
-                f"{label}: the server has restarted, and its oplog has no captured change that would "
-                "distinguish it from a different replica set or a restored backup"
+                f"{label}: the server has restarted or been reconfigured, and its oplog has no captured "
+                "change that would distinguish it from a different replica set or a restored backup"
             )
         self.replay_time = event_time
 

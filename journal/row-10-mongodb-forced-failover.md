@@ -1,0 +1,7 @@
+# ROW-10: a forced failover to a late member raised no gap
+
+The independent failover tester found 101 rows for 2. With no captured change since the backfill, any known process
+was trusted. The resume token now has the replica set's configuration version, and a known process counts only in that
+version. Cost: an ordinary reconfiguration can cause a repair at the next resumption, if the oplog has no captured
+change. Not covered: shards behind `mongos`, which reports no version.
+Test: `test_forced_reconfiguration_without_a_captured_change_is_a_gap`.
