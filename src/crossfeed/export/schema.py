@@ -71,7 +71,7 @@ class ExportSchema:
 
     def _convert_values(self, name: str, values: pa.ChunkedArray) -> pa.ChunkedArray:
         exported = self._types[name]
-        if values.type == pa.large_string() != exported.arrow:
+        if (values.type == pa.large_string()) != (exported.arrow == pa.large_string()):
             with open_cursor() as cursor:
                 cast = f"CAST(CAST(value AS {self._declared_types[name]}) AS {exported.sql})"
                 try:
