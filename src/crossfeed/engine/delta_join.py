@@ -19,6 +19,8 @@ and forward to input k - 1, so the cost of a step follows the rows that it chang
 
 A join's condition may not give the result that it gave when a tuple was added. So the deleted tuples are
 found as if every condition could be either true or false, and the caller's lineage says which of them exist.
+So u has lost the match r if the condition holds, or if a deleted tuple starts with (u, r). Only all its key
+inputs together identify u: another tuple with the same row of input 0 may have been padded all along.
 
 A tuple whose left key is an error is padded, even by an inner join, and so carries the error on.
 """
@@ -93,14 +95,21 @@ class DeltaJoin:
                 if join.condition:
                     was_match = self.evaluator.evaluate_join_condition(lost)
                     if deleted and not was_match.all():
-                        pairs = (item[0] << 32 | item[right] for item in (lost, deleted))
-                        was_match = was_match | find_members(next(pairs), next(pairs))
+                        was_match = was_match | self._find_prefixes(lost, deleted)
                     lost = take_tuples(lost[:-1], was_match)
                 else:
                     lost = self._drop_matched(lost[:-1], is_added=True, uses_conditions=True)
                 parts.append(self._pad_unmatched(lost, AFTER_STEP))
             tuples = concatenate_tuples(parts)
         return tuples
+
+    def _find_prefixes(self, matches: Tuples, deleted: Tuples) -> Mask:
+        """Return which `matches` are a prefix of one of the `deleted` tuples."""
+        right, match_count = len(matches) - 1, len(matches[0])
+        inputs = [*(index for index in self._reader.stage.key_inputs if index < right), right]
+        slots = np.column_stack([np.concatenate([matches[index], deleted[index]]) for index in inputs])
+        tuple_ids = np.unique(slots, axis=0, return_inverse=True)[1].ravel()
+        return find_members(tuple_ids[:match_count], tuple_ids[match_count:])
 
     def _match_added_rows(self, right: int) -> Tuples:
         """Return U ⋈ added(R)."""
