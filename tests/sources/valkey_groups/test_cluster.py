@@ -226,6 +226,9 @@ def test_keys_of_a_primary_that_was_removed_during_an_outage_stay(cluster):
 
 def test_replica_of_the_only_configured_node_continues_without_a_scan(cluster):
     standby = cluster.add_replica(primary := cluster.nodes[0])
+    # A session opens only once gossip has told every node the new roles.
+    expected_ids = {primary.node_id, cluster.nodes[1].node_id}
+    wait_until(lambda: all(read_primary_ids(node) == expected_ids for node in cluster.nodes))
     with start_replica(primary.url, TABLES) as replica:
         offset = primary.client.info("replication")["master_repl_offset"]
         wait_until(lambda: standby.client.info("replication")["master_repl_offset"] >= offset)
@@ -340,12 +343,20 @@ def test_failed_target_of_a_first_migration_is_not_skipped(cluster):
             replica.reopen()
 
 
+def read_primary_ids(node):
+    rows = map(str.split, node.client.execute_command("CLUSTER", "NODES").decode().splitlines())
+    return {fields[0] for fields in rows if "master" in fields[2].split(",")}
+
+
 def test_detached_replica_does_not_inherit_the_stored_copy(cluster):
     standby = cluster.add_replica(primary := cluster.nodes[0])
     if standby.node_id > primary.node_id:  # Copies are assigned in the order of node IDs.
         wait_until(lambda: try_planned_failover(standby.client))
         primary, standby = standby, primary
         wait_until(lambda: standby.client.info("replication").get("master_link_status") == "up")
+    # A session opens only once gossip has told every node the new roles.
+    expected_ids = {primary.node_id, cluster.nodes[1].node_id}
+    wait_until(lambda: all(read_primary_ids(node) == expected_ids for node in cluster.nodes))
     with start_replica(primary.url, TABLES) as replica:
         offset = primary.client.info("replication")["master_repl_offset"]
         wait_until(lambda: standby.client.info("replication")["master_repl_offset"] >= offset)
