@@ -1,11 +1,13 @@
 """The follower, on a directory of layers that the test commits itself."""
 
 import asyncio
+import threading
 
 import msgspec
 import pyarrow as pa
 import pytest
 
+from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import PartitionRange
 from crossfeed.model.plan import Plan
 from crossfeed.model.schema import Column
@@ -207,3 +209,38 @@ def test_restarted_node_continues_from_its_checkpoint_unless_that_is_damaged(
     writer.commit_values("[2]", "[3]")
     start_follower()
     assert fetch_rows(gateway, "a") == [([3],)]
+
+
+def test_unpublished_edit_keeps_confirmations_waiting_for_a_loading_view(gateway, storage, monkeypatch):
+    definitions = tuple(ViewDefinition("a", build, "", (), Plan((), ())) for build in (1, 2))
+    OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, 3))
+    published, _ = Writer(storage, "a", 1), Writer(storage, "a", 2)
+    published.commit_values("[1]")
+    loaded, resumed = threading.Event(), threading.Event()
+    update_counts = {1: 0, 2: 0}
+
+    class PausedFollower(build_follower.BuildFollower):
+        """Pauses build 1 between its last update and its exposure, and counts build 2's updates meanwhile."""
+
+        def update_hidden_table(self):
+            is_ready, build = super().update_hidden_table(), self.report.record.build
+            update_counts[build] += bool(is_ready) if build == 1 else loaded.is_set()
+            if build == 1 and update_counts[1] == 2:
+                loaded.set()
+                resumed.wait()
+            return is_ready
+
+    monkeypatch.setattr("crossfeed.serving.store.follower.BuildFollower", PausedFollower)
+    monkeypatch.setattr("crossfeed.serving.store.follower._CONFIRMATION_TIMEOUT", 0.1)
+
+    async def scenario(follower, wait_for_state):
+        try:
+            await asyncio.to_thread(wait_until, lambda: update_counts[2] >= 2)
+            published.commit_values("[2]")
+            with pytest.raises(TransientError, match="behind the committed version"):
+                await follower.wait_for_committed_versions(storage.metadata)
+        finally:
+            resumed.set()
+        await wait_for_state("a", lambda status: status.version == 2)
+
+    follow(gateway, storage, False, scenario)

@@ -223,10 +223,13 @@ class Follower:
         """Say why the view cannot be queried yet, or why the rows of a build that has ended are stale."""
         pending = follower.build_pending_status(follower.errors.message)
         rank = self._served_ranks.get(pending.name)
+        if rank == _NO_VERSION:  # Another build of the view is about to be exposed.
+            return
         has_ended = rank is not None and rank[0] in self._removed_builds and not follower.is_ready_to_expose
         if rank is None or (has_ended and not self._is_only_gateway):
             self._database.set_status(pending)
-            self._served_ranks.pop(pending.name, None)
+            if has_ended:  # Otherwise the event loop may have set `_NO_VERSION` since `rank` was read.
+                self._served_ranks.pop(pending.name, None)
         elif has_ended:
             status = self._database.get_latest_views()[pending.name].status
             cause = f"the view is being replaced: {pending.message}"
