@@ -18,6 +18,7 @@ SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
 _DEFAULT_VERSION_INTERVAL = 0.2
 _TARGET_SEGMENT_CHANGE_COUNT = 500
 _MIN_SEGMENT_FACTOR, _MAX_SEGMENT_FACTOR = 0.6, 1.25
+_MAX_IDENTIFIER_BYTES = 63
 _MIN_SECRET_LENGTH, _MIN_DISTINCT_CHARACTER_COUNT = 16, 5
 
 SourceName = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][A-Za-z0-9_-]{0,62}$")]
@@ -156,6 +157,14 @@ class Config(Section):
         for section, names in (("sources", self.sources), ("views", self.views)):
             if len({name.lower() for name in names}) < len(names):
                 raise ValueError(f"two names in [{section}] differ only in letter case, which SQL ignores")
+        names_by_identifier: dict[str, str] = {}
+        for name in self.views:
+            identifier = name.encode()[:_MAX_IDENTIFIER_BYTES].decode(errors="ignore").lower()
+            if (other_name := names_by_identifier.setdefault(identifier, name)) != name:
+                raise ValueError(
+                    f"the view names {other_name!r} and {name!r} are equal in their first "
+                    f"{_MAX_IDENTIFIER_BYTES} bytes, to which PostgreSQL truncates an identifier"
+                )
         for name, source in self.sources.items():
             if len(set(source.urls)) < len(source.urls):
                 raise ValueError(f"sources.{name}.urls lists a shard twice, which would double its rows")
