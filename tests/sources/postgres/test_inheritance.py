@@ -73,3 +73,18 @@ def test_checksums_match_across_children(family):
     rows = read_table(family.source, table)
     assert rows.num_rows == 150
     assert_nothing_is_fetched(family.source, table, rows)
+
+
+def test_published_grandchild_joins_without_a_new_relation_message(family):
+    family.execute("""
+        CREATE TABLE archive (LIKE orders INCLUDING ALL);
+        CREATE TABLE grandchild (id bigint PRIMARY KEY, extra int, note text, amount int);
+        ALTER TABLE grandchild INHERIT archive""")
+    with family.replicate("orders", "grandchild") as replica:
+        for statement in [
+            "INSERT INTO grandchild VALUES (1, 7001, 'a', 10)",
+            "ALTER TABLE archive INHERIT orders",
+            "UPDATE orders SET amount = amount + 1",
+        ]:
+            family.execute(statement)
+            family.assert_replicated(replica)

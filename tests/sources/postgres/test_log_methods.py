@@ -210,3 +210,27 @@ def test_backlog_must_be_both_large_and_old(orders):
         assert has_backlog(connection, 0, b"")
         assert not has_backlog(connection, 0, build_begin(-600))
         assert not has_backlog(connection, lsn, build_begin(60))
+
+
+@pytest.mark.parametrize("migration", ["never", "before_savepoint", "before_commit"])
+def test_layout_is_current_after_a_streamed_subtransaction_is_aborted(orders, migration):
+    orders.execute("ALTER TABLE orders ADD quantity int DEFAULT 1, ADD customer_id int DEFAULT 7001")
+    orders.execute("ALTER TABLE orders ALTER note SET STORAGE EXTERNAL; CREATE TABLE imports (id int)")
+    table = orders.describe("orders").select_columns(["quantity"])
+    with orders.replicate(table) as replica, orders.connect() as writer:
+        if migration == "before_savepoint":
+            orders.execute("UPDATE orders SET quantity = 2; ALTER TABLE orders DROP amount")
+        byte_count = count_received_bytes(orders.source)
+        writer.execute(
+            "BEGIN; SAVEPOINT s; INSERT INTO orders (id, note) "
+            "SELECT n, repeat('x', 1 << 20) FROM generate_series(1000, 1099) AS n"
+        )
+        replica.read_until(lambda: count_received_bytes(orders.source) > byte_count + (50 << 20))
+        replica.catch_up()
+        writer.execute("ROLLBACK TO s; INSERT INTO imports VALUES (1)")
+        if migration == "before_commit":
+            orders.execute("ALTER TABLE orders DROP amount")
+            orders.execute("UPDATE orders SET quantity = 3")
+        writer.execute("COMMIT")
+        orders.execute("UPDATE orders SET quantity = 4")
+        orders.assert_replicated(replica)

@@ -92,7 +92,9 @@ class LogReader:
             return None
         part = self._remove_repeated_transactions(part)
         if part.lsn is not None and part.lsn < self._lsn and not self._has_reached_checkpoint:
-            return None
+            if RELATION not in part.messages.kinds:
+                return None
+            part = LogPart(part.messages, None)  # The server does not repeat a Relation message.
         if self._check_at:  # A backlog at the session's start is polled whatever its age.
             self._last_begin = part.messages.read_begin(-1) or self._last_begin
         self._relations |= {relation.oid: relation for _, relation in part.messages.read_relations()}

@@ -5,6 +5,10 @@ nothing later in the connector knows of them, and a crash loses nothing: the ser
 
 Changes of aborted subtransactions are removed by their status in the server's commit log. So the result does
 not depend on the server sending an abort message for each subtransaction that it has streamed.
+
+After the commit, the server may count a Relation message as sent even if all changes to its relation were
+aborted. So that message is replayed too, unless one that was received later has been returned already: the
+abort releases the relation's lock, and other transactions can then alter it.
 """
 
 import struct
@@ -36,18 +40,28 @@ class OpenTransaction:
         self._unwritten: list[Messages] = []
         self._pieces: list[list[tuple[int, int, np.dtype]]] = []
         self._changed_relations = [np.empty(0, np.int64)]  # See `_read_xids_and_oids`.
+        self._last_relations: dict[int, tuple[int, bytes]] = {}  # The sequence number and message, by OID.
 
-    def add_messages(self, messages: Messages) -> None:
+    def add_messages(self, messages: Messages, sequence_number: int) -> None:
+        """`sequence_number` increases in the order in which the stream's messages are received."""
         messages = messages[np.isin(messages.kinds, (*CHANGE_KINDS, RELATION))]
         if not len(messages):
             return
+        for index in np.flatnonzero(messages.kinds == RELATION).tolist():
+            body = messages.read_message(index)[5:]
+            self._last_relations[int.from_bytes(body[:4])] = (sequence_number, bytes([RELATION]) + body)
         self._changed_relations.append(np.unique(_read_xids_and_oids(messages)[messages.kinds != RELATION]))
         self._unwritten.append(Messages.concatenate([messages]))
         if sum(len(part.data) for part in self._unwritten) >= _PIECE_BYTES:
             self._write_piece()
 
-    def replay_messages(self, pool: ConnectionPool, stream_commit: bytes) -> Iterator[LogPart]:
-        """Yield the transaction that the message `stream_commit` ends."""
+    def replay_messages(
+        self, pool: ConnectionPool, stream_commit: bytes, relation_sequence_numbers: dict[int, int]
+    ) -> Iterator[LogPart]:
+        """Yield the transaction that the message `stream_commit` ends.
+
+        `relation_sequence_numbers` identifies the last returned Relation message by OID, and is updated.
+        """
         commit_lsn, end_lsn, commit_time = struct.unpack_from(">QQq", stream_commit, 6)
         changed = np.concatenate(self._changed_relations)
         xids = changed >> 32 & 0xFFFFFFFF
@@ -68,7 +82,13 @@ class OpenTransaction:
                 yield LogPart(
                     Messages(messages.data, messages.starts + 4, messages.ends, messages.kinds)[is_kept], None
                 )
-        yield LogPart(Messages.from_bytes(), end_lsn)
+        relations = []
+        for oid, (sequence_number, message) in self._last_relations.items():
+            if sequence_number > relation_sequence_numbers.get(oid, -1):
+                relation_sequence_numbers[oid] = sequence_number
+                if oid not in changed_oids:
+                    relations.append(message)
+        yield LogPart(Messages.from_bytes(*relations), end_lsn)
 
     def close(self) -> None:
         self._file.close()

@@ -1,5 +1,6 @@
 """The committed transactions of the replication stream, in parts of bounded size."""
 
+import itertools
 from collections.abc import Iterator
 
 import numpy as np
@@ -29,6 +30,8 @@ class StreamReader:
         self._open: dict[int, OpenTransaction] = {}
         self._block_xid: int | None = None
         self._is_in_transaction = False
+        self._sequence_numbers = itertools.count()
+        self._relation_sequence_numbers: dict[int, int] = {}
 
     @property
     def has_open_transactions(self) -> bool:
@@ -72,13 +75,13 @@ class StreamReader:
         for index in np.flatnonzero(is_control).tolist():
             # Blocks come only between ordinary transactions.
             if self._block_xid is not None:
-                self._open[self._block_xid].add_messages(messages[start:index])
+                self._open[self._block_xid].add_messages(messages[start:index], next(self._sequence_numbers))
             elif start < index and (part := self._cut_part(messages[start:index], is_full=False)):
                 yield part
             yield from self._apply_control_message(messages.read_message(index))
             start = index + 1
         if self._block_xid is not None:
-            self._open[self._block_xid].add_messages(messages[start:])
+            self._open[self._block_xid].add_messages(messages[start:], next(self._sequence_numbers))
             start = len(messages)
         elif part := self._cut_part(
             messages[start:], is_full=not start and buffer.byte_count >= MAX_BATCH_BYTES
@@ -92,7 +95,10 @@ class StreamReader:
         if boundary is None and not is_full:
             return None
         self._is_in_transaction = boundary is None
-        return LogPart(messages[: boundary[0]], boundary[1]) if boundary else LogPart(messages, None)
+        part = LogPart(messages[: boundary[0]], boundary[1]) if boundary else LogPart(messages, None)
+        for _, relation in part.messages.read_relations():
+            self._relation_sequence_numbers[relation.oid] = next(self._sequence_numbers)
+        return part
 
     def _apply_control_message(self, message: bytes) -> Iterator[LogPart]:
         kind, xid = message[0], int.from_bytes(message[1:5])
@@ -100,7 +106,7 @@ class StreamReader:
         if kind == STREAM_START and xid not in self._open:
             self._open[xid] = OpenTransaction(xid)
         elif kind == STREAM_COMMIT and xid in self._open:
-            yield from self._open[xid].replay_messages(self._pool, message)
+            yield from self._open[xid].replay_messages(self._pool, message, self._relation_sequence_numbers)
             self._end_transaction(xid)
         elif kind == STREAM_ABORT and message[1:5] == message[5:9] and xid in self._open:
             self._end_transaction(xid)

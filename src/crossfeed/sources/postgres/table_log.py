@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from crossfeed.model.cell_errors import get_value_column_name
 from crossfeed.model.changes import Changes, Operation, RangeDelete
+from crossfeed.model.errors import TransientError
 from crossfeed.model.predicates import Predicate
 from crossfeed.model.schema import RAW_KEY_COLUMN
 from crossfeed.sources.postgres import kernels
@@ -91,6 +92,8 @@ class TableLog:
         self._identity_names = table.primary_key or table.value_names
         self._column_names = list(dict.fromkeys([*self._identity_names, *table.value_names]))
         self._layouts: dict[int, list[int]] = {}
+        # The server need not repeat the Relation message of a published relation that joins the table.
+        self._other_relations: dict[int, Relation] = {}
 
     def extract_changes(
         self,
@@ -154,12 +157,26 @@ class TableLog:
         known_oids = sorted(self._layouts)
         layouts = [self._layouts[oid] for oid in known_oids]
         layout_indexes = np.searchsorted(np.array(known_oids, np.int64), oids)
+        layout_indexes[~np.isin(oids, known_oids)] = -1
         for index, relation in indexed.relations:
             if relation.oid in leaf_oids:
                 self._layouts[relation.oid] = self._build_layout(relation, types)
                 first = np.searchsorted(indexes, index)
                 layout_indexes[first:][oids[first:] == relation.oid] = len(layouts)
                 layouts.append(self._layouts[relation.oid])
+        for oid in np.unique(oids[layout_indexes < 0]).tolist():
+            if oid not in self._other_relations:
+                raise TransientError(
+                    f"{self.decoder.table.label}: the log has a change to relation {oid} before its Relation "
+                    "message, which the server sends again on a new connection"
+                )
+            layout_indexes[(layout_indexes < 0) & (oids == oid)] = len(layouts)
+            layouts.append(self._build_layout(self._other_relations.pop(oid), types))
+            self._layouts.setdefault(oid, layouts[-1])
+        for _, relation in indexed.relations:
+            if relation.oid not in leaf_oids:
+                self._layouts.pop(relation.oid, None)
+                self._other_relations[relation.oid] = relation
         padded_layouts = np.full((len(layouts), max(map(len, layouts), default=0)), -1, np.int64)
         for padded_layout, layout in zip(padded_layouts, layouts, strict=True):
             padded_layout[: len(layout)] = layout
