@@ -198,3 +198,20 @@ def test_only_a_partition_that_is_still_empty_needs_no_range_delete(parts):
         for statement in ["INSERT INTO parts VALUES (11)", "DROP TABLE high_0"]:
             parts.execute(statement)
             parts.assert_replicated(replica)
+
+
+def test_attached_table_brings_the_rows_of_its_own_partitions(parts):
+    parts.execute("""
+        CREATE TABLE tree (LIKE parts INCLUDING ALL) PARTITION BY RANGE (id);
+        CREATE TABLE subtree PARTITION OF tree DEFAULT PARTITION BY RANGE (id);
+        CREATE TABLE leaf PARTITION OF subtree DEFAULT;
+        INSERT INTO tree VALUES (41), (42)""")
+    with parts.replicate("parts") as replica:
+        for statement in [
+            "ALTER TABLE parts ATTACH PARTITION tree FOR VALUES FROM (40) TO (50)",
+            "ALTER TABLE parts DETACH PARTITION high",
+            "ALTER TABLE parts ATTACH PARTITION high FOR VALUES FROM (10) TO (20)",
+            "UPDATE parts SET amount = 1",
+        ]:
+            parts.execute(statement)
+            parts.assert_replicated(replica)

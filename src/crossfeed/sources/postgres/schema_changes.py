@@ -311,10 +311,17 @@ class SchemaMonitor:
         lsn, is_logged = fetch_head_lsn(connection), not removed
         # The log may have changes to these from before they were last added.
         known_oids = self._removed_oids.union(item.oid for t in old.tables.values() for item in t.relations)
-        for relation, (is_created, is_empty, is_unvacuumed) in zip(added, states, strict=True):
+        attached_oids = {
+            item.oid for item, (is_created, *_) in zip(added, states, strict=True) if not is_created
+        }
+        for relation, (_, is_empty, is_unvacuumed) in zip(added, states, strict=True):
             schema.added_until[relation.oid] = lsn
             if relation.kind == "p":
                 continue
+            # A partition's rows are not published until all of its ancestors have joined the table.
+            is_created = attached_oids.isdisjoint(
+                item.oid for item in new.tables[name].list_path_to_root(relation.oid)
+            )
             has_first_file = relation.file_node == relation.oid
             if relation.oid in known_oids or not (is_empty or (is_created and has_first_file)):
                 self.attachments.append(Attachment(name, relation.name, relation.oid, lsn))
