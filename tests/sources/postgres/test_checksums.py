@@ -93,3 +93,18 @@ def test_database_encoding_does_not_matter(create_database):
     database.execute("CREATE TABLE samples (id text PRIMARY KEY); INSERT INTO samples VALUES ('Zürich')")
     table = database.describe("samples")
     assert_nothing_is_fetched(database.source, table, pa.table([["Zürich"]], schema=table.arrow_schema))
+
+
+def test_parallel_workers_hash_text_as_utf8(create_database):
+    database = create_database("ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0")
+    database.execute("CREATE TABLE samples (id text PRIMARY KEY)")
+    database.execute("INSERT INTO samples SELECT 'Zürich' || n FROM generate_series(1, 5000) AS n; ANALYZE")
+    for name in (
+        "parallel_setup_cost",
+        "parallel_tuple_cost",
+        "min_parallel_table_scan_size",
+        "parallel_leader_participation",
+    ):
+        database.execute(f"ALTER DATABASE {database.connection.info.dbname} SET {name} = 0")
+    table = database.describe("samples")
+    assert_nothing_is_fetched(database.source, table, read_table(database.source, table))

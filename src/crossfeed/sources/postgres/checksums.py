@@ -46,7 +46,6 @@ from crossfeed.sources.postgres.types import (
     BYTEA_OID,
     FIXED_WIDTH_TYPES,
     INTEGER_FORMATS,
-    TEXT_OID,
     ColumnType,
     format_text,
     is_decimal_type,
@@ -180,9 +179,11 @@ def _format_field(value: str, column_type: ColumnType) -> str:
         return f"{value}::{FIXED_WIDTH_TYPES[column_type.sql_type][0]}"
     if column_type.wire_format in ("bytea", "interval"):
         return f"{value}::{column_type.wire_format}"
-    return format_text(
+    text = format_text(
         f"trim_scale({value})" if is_decimal_type(column_type.sql_type) else value, column_type
     )
+    # The binary form of text has the client's encoding, but the database's in a parallel worker.
+    return f"convert_to({text}, 'UTF8')"
 
 
 def _encode_record(columns: Sequence[pa.Array], types: Sequence[ColumnType]) -> list[pa.Array | bytes]:
@@ -216,7 +217,7 @@ def _encode_field(values: pa.Array, column_type: ColumnType) -> tuple[int, pa.Ar
         if get_arrow_type(column_type.sql_type).scale:
             values = pc.replace_substring_regex(values, r"^(-?)\.", r"\10.")
             values = pc.ascii_rtrim(pc.ascii_rtrim(values, "0"), ".")
-    return BYTEA_OID if column_type.wire_format == "bytea" else TEXT_OID, values
+    return BYTEA_OID, values
 
 
 def _mark_unparsed(texts: pa.Array, encoded: pa.Array) -> pa.Array:
