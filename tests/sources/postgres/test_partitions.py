@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from crossfeed.model.errors import LogGapError
 from tests.sources.postgres.database import LARGE_TEXT
 from tests.sources.replica import Replica
+from tests.waiting import wait_until
 
 ATTACH_SPARE = "ALTER TABLE parts ATTACH PARTITION spare FOR VALUES FROM (20) TO (30)"
 ATTACH_LOW = "ALTER TABLE parts ATTACH PARTITION low FOR VALUES FROM (0) TO (10)"
@@ -214,4 +216,25 @@ def test_attached_table_brings_the_rows_of_its_own_partitions(parts):
             "UPDATE parts SET amount = 1",
         ]:
             parts.execute(statement)
+            parts.assert_replicated(replica)
+
+
+def test_partition_loaded_during_slot_creation_is_not_empty(parts):
+    def load_partition():
+        with writer:
+            wait_until(
+                lambda: parts.fetch_value(
+                    "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted"
+                )
+            )
+            parts.execute("CREATE TABLE new PARTITION OF parts FOR VALUES FROM (40) TO (50)")
+            parts.execute("INSERT INTO parts VALUES (41)")
+
+    writer = parts.connect()
+    writer.execute("BEGIN; DELETE FROM spare")
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(load_partition)
+        with parts.replicate("parts") as replica:
+            future.result()
+            parts.execute("DROP TABLE new")
             parts.assert_replicated(replica)

@@ -118,6 +118,8 @@ class SchemaMonitor:
         removals, attachments: The events that have not been converted to changes yet.
         gaps: The next checkpoint's `LogBatch.table_gaps`.
         has_unlogged_changes: Whether rows may have changed without row events since the last checkpoint.
+        new_table_names: The tables whose log starts after the last reading of the catalog. A partition that
+            the next reading adds to one of them may have rows from before that start.
     """
 
     def __init__(self, connection: Connection, tables: Sequence[TableSchema], schema: CapturedSchema) -> None:
@@ -127,6 +129,7 @@ class SchemaMonitor:
         self.attachments: list[Attachment] = []
         self.gaps: dict[str, str] = {}
         self.has_unlogged_changes = False
+        self.new_table_names: set[str] = set()
         self._removed_oids: set[int] = set()
         self._label = connection.context.label
         self._tables = tables
@@ -159,6 +162,8 @@ class SchemaMonitor:
             return None
         previous = self.schema.catalog
         self._refresh_catalog(connection)
+        while self.new_table_names:
+            self._forget_empty_partitions(self.new_table_names.pop())
         for table in self._tables if self.schema.catalog is not previous else ():
             check_source_types(connection.context.label, self.schema.catalog, table)
         snapshot = self._reading.snapshot
@@ -215,9 +220,13 @@ class SchemaMonitor:
         schema.altered_until = {name: end for name, end in schema.altered_until.items() if end > lsn}
         schema.added_until = {oid: end for oid, end in schema.added_until.items() if end > lsn}
         for name in gaps:
-            schema.empty_partitions -= {relation.oid for relation in schema.catalog.tables[name].relations}
+            self._forget_empty_partitions(name)
         self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
         return gaps
+
+    def _forget_empty_partitions(self, table_name: str) -> None:
+        relations = self.schema.catalog.tables[table_name].relations
+        self.schema.empty_partitions -= {relation.oid for relation in relations}
 
     def _describe_gap(self, table_name: str, cause: str) -> str:
         return f"{self._label}: table {table_name!r} changed in a way that the log does not describe: {cause}"

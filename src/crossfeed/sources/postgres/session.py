@@ -207,6 +207,7 @@ class PostgresSession(SourceSession):
         self._first_checkpoint_lsn = self._lsn
         new_names = {name for name, _ in _list_membership_oids(state.schema) - stored_oids}
         new_names |= state.schema.columns.keys() - stored_columns  # The monitor removes redefined tables.
+        self._monitor.new_table_names = set(new_names if request.checkpoint else state.schema.columns)
         if new_names or state.schema.columns != stored_columns:
             # The log lacks what open transactions wrote before their table was published, and older tuples
             # may lack a new column. So the first checkpoint must come after both.
