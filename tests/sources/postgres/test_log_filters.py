@@ -104,3 +104,26 @@ def test_filter_that_another_client_has_replaced_is_a_gap(orders):
         orders.execute(f"ALTER PUBLICATION {orders.object_name} SET TABLE orders WHERE (id < 5)")
         with pytest.raises(LogGapError, match="removed from its publication"):
             replica.catch_up()
+
+
+@pytest.mark.parametrize("is_attached_later", [False, True])
+def test_filter_of_a_partition_does_not_hide_changes_from_its_parent(orders, is_attached_later):
+    attach_statement = "ALTER TABLE parent ATTACH PARTITION orders DEFAULT"
+    orders.execute("CREATE TABLE parent (LIKE orders INCLUDING ALL) PARTITION BY RANGE (id)")
+    if not is_attached_later:
+        orders.execute(attach_statement)
+    source = create_postgres_source(orders.url, filter_publication=True)
+    partition = with_predicate(orders.describe("orders").select_columns([]), IS_EVEN)
+    parent = orders.describe("parent").select_columns([])
+    with orders.replicate(parent, partition, source=source) as replica:
+        if is_attached_later:
+            orders.execute(attach_statement)
+            with pytest.raises(LogGapError, match="row filter"):
+                replica.catch_up()
+            replica.table_gaps = {}
+            replica.reopen()
+            replica.backfill()
+            assert set(replica.table_gaps) == {"parent"}
+        orders.execute("DELETE FROM parent WHERE id < 10")
+        replica.catch_up()
+        assert replica.rows["parent"] == orders.read_rows(parent)

@@ -65,7 +65,7 @@ def _choose_filter(
     catalog_table = catalog.tables[table.name]
     root, columns = catalog_table.root, catalog_table.columns
     inheriting_oids = {
-        item.oid for tree in catalog.tables.values() if tree.children for item in tree.relations
+        item.oid for tree in catalog.tables.values() if len(tree.relations) > 1 for item in tree.relations
     }
     if (
         root.kind == "p"
