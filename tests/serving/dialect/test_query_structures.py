@@ -178,3 +178,9 @@ def test_repeated_subquery_picks_the_same_tied_row_in_any_input_order(unsharded_
             sql = f"SELECT {expression}::text FROM typed ORDER BY id"
             answers.append(connection.execute(sql).fetchall())
     assert answers[0] == answers[1]
+
+
+def test_distinct_count_by_a_constant(reference, sharded_gateway):
+    labeled = "WITH labeled AS (SELECT 'web' AS channel, i4 FROM typed)"
+    query = f"{labeled} SELECT channel, count(DISTINCT i4) FROM labeled GROUP BY channel"
+    check_equal_answers(reference, sharded_gateway, [query])

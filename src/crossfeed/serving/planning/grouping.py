@@ -76,7 +76,9 @@ class GroupPusher:
         computed_keys = {
             value: next(self._unique_names)
             for node, value in zip(key_nodes, key_values, strict=True)
-            if value and not is_constant(value) and not source.find_column_name(node)
+            if value
+            and not source.find_column_name(node)
+            and (not is_constant(value) or source.find_used_names(node) != [])
         }
         key_uses = self._find_key_uses(computed_keys)
         has_extra_rows = bool(source.is_joined or select.get("where_clause"))

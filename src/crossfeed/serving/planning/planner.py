@@ -63,8 +63,13 @@ class QueryPlanner:
         self._sees_all_rows = placement != "several shards"
         self._is_local = placement == "local"
         self._declined = declined
+        table_aliases = frozenset(
+            fold_case(node["alias"] or node.get("table_name", ""))
+            for node in syntax.walk_tree(root)
+            if "alias" in node and "class" not in node
+        )
         self._finder = SourceFinder(
-            view_columns, functions, lambda table: bool(self._decide("flatten", table))
+            view_columns, functions, table_aliases, lambda table: bool(self._decide("flatten", table))
         )
         self._unique_names = (f"crossfeed:{index}" for index in itertools.count())
         self._numbered_nodes: dict[int, tuple[int, Node]] = {}

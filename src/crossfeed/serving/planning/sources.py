@@ -32,6 +32,7 @@ class Source:
 
     Attributes:
         columns: The name and the value of each column, by the name in folded case.
+        table_aliases: Those of the whole query. A path that starts with one may be an outer table's column.
         is_preserved: Each row of the FROM clause comes from one row of the source, whatever other rows the
             source has. So it is neither sampled nor padded with NULLs by an outer join.
         foreign_names: Names that another table of the join may supply, although the source has such a column.
@@ -43,6 +44,7 @@ class Source:
     columns: dict[str, tuple[str, Value]]
     conditions: list[Value]
     functions: FunctionClasses
+    table_aliases: frozenset[str]
     is_preserved: bool = True
     is_joined: bool = False
     foreign_names: frozenset[str] = frozenset()
@@ -65,7 +67,7 @@ class Source:
             )
             return Call(f"struct_pack({', '.join(fields)})", values)
         index = int(len(path) > 1 and path[0] == self.alias and path[1] in self.columns)
-        if path[index] not in self.columns:
+        if path[index] not in self.columns or (not index and len(path) > 1 and path[0] in self.table_aliases):
             return None
         _, value = self.columns[path[index]]
         for name in node["column_names"][index + 1 :]:
@@ -119,8 +121,10 @@ class SourceFinder:
         self,
         view_columns: Mapping[str, Sequence[Column]],
         functions: FunctionClasses,
+        table_aliases: frozenset[str],
         may_flatten: Callable[[Node], bool],
     ) -> None:
+        self._table_aliases = table_aliases
         self._view_columns = view_columns
         self._functions = functions
         self._may_flatten = may_flatten
@@ -171,7 +175,10 @@ class SourceFinder:
         columns_by_name = {fold_case(name): (name, value) for name, value in columns}
         if len(columns_by_name) < len(columns):
             return None
-        return Source(view_name, table, columns_by_name, conditions, self._functions, not table.get("sample"))
+        is_preserved = not table.get("sample")
+        return Source(
+            view_name, table, columns_by_name, conditions, self._functions, self._table_aliases, is_preserved
+        )
 
 
 def is_view(table: Node) -> bool:

@@ -139,8 +139,15 @@ def is_constant(value: Value) -> bool:
     return isinstance(value, Call) and not value.arguments
 
 
-def build_choice(condition: Value, first: Value, second: Value) -> Call:
-    return _build_call("CASE WHEN {0} THEN {1} ELSE {2} END", [condition, first, second], "IF")
+def is_string_literal(value: Value) -> bool:
+    """Unlike other text, it takes the type of the operands beside it."""
+    return is_constant(value) and format_value(value).startswith("'")
+
+
+def build_choice(*operands: Value) -> Call:
+    """`operands` are pairs of a condition and a result, and then the default."""
+    branches = "".join(f"WHEN {{{index}}} THEN {{{index + 1}}} " for index in range(0, len(operands) - 1, 2))
+    return _build_call(f"CASE {branches}ELSE {{{len(operands) - 1}}} END", operands, "IF")
 
 
 def build_key_test(value: Value, list_placeholder: str) -> Call:
@@ -212,8 +219,10 @@ def _lower_node(node: Node, operands: list[Value]) -> Value | None:
     if node_type == "OPERATOR_NOT":
         return _build_call("(NOT {0})", operands, "NOT")
     if node_type == "COMPARE_BETWEEN" and len(format_value(operands[0])) <= MAX_REPEATED_LENGTH:
-        return _build_infix("AND", [_build_infix(">=", operands[:2]), _build_infix("<=", operands[::2])])
+        return _build_call("({0} BETWEEN {1} AND {2})", operands, "BETWEEN")
     if node_type == "COMPARE_IN" and all(map(is_constant, operands[1:])):
+        if len(set(map(is_string_literal, operands[1:]))) > 1:
+            return None  # In a list, a literal would take the type of the other items alone.
         items = escape_braces(", ".join(map(format_value, operands[1:])))
         return _build_call(f"({{0}} IN ({items}))", [operands[0], Call(f"[{items}]")], "IN")
     if node_type in ("CASE_EXPR", "OPERATOR_COALESCE") or name == "if":
@@ -222,19 +231,12 @@ def _lower_node(node: Node, operands: list[Value]) -> Value | None:
 
 
 def _lower_branches(operands: list[Value], is_coalesce: bool) -> Value | None:
-    *branches, result = operands if is_coalesce else [*operands[1::2], operands[-1]]
-    # A literal adapts to the types of all other branches, and would not see them from a nested call.
-    has_literal = any(
-        is_constant(item) and not format_value(item).startswith("CAST(") for item in branches[1:]
-    )
-    if has_literal or not 0 < len(branches) <= _MAX_LOWERED_BRANCH_COUNT:
+    if not 0 < (len(operands) - 1) // (1 if is_coalesce else 2) <= _MAX_LOWERED_BRANCH_COUNT:
         return None
-    for index, branch in reversed(list(enumerate(branches))):
-        if is_coalesce:
-            result = _build_call("coalesce({0}, {1})", [branch, result], "COALESCE")
-        else:
-            result = build_choice(operands[2 * index], branch, result)
-    return result
+    fields = ", ".join(f"{{{index}}}" for index in range(len(operands)))
+    return (
+        _build_call(f"coalesce({fields})", operands, "COALESCE") if is_coalesce else build_choice(*operands)
+    )
 
 
 def find_constant_keys(node: Node) -> str | None:

@@ -17,6 +17,7 @@ from crossfeed.columnar.arrays import compare_arrays
 from crossfeed.model.plan import InputColumn
 from crossfeed.serving.scan.evaluation import Evaluator, list_columns
 from crossfeed.serving.scan.kernel import BUCKET_MICROSECONDS, Opcode, build_word_set
+from crossfeed.serving.scan.lowering import can_split_range, nest_branches, split_range
 from crossfeed.serving.scan.operands import (
     Operand,
     UnsupportedError,
@@ -33,6 +34,7 @@ from crossfeed.serving.store.stored_table import TableVersion
 from crossfeed.serving.store.words import MAX_WORD, NULL_WORD, encode_words
 
 _BOOLEAN_OPERATORS = {"AND", "OR", "NOT", "IS NULL", *MIRRORED_OPERATORS}
+_KERNEL_ARGUMENT_COUNTS = {"IF": 3, "COALESCE": 2, "BETWEEN": 0}
 _SMALL_TABLE_LENGTH = 4096
 _MAX_TABLE_LENGTH = 2**21
 _BUCKET_ALIGNMENT = 1024
@@ -135,8 +137,14 @@ class Compiler:
         if is_coded:
             with suppress(UnsupportedError):
                 return self._tabulate_call(call, columns)
-        with suppress(UnsupportedError):
-            return self._compile_operator(call)
+        if len(call.arguments) > _KERNEL_ARGUMENT_COUNTS.get(call.operator, len(call.arguments)):
+            if call.operator != "BETWEEN":
+                return self.compile_value(nest_branches(call, self._evaluator))
+            if can_split_range(call, self._evaluator):
+                return self.compile_value(split_range(call))
+        else:
+            with suppress(UnsupportedError):
+                return self._compile_operator(call)
         if not is_coded:
             with suppress(UnsupportedError):
                 return self._tabulate_call(call, columns)

@@ -31,15 +31,25 @@ def split_guards(value: Value) -> tuple[Value, tuple[Value, ...]]:
         result, body_guards = split_guards(body)
         return result, guards + body_guards
     if value.operator == "IF":
-        condition, first, second = arguments
-        guards = (
-            *parts[0][1],
-            *(build_choice(condition, guard, _FALSE) for guard in parts[1][1]),
-            *(build_choice(condition, _FALSE, guard) for guard in parts[2][1]),
-        )
-        if isinstance(first, Call) and not first.arguments and _ERROR_MARKER in first.template:
-            return second, (*guards, condition)
+        return _split_choice(parts)
     return Call(value.template, arguments, value.operator), guards
+
+
+def _split_choice(parts: list[tuple[Value, tuple[Value, ...]]]) -> tuple[Value, tuple[Value, ...]]:
+    """`parts` are the results of `split_guards` for the arguments of an `IF`."""
+    operands, guards = [parts[-1][0]], parts[-1][1]
+    for index in reversed(range(0, len(parts) - 1, 2)):
+        (condition, condition_guards), (branch, branch_guards) = parts[index : index + 2]
+        guards = (
+            *condition_guards,
+            *(build_choice(condition, guard, _FALSE) for guard in branch_guards),
+            *(build_choice(condition, _FALSE, guard) for guard in guards),
+        )
+        if isinstance(branch, Call) and not branch.arguments and _ERROR_MARKER in branch.template:
+            guards = (*guards, condition)
+        else:
+            operands[:0] = condition, branch
+    return build_choice(*operands) if len(operands) > 1 else operands[0], guards
 
 
 def _expand_binding(template: str, arguments: tuple[Value, ...]) -> Value | None:

@@ -79,7 +79,7 @@ class LocalQuery(PlanRunner):
                 JoinedRows(request.table_number, request.view_name, request.conditions)
             )
         sql = None if request.kind == "rows" else self._aggregate_rows(request, scan)
-        if not sql and self.returns_summaries:
+        if self.returns_summaries and not (sql and request.kind == "groups"):
             raise SqlError(NOT_SUMMARIZED_STATE, "the kernel cannot compute the fragment")
         if not sql and request.kind == "partial groups":
             return None

@@ -9,7 +9,7 @@ from crossfeed.model.plan import InputColumn
 
 Operator = Literal[
     "", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=", "AND", "OR", "NOT", "IS NULL", "IF", "COALESCE",
-    "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND", "QUOTIENT",
+    "BETWEEN", "CAST", "HOURLY", "IN", "isinf", "isfinite", "epoch_us", "SUMMAND", "QUOTIENT",
 ]  # fmt: skip
 
 Value = Union[InputColumn, "Call"]
@@ -20,7 +20,8 @@ class Call(msgspec.Struct, frozen=True, cache_hash=True):
     """The DuckDB expression `template.format(*arguments)`. A constant has no arguments.
 
     Attributes:
-        operator: What `template` computes, if the kernel may implement it. `IF` has three arguments, `NOT`,
+        operator: What `template` computes, if the kernel may implement it. `IF` has pairs of a condition and
+            a result, and then a default. `COALESCE` has two or more arguments, and `BETWEEN` three. `NOT`,
             `IS NULL`, `CAST`, `HOURLY` and the functions have one, and the others have two.
             `HOURLY` is any function that
             depends only on the date and the hour of a timestamp, in some time zone. `IN` tests whether

@@ -3,9 +3,10 @@
 from collections.abc import Callable
 from functools import cached_property
 
-from crossfeed.model.plan import InputColumn
+from crossfeed.serving.scan.evaluation import Evaluator
+from crossfeed.serving.scan.lowering import can_split_range, split_range
 from crossfeed.serving.scan.plan import ScanContext
-from crossfeed.serving.scan.requests import Value
+from crossfeed.serving.scan.requests import Call, Value
 from crossfeed.serving.scan.rows import estimate_row_count
 from crossfeed.serving.scan.scan import Scan
 from crossfeed.serving.scan.values import ViewBinder
@@ -24,7 +25,8 @@ class ViewScan(Scan):
         check_canceled: Callable[[], None],
     ) -> None:
         self.binder = ViewBinder(version.view, time_zone)
-        parts = _split_conjunctions(conditions)
+        evaluator = Evaluator(context.evaluation, version.view, check_canceled)
+        parts = self._split_conjunctions(conditions, evaluator)
         bounds = [bound for part in parts for bound in self.binder.list_implied_bounds(part)]
         super().__init__(context, version, list(map(self.binder.bind_value, parts + bounds)), check_canceled)
         self.residuals = tuple(parts[index] for index in self.residual_indexes if index < len(parts))
@@ -37,13 +39,14 @@ class ViewScan(Scan):
     def get_type(self, value: Value) -> str:
         return self.plan.evaluator.get_type(self.binder.bind_value(value))
 
-
-def _split_conjunctions(conditions: tuple[Value, ...]) -> list[Value]:
-    parts: list[Value] = []
-    for item in conditions:
-        parts += (
-            [item]
-            if isinstance(item, InputColumn) or item.operator != "AND"
-            else _split_conjunctions(item.arguments)
-        )
-    return parts
+    def _split_conjunctions(self, conditions: tuple[Value, ...], evaluator: Evaluator) -> list[Value]:
+        parts: list[Value] = []
+        for item in conditions:
+            if isinstance(item, Call) and item.operator == "AND":
+                parts += self._split_conjunctions(item.arguments, evaluator)
+            elif isinstance(item, Call) and item.operator == "BETWEEN":
+                bound = Call(item.template, tuple(map(self.binder.bind_value, item.arguments)))
+                parts += split_range(item).arguments if can_split_range(bound, evaluator) else [item]
+            else:
+                parts.append(item)
+        return parts
