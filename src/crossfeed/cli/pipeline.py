@@ -15,7 +15,7 @@ import typer
 from crossfeed.cli.loading import speed_up_imports
 from crossfeed.cli.options import DEFAULT_GATEWAY_ADDRESS, ConfigPath, WorkerCount
 from crossfeed.model.addresses import Address, parse_address, raise_connection_limit
-from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError
+from crossfeed.model.errors import CONFIG_ERROR_EXIT_CODE, ConfigError, CrossfeedError, TransientError
 from crossfeed.monitoring.logs import configure_logging
 
 if TYPE_CHECKING:
@@ -79,6 +79,7 @@ def _prepare_storage(watcher: "ConfigWatcher", address: Address) -> "SupervisorC
         from crossfeed.monitoring.server import bind_server
         from crossfeed.serving.wire.server import check_listen_address
         from crossfeed.storage.file_lock import acquire_file_lock
+        from crossfeed.storage.marker import StorageMismatchError, check_marker
 
     config = watcher.config
     check_listen_address(config.gateway, address.host)
@@ -88,7 +89,14 @@ def _prepare_storage(watcher: "ConfigWatcher", address: Address) -> "SupervisorC
     except OSError as error:
         raise describe_bind_error(address, error) from None
     bind_server(config.monitoring).server_close()
-    changes = SupervisorConfig(watcher, open_readable_storage(config))
+    storage = open_readable_storage(config)
+    try:
+        check_marker(storage)
+    except StorageMismatchError as error:
+        raise ConfigError(error.message, error.hint) from None
+    except TransientError as error:  # Each capture repeats the check before it writes.
+        _logger.warning("%s", error)
+    changes = SupervisorConfig(watcher, storage)
     _logger.info("connect with: psql -h %s -p %d -U crossfeed crossfeed", *address)
     return changes
 

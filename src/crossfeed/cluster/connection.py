@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from crossfeed.cluster.messages import Done, Failure, Message
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import CrossfeedError, DataError, TransientError
+from crossfeed.model.errors import CrossfeedError, DataError, TransientError, UnreadableObjectError
 
 Handler = Callable[["Connection", Message, bytes], Awaitable[Message | None]]
 """Handles a message and its payload. Handlers start in the order of arrival, and run concurrently."""
@@ -92,6 +92,8 @@ class Connection:
         if isinstance(reply, Failure):
             if reply.unreachable_peer:
                 raise PeerUnreachableError(reply.message, reply.unreachable_peer)
+            if reply.unreadable_object_name:
+                raise UnreadableObjectError(reply.message, reply.unreadable_object_name)
             raise (DataError if reply.is_data_error else TransientError)(reply.message)
         if not isinstance(reply, reply_type):  # A node of another role has taken over the address.
             raise TransientError(f"{self.peer_name} does not handle {type(message).__name__}")
@@ -172,7 +174,8 @@ class Connection:
             reply = await self._handler(self, envelope.message, payload) or Done()
         except CrossfeedError as error:
             address = error.address if isinstance(error, PeerUnreachableError) else None
-            reply = Failure(str(error), isinstance(error, DataError), address)
+            object_name = error.object_name if isinstance(error, UnreadableObjectError) else ""
+            reply = Failure(str(error), isinstance(error, DataError), address, object_name)
         except Exception as error:
             _logger.exception("handling %s failed", type(envelope.message).__name__)
             reply = Failure(f"internal error: {error!r}", False)

@@ -60,6 +60,7 @@ class Failure(_Message, frozen=True):
     message: str
     is_data_error: bool
     unreachable_peer: Address | None = None
+    unreadable_object_name: str = ""
 
 
 class WorkerHello(_Message, frozen=True):

@@ -123,7 +123,8 @@ class Arena:
             except OSError as error:
                 raise LocalDiskError(
                     f"cannot extend a cache file in {_directory}: {error.strerror}",
-                    "Free space there, or set storage.local_directory to a larger disk.",
+                    "Free space there, or stop Crossfeed, move that directory to a larger disk, and set "
+                    "storage.local_directory to it.",
                 ) from error
         elif required_size > len(self.data):
             self._move_data(np.zeros(capacity, np.uint8))

@@ -14,7 +14,7 @@ import pydantic
 from pydantic_core import ErrorDetails
 
 from crossfeed.config.base import Section
-from crossfeed.config.pipeline import Config
+from crossfeed.config.pipeline import METADATA_FILE_NAME, Config
 from crossfeed.model.errors import ConfigError, ConfigErrorGroup, ProblemList
 
 _MAX_FILE_SIZE = 8 << 20
@@ -155,6 +155,8 @@ def _resolve_paths(config: Config, config_path: Path) -> Config:
             update={"export": resolve_fields(export, url=url, options=options)}
         )
     local_directory = resolve(storage.url if storage.is_local else f"{config_path.stem}.state")
+    if storage.local_directory and not config.metadata:
+        _check_metadata_moved(local_directory, resolve(storage.local_directory))
     sources = {
         name: source.model_copy(update={"urls": [resolve_url(url) for url in source.urls]})
         for name, source in config.sources.items()
@@ -201,3 +203,15 @@ def _describe_validation_error(path: Path, document: dict[str, Any], details: Er
             return ConfigError(f"{path}: {key}: {_PATTERN_REQUIREMENTS[location[0]]}")
     message = details["msg"].removeprefix("Value error, ")
     return ConfigError(f"{path}: {key}: {message}" if key else f"{path}: {message}")
+
+
+def _check_metadata_moved(default_directory: Path, directory: Path) -> None:
+    """Without its metadata file, a pipeline would start anew and abandon its replication slots."""
+    default_path = default_directory / METADATA_FILE_NAME
+    # `Path.exists` raises for a directory without permissions, which later checks report.
+    if os.access(default_path, os.F_OK) and not os.access(directory / METADATA_FILE_NAME, os.F_OK):
+        raise ConfigError(
+            f"storage.local_directory has no {METADATA_FILE_NAME}, but {default_path} exists",
+            f"Stop Crossfeed, and move {default_path}* to {directory}. If that file belongs to another "
+            "pipeline, give this one its own storage.url.",
+        )

@@ -15,6 +15,7 @@ from crossfeed.config.sources import SourceConfig
 from crossfeed.model.errors import ConfigError
 
 SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
+METADATA_FILE_NAME = "metadata.sqlite3"
 _DEFAULT_VERSION_INTERVAL = 0.2
 _TARGET_SEGMENT_CHANGE_COUNT = 500
 _MIN_SEGMENT_FACTOR, _MAX_SEGMENT_FACTOR = 0.6, 1.25

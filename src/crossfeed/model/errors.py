@@ -48,6 +48,14 @@ class TransientError(CrossfeedError):
     """A source, store or node is unavailable. The same operation may succeed later."""
 
 
+class UnreadableObjectError(TransientError):
+    """The object store has answered that it lacks the object `object_name`, or with corrupt data."""
+
+    def __init__(self, message: str, object_name: str = "") -> None:
+        super().__init__(message)
+        self.object_name = object_name
+
+
 class LocalDiskError(TransientError):
     """This node cannot write to its own disk. Another node may be able to do the work."""
 

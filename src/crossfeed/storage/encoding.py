@@ -8,7 +8,7 @@ import msgspec
 import pyarrow as pa
 
 from crossfeed.columnar.byte_planes import join_planes, split_planes
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import UnreadableObjectError
 from crossfeed.storage.object_store import ObjectStore
 
 ValueT = TypeVar("ValueT")
@@ -91,7 +91,8 @@ class ObjectBuilder:
 
 def _verify_checksum(data: bytes, checksum: int, object_name: str) -> None:
     if zlib.crc32(data) != checksum:
-        raise TransientError(f"the object {object_name} is corrupt: its checksum does not match")
+        message = f"the object {object_name} is corrupt: its checksum does not match"
+        raise UnreadableObjectError(message, object_name)
 
 
 def read_table(store: ObjectStore, extent: Extent, prefetched: bytes | None = None) -> pa.Table:

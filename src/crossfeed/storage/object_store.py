@@ -8,12 +8,12 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import TransientError, UnreadableObjectError
 
 _RECENT_FAILURE_SECONDS = 5.0
 
 
-class ObjectNotFoundError(TransientError):
+class ObjectNotFoundError(UnreadableObjectError):
     """The object was collected as garbage, or a replica of the store does not have it yet."""
 
 
@@ -93,10 +93,11 @@ class LocalObjectStore(ObjectStore):
         try:
             yield
         except OSError as error:
-            error_type = ObjectNotFoundError if isinstance(error, FileNotFoundError) else TransientError
-            if error_type is TransientError:
-                self._last_failure_at = time.monotonic()
-            raise error_type(f"cannot {action} {self._root / name}: {error.strerror}") from error
+            message = f"cannot {action} {self._root / name}: {error.strerror}"
+            if isinstance(error, FileNotFoundError):
+                raise ObjectNotFoundError(message, name) from error
+            self._last_failure_at = time.monotonic()
+            raise TransientError(message) from error
 
     def put(self, name: str, data: bytes) -> None:
         path = self._root / name

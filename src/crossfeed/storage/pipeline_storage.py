@@ -6,18 +6,18 @@ from pathlib import Path
 
 import msgspec
 
-from crossfeed.config.pipeline import Config, StorageConfig
+from crossfeed.config.pipeline import METADATA_FILE_NAME, Config, StorageConfig
 from crossfeed.model.errors import ConfigError
 from crossfeed.storage.etcd import EtcdMetadataStore
 from crossfeed.storage.etcd_client import Credentials, create_tls_context
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore, SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore, ObjectStore
 from crossfeed.storage.owned_record import read_record
-from crossfeed.storage.records import FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
+from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, FORMAT_VERSION, PIPELINE_KEY, PipelineRecord
 from crossfeed.storage.s3 import S3ObjectStore
 from crossfeed.storage.sharded_store import ShardedObjectStore
 
-_METADATA_FILE_NAME = "metadata.sqlite3"
+_PIPELINE_ID_SIZE = 6
 
 
 @dataclass(frozen=True)
@@ -30,11 +30,12 @@ class PipelineStorage:
 
 
 def create_pipeline_id() -> str:
-    return secrets.token_hex(6)
+    return secrets.token_hex(_PIPELINE_ID_SIZE)
 
 
 def open_storage(config: Config) -> PipelineStorage:
     """Open the pipeline's storage, and create the pipeline if it is new."""
+    _check_metadata_file(config)
     metadata = _open_metadata(config)
     while (record := read_record(metadata, PIPELINE_KEY, PipelineRecord)) is None:
         new_record = PipelineRecord(
@@ -77,11 +78,26 @@ def _open_metadata(config: Config) -> MetadataStore:
         password = etcd.password.get_secret_value() if etcd.password else ""
         credentials = None if etcd.user is None else Credentials(etcd.user, password)
         return EtcdMetadataStore(etcd.urls, etcd.prefix, credentials, create_tls_context(etcd))
-    return SqliteMetadataStore(config.local_directory / _METADATA_FILE_NAME)
+    return SqliteMetadataStore(config.local_directory / METADATA_FILE_NAME)
+
+
+def _check_metadata_file(config: Config) -> None:
+    """Refuse to take the pipeline for a new one if its metadata file has only been left behind."""
+    path = config.local_directory / METADATA_FILE_NAME
+    if config.metadata or path.exists():
+        return
+    pattern = f"{'[0-9a-f]' * 2 * _PIPELINE_ID_SIZE}/{CAPTURE_RECORD_PREFIX}"
+    if config.storage.is_local and (found := next(Path(config.storage.url).glob(pattern), None)):
+        raise ConfigError(
+            f"{path} does not exist, but {found.parent} has the objects of a pipeline",
+            f"Restore storage.local_directory, or move that pipeline's {METADATA_FILE_NAME}* there. For a "
+            "new pipeline, use another storage.url or delete those objects.",
+        )
 
 
 def _find_pipeline(config: Config) -> tuple[MetadataStore, PipelineRecord] | None:
-    if config.metadata is None and not (config.local_directory / _METADATA_FILE_NAME).exists():
+    _check_metadata_file(config)
+    if config.metadata is None and not (config.local_directory / METADATA_FILE_NAME).exists():
         return None
     metadata = _open_metadata(config)
     record = read_record(metadata, PIPELINE_KEY, PipelineRecord)

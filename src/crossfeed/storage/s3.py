@@ -221,7 +221,7 @@ class S3ObjectStore(ObjectStore):
                 self._preferred_index = (first_index + attempt) % len(self._clients)
                 self._last_success_at = time.monotonic()
                 return result
-        raise _build_error(f"cannot {action} the object {name}", errors)
+        raise _build_error(action, name, errors)
 
     def _schedule_retry(self, errors: Sequence[Exception]) -> float:
         """Return the monotonic time of the attempt after `errors`. Other endpoints are tried promptly."""
@@ -255,9 +255,10 @@ def _describe_failure(error: Exception) -> str:
     return " ".join(text.split())[:500]
 
 
-def _build_error(prefix: str, errors: Sequence[Exception]) -> TransientError:
+def _build_error(action: str, name: str, errors: Sequence[Exception]) -> TransientError:
+    prefix = f"cannot {action} the object {name}"
     if _is_missing(errors):
-        return ObjectNotFoundError(f"{prefix}: it does not exist")
+        return ObjectNotFoundError(f"{prefix}: it does not exist", name)
     if not errors:
         return ObjectStoreError(f"{prefix}: the store does not answer")
     hint = _DENIED_HINT if isinstance(errors[-1], _Denial) else None

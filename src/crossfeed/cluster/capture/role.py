@@ -23,7 +23,7 @@ from crossfeed.cluster.capture.retention import (
     has_finished_scans,
     list_backfill_requests,
 )
-from crossfeed.cluster.capture.session import CaptureSession
+from crossfeed.cluster.capture.session import CaptureSession, UnreadableStateError
 from crossfeed.cluster.capture.suspensions import Suspensions
 from crossfeed.cluster.catalog import find_reconfigured_mirrors
 from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
@@ -47,6 +47,7 @@ from crossfeed.model.errors import (
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import Source
 from crossfeed.sources.registry import create_source
+from crossfeed.storage.marker import check_marker
 from crossfeed.storage.object_store import ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
@@ -55,6 +56,7 @@ from crossfeed.storage.segments import Segment, Stream
 _TRANSIENT_RETRY_DELAY = 0.5
 _PERMANENT_RETRY_DELAY = 10.0
 _HANDOVER_TIMEOUT = 10.0
+_UNREADABLE_STATE_TIMEOUT = 10.0
 _RESENT_HEADER_COUNT = 32
 _MAX_HEALTHY_LAG = 1.5
 _STORE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.
@@ -103,6 +105,7 @@ class _ActiveCapture:
         self._report_lock = threading.RLock()  # Keeps the reported records in order.
         self._complete_at = 0.0
         self._last_success_at = time.monotonic()
+        self._state_unreadable_since: float | None = None
         self._has_stopped = threading.Event()
         empty = CaptureRecord(0, Stream(f"{shard_id.key}/log"), Stream(f"{shard_id.key}/state"))
         self._record = OwnedRecord.acquire(
@@ -132,6 +135,8 @@ class _ActiveCapture:
                     _logger.warning("%s", error)
                 except BackfillError as error:
                     self._suspensions.add(error, list_backfill_requests(self._views, self._shard_id))
+                except UnreadableStateError as error:
+                    self._handle_unreadable_state(error, views)
                 except ObjectStoreError as error:
                     self._handle_error(error, views)
                     self._wait_for_store()
@@ -142,6 +147,12 @@ class _ActiveCapture:
                         raise  # A standby may be able to reach what this process cannot.
         finally:
             self._has_stopped.set()
+
+    def _handle_unreadable_state(self, error: UnreadableStateError, views: ViewSnapshot) -> None:
+        """The log cannot continue without the state. A store may deny an object for a while, though."""
+        self._state_unreadable_since = self._state_unreadable_since or time.monotonic()
+        is_lost = time.monotonic() - self._state_unreadable_since > _UNREADABLE_STATE_TIMEOUT
+        self._handle_error(LogGapError(error.message) if is_lost else error, views)
 
     def _wait_for_store(self) -> None:
         """Delay the next session, whose first write would otherwise hang in the same stall."""
@@ -219,11 +230,12 @@ class _ActiveCapture:
     def _open_session(
         self, tables: list[TableSchema], requests: list[BackfillRequest], views: ViewSnapshot
     ) -> Iterator[CaptureSession]:
+        check_marker(self._node.storage)
         store = self._node.storage.objects
         session = CaptureSession(
             self._source, store, self._record, tables, requests, views, self._totals, self._report_progress
         )
-        self._lookups.session = session
+        self._lookups.session, self._state_unreadable_since = session, None
         try:
             yield session
         finally:

@@ -34,7 +34,7 @@ from crossfeed.cluster.capture.retention import (
     release_consumed,
 )
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.errors import DataError, LogGapError
+from crossfeed.model.errors import DataError, LogGapError, TransientError, UnreadableObjectError
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import LogBatch, SessionRequest, Source, StateUpdate
@@ -48,6 +48,20 @@ _HEAD_PROBE_INTERVAL = 0.5
 _IDLE_REPORT_INTERVAL = 1.0
 _MAX_READ_DURATION = 1.0
 _READ_THREAD_COUNT = 32
+
+
+class UnreadableStateError(TransientError):
+    """An object with the connector's state is missing or corrupt."""
+
+
+def _read_state(store: ObjectStore, stream: Stream) -> list[bytes]:
+    names = map(stream.get_name, range(stream.first_sequence, stream.next_sequence))
+    try:
+        return list(
+            map_in_threads(lambda name: read_header(store, name, bytes)[0], names, _READ_THREAD_COUNT)
+        )
+    except UnreadableObjectError as error:
+        raise UnreadableStateError(error.message) from error
 
 
 class CaptureSession:
@@ -105,13 +119,8 @@ class CaptureSession:
         value = record.value
         self._complete_at = value.complete_at if value.checkpoint else time.time()
         self._next_sequence = value.log.next_sequence
-        state_names = map(value.state.get_name, range(value.state.first_sequence, value.state.next_sequence))
         with self._waits.track("the object store to return the connector's state"):
-            state = list(
-                map_in_threads(
-                    lambda name: read_header(store, name, bytes)[0], state_names, _READ_THREAD_COUNT
-                )
-            )
+            state = _read_state(store, value.state)
         backfilling = {item.table.name for item in value.backfills if item.exact_from is None}
         backfilling |= {r.table.name for r in requests if not any(map(r.is_served_by, value.backfills))}
         request = SessionRequest(

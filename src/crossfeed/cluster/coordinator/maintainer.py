@@ -15,6 +15,7 @@ from crossfeed.cluster.coordinator import transitions
 from crossfeed.cluster.coordinator.access import AccessController
 from crossfeed.cluster.coordinator.attempts import PlannedVersion, VersionChain
 from crossfeed.cluster.coordinator.gaps import Gap
+from crossfeed.cluster.coordinator.lost_segments import find_segment_shard, is_segment_lost
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.pacing import VersionPacer, VersionQueue
 from crossfeed.cluster.coordinator.placement import get_single_range_limit
@@ -35,7 +36,8 @@ from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import DataError, TransientError
+from crossfeed.model.errors import DataError, TransientError, UnreadableObjectError
+from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _IDLE_CHECK_INTERVAL = 0.25
@@ -57,7 +59,7 @@ class Builds:
     membership: Membership
     segments: SegmentCache
     get_config: Callable[[], Config]
-    pipeline_id: str
+    storage: PipelineStorage
     stragglers: StragglerDetector
     queue: VersionQueue
     single_range_limit: float = -1
@@ -106,7 +108,7 @@ class ViewMaintainer:
                     self.store.collect_garbage_continuously(self._replicas.get_pins, self._builds.get_config)
                 )
                 tasks.create_task(
-                    self._access.follow_config(self._builds.get_config, self._builds.pipeline_id)
+                    self._access.follow_config(self._builds.get_config, self._builds.storage.pipeline_id)
                 )
                 tasks.create_task(self._commit_continuously())
         finally:
@@ -156,6 +158,8 @@ class ViewMaintainer:
                 await asyncio.sleep(delay)
             except TransientError as error:
                 self._handle_transient_error(error)
+                if isinstance(error, UnreadableObjectError):
+                    await self._repair_lost_segment(error)
                 await asyncio.sleep(_TRANSIENT_RETRY_DELAY)
             else:
                 if has_committed and self._latest.version is not None:
@@ -173,6 +177,16 @@ class ViewMaintainer:
             self._membership.demote_worker(error.address)
         has_left_worker = isinstance(error, SlowWorkerError | StoreWaitError)
         self._set_state(self._state.record_transient_error(str(error), has_left_worker, time.monotonic()))
+
+    async def _repair_lost_segment(self, error: UnreadableObjectError) -> None:
+        """A store may deny an object for a while, so the delay must have lasted."""
+        now, shard_id = time.monotonic(), find_segment_shard(error.object_name, self._shard_ids)
+        if not (shard_id and self._latest.cursors and self._state.is_lost_segment_check_due(now)):
+            return
+        if await asyncio.to_thread(is_segment_lost, self._builds.storage, error.object_name):
+            self._set_state(self._state.postpone_next_repair(now))
+            async with self._commit_lock:
+                await self._request_repairs({shard_id: Gap(error.message)})
 
     async def _pace_versions(self, started_at: float, has_run_steps: bool) -> None:
         """Wait until the successor of the version that began at `started_at` may begin."""

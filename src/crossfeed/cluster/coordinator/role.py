@@ -73,7 +73,7 @@ class _ActiveCoordinator:
             membership,
             segments,
             lambda: watcher.config,
-            node.storage.pipeline_id,
+            node.storage,
             StragglerDetector(membership),
             VersionQueue(membership.range_count),
         )

@@ -74,6 +74,11 @@ class BuildState:
         """Return whether a repair may follow a `DataError`."""
         return self.is_netting and now >= self.repair_due_at
 
+    def is_lost_segment_check_due(self, now: float) -> bool:
+        """Return whether a repair may follow an `UnreadableObjectError`."""
+        has_lasted = self.delayed_since is not None and now - self.delayed_since >= _DELAY_REPORT_SECONDS
+        return has_lasted and now >= self.repair_due_at
+
     def postpone_next_repair(self, now: float) -> Self:
         delay = min(max(2 * self.repair_delay, _FIRST_REPAIR_DELAY), _MAX_REPAIR_DELAY)
         return dataclasses.replace(self, repair_delay=delay, repair_due_at=now + delay)

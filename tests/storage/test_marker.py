@@ -1,0 +1,56 @@
+"""Objects and metadata that do not belong together."""
+
+import msgspec
+import pytest
+
+from crossfeed.config.loader import load_config
+from crossfeed.model.errors import ConfigError
+from crossfeed.storage.marker import StorageMismatchError, check_marker
+from crossfeed.storage.metadata_store import ABSENT
+from crossfeed.storage.pipeline_storage import open_existing_storage, open_storage
+from crossfeed.storage.records import CaptureRecord, ShardId
+from crossfeed.storage.segments import Stream
+from tests.cli.support import write_config
+
+
+def load_storage_config(directory, url, local_directory=None):
+    settings = f'[storage]\nurl = "{url}"\n'
+    settings += f'local_directory = "{local_directory}"' if local_directory else ""
+    sources, views = {"east": "postgresql://127.0.0.1/east"}, {"ids": "SELECT id FROM east.orders"}
+    return load_config(write_config(directory, sources, views, settings))
+
+
+def register_segment(storage):
+    key = ShardId("east", 0).key
+    log = Stream(f"{key}/log", ((0, 1),), next_sequence=1)
+    storage.objects.put(log.get_name(0), b"segment")
+    record = CaptureRecord(1, log, Stream(f"{key}/state"))
+    storage.metadata.compare_and_swap(key, ABSENT, msgspec.msgpack.encode(record))
+
+
+@pytest.mark.parametrize("has_marker", [True, False])
+def test_store_without_the_registered_objects_is_refused(tmp_path, has_marker):
+    storage = open_storage(load_storage_config(tmp_path, "volume", "state"))
+    if has_marker:
+        check_marker(storage)
+    register_segment(storage)
+    other = open_storage(load_storage_config(tmp_path, "mount_point", "state"))
+    for _ in range(2):
+        with pytest.raises(StorageMismatchError):
+            check_marker(other)
+        other.objects.put("probes/0", b"probe")
+    check_marker(storage)
+
+
+@pytest.mark.parametrize("open_pipeline", [open_storage, open_existing_storage])
+@pytest.mark.parametrize("first_directory", [None, "small_disk"])
+def test_local_directory_without_the_metadata_file_is_refused(tmp_path, first_directory, open_pipeline):
+    register_segment(storage := open_storage(load_storage_config(tmp_path, "data", first_directory)))
+    with pytest.raises(ConfigError, match=r"metadata\.sqlite3"):
+        open_pipeline(load_storage_config(tmp_path, "data", "large_disk"))
+    (tmp_path / "large_disk").mkdir()
+    for path in (tmp_path / (first_directory or "data")).glob("metadata.sqlite3*"):
+        path.rename(tmp_path / "large_disk" / path.name)
+    assert (
+        open_pipeline(load_storage_config(tmp_path, "data", "large_disk")).pipeline_id == storage.pipeline_id
+    )
