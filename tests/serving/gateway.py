@@ -12,6 +12,7 @@ import duckdb
 import psycopg
 import pyarrow as pa
 
+from crossfeed.cluster.messages import HeadRead
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.schema import Column, build_arrow_schema
 from crossfeed.model.status import ShardStatus, SnapshotId, ViewStatus
@@ -104,17 +105,26 @@ class Gateway:
         self.url = f"postgresql://crossfeed@127.0.0.1:{self.port}/crossfeed"
         self._loop = asyncio.new_event_loop()
         self.egress_rows = []
+        self.head = HeadRead(1, 0)
         self._task = self._loop.create_task(self.serve_clients())
         self._thread = threading.Thread(target=self._run_server)
 
     async def serve_clients(self, query_nodes=None):
         context = ReaderContext(
-            self.config, self.database, lambda: self.egress_rows, lambda: self.confirm_version(), query_nodes
+            self.config,
+            self.database,
+            lambda: self.egress_rows,
+            lambda: self.confirm_version(),
+            query_nodes,
+            read_head=self.read_head,
         )
         await serve_clients(context, "127.0.0.1", self.port)
 
     async def confirm_version(self):
         pass
+
+    async def read_head(self, shard_id):
+        return self.head
 
     def connect(self, **options):
         return psycopg.connect(self.url, **{"autocommit": True} | options)

@@ -9,6 +9,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
+from crossfeed.cluster.messages import HeadRead
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.schema import Column
 from tests.serving.gateway import apply_delta, build_keys, build_status, fetch_count, load_view, replace_view
@@ -213,12 +214,13 @@ def test_wait_for_returns_once_the_position_is_served(gateway, earlier, later):
         assert fetch_count(connection) == 999
 
 
-def test_wait_for_without_a_position_waits_for_the_time_of_the_call(gateway):
+def test_wait_for_without_a_position_waits_for_the_head_of_the_log(gateway):
+    gateway.head = HeadRead(1, 7)
     with gateway.connect() as connection, ThreadPoolExecutor() as pool:
         with pytest.raises(psycopg.errors.QueryCanceled):
             connection.execute("SET LOCAL statement_timeout = 100; SELECT crossfeed.wait_for('erp')")
         waiter = pool.submit(connection.execute, "SELECT crossfeed.wait_for('erp', view_name => 'freight')")
-        wait_until(lambda: gateway.database.set_status(build_status()) or waiter.done())
+        wait_until(lambda: gateway.database.set_status(build_status(offset=7)) or waiter.done())
         assert waiter.result().fetchone() == (True,)
 
 

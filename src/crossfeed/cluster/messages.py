@@ -148,6 +148,30 @@ class RowsFound(_Message, frozen=True):
     next_page_token: bytes | None = None
 
 
+class ReadHead(_Message, frozen=True):
+    """Asks for the head of a shard's log. A gateway sends it, and the coordinator relays it to capture."""
+
+    shard_id: ShardId
+
+
+class HeadRead(_Message, frozen=True):
+    """A log offset that includes every commit before the request.
+
+    If the source was unreachable, `offset` is None and `generation` is the latest that capture knows.
+    """
+
+    generation: int
+    offset: int | None
+
+
+class ReadClock(_Message, frozen=True):
+    pass
+
+
+class ClockRead(_Message, frozen=True):
+    unix_time: float
+
+
 class GatewayReport(_Message, frozen=True):
     """By build, the oldest manifest sequence number whose objects the gateway may still read.
 
@@ -431,6 +455,10 @@ Message = (
     | ViewsRead
     | LookUpRows
     | RowsFound
+    | ReadHead
+    | HeadRead
+    | ReadClock
+    | ClockRead
     | GatewayReport
     | ServedReport
     | ViewReport

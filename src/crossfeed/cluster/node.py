@@ -6,14 +6,15 @@ import random
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 from crossfeed.cluster.backoff import Backoff
+from crossfeed.cluster.clock import CoordinatorClock
 from crossfeed.cluster.connection import Connection, Handler
 from crossfeed.cluster.health import measure_delay
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, report_partition
-from crossfeed.cluster.messages import LeaseOverdue, Message
+from crossfeed.cluster.messages import ClockRead, LeaseOverdue, Message, ReadClock
 from crossfeed.cluster.network import MAX_HANDSHAKE_TIMEOUT, Network
 from crossfeed.config.pipeline import Config
 from crossfeed.model.addresses import Address
@@ -27,6 +28,7 @@ _CONNECTED_POLL_INTERVAL = 30.0
 _MIN_POLL_INTERVAL, _MAX_POLL_INTERVAL = 0.2, 3.0
 _POLL_INTERVAL_PER_READ_DURATION = 20
 _FIRST_POLL_INTERVAL_PER_READ_DURATION = 3
+_CLOCK_SAMPLE_INTERVAL = 2.0
 _logger = logging.getLogger(__name__)
 
 
@@ -39,6 +41,7 @@ class Node:
     network: Network
     listen_address: Address
     advertised_host: str | None = None
+    clock: CoordinatorClock = field(default_factory=CoordinatorClock)
 
     def measure_delay(self) -> float:
         """Probe the host of a role that keeps nothing on its disk."""
@@ -159,6 +162,18 @@ class CoordinatorLink:
         finally:
             if attempts:
                 attempts.cancel()
+
+    async def synchronize_clock(self) -> None:
+        """Keep `Node.clock` at the time of whichever coordinator `run` is connected to."""
+        while True:
+            sent_at = time.time()
+            try:
+                reply = await self.request(ReadClock(), ClockRead)
+            except TransientError:
+                await asyncio.sleep(_MIN_POLL_INTERVAL)
+            else:
+                self._node.clock.add_sample(sent_at, reply.unix_time, time.time())
+                await asyncio.sleep(_CLOCK_SAMPLE_INTERVAL * self._node.config.polling_scale)
 
     async def _wait_for_next_poll(self) -> None:
         if self._connection is None:

@@ -18,9 +18,10 @@ class ShardStatus(msgspec.Struct, frozen=True):
     """One row of `crossfeed.positions`.
 
     Attributes:
-        complete_at: A Unix time such that `position` includes every commit made before it.
+        complete_at: A time on the coordinator's clock such that `position` includes every earlier commit.
             `lag_seconds` is the time since then.
         message: The cause, if `status` is `stale`.
+        offset: The `Position.offset` of `position`.
     """
 
     source: str
@@ -30,6 +31,7 @@ class ShardStatus(msgspec.Struct, frozen=True):
     complete_at: float
     status: Freshness
     message: str = ""
+    offset: int = 0
 
 
 EgressCause = Literal["log", "backfill", "lookup", "repair"]
@@ -63,6 +65,7 @@ class ViewStatus(msgspec.Struct, frozen=True):
         version: None until the first version is published.
         message: The backfill's progress, or the error that has stopped the view.
         errors: Those of the newest version, which may be unpublished.
+        unserved_sources: The sources of a published version, while this node serves none.
     """
 
     name: str
@@ -71,3 +74,4 @@ class ViewStatus(msgspec.Struct, frozen=True):
     message: str = ""
     snapshot_id: SnapshotId | None = None
     errors: ViewErrors = NO_ERRORS
+    unserved_sources: tuple[str, ...] = ()

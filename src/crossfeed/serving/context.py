@@ -1,11 +1,15 @@
 """What all sessions of a gateway share."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Sequence
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
+from crossfeed.cluster.messages import HeadRead
 from crossfeed.config.gateway import GatewayConfig
+from crossfeed.model.errors import TransientError
 from crossfeed.serving.admission import AdmissionQueue
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sql.egress import EgressRow
@@ -13,6 +17,7 @@ from crossfeed.serving.sql.postgres.analyzer import Analyzers
 from crossfeed.serving.sql.result_cache import ResultCache
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.store.database import QueryDatabase, ViewStates
+from crossfeed.storage.records import ShardId
 
 _METADATA_SLOT_COUNT = 4
 _TRANSLATION_CACHE_BYTES = 64 * 2**20
@@ -31,6 +36,8 @@ class ReaderContext:
             None if this is the only gateway.
         read_egress: Blocks, and returns the rows of `crossfeed.egress`.
         query_nodes: Set if they hold the rows. The tables of `database` are then empty.
+        read_head: Asks capture for the head of a shard's log. It may raise TransientError.
+        get_time: The clock of `ShardStatus.complete_at`.
         metadata_queue: Admits queries that read no view, so that health checks do not wait behind scans.
     """
 
@@ -39,6 +46,8 @@ class ReaderContext:
     read_egress: Callable[[], Sequence[EgressRow]]
     confirm_version: Callable[[], Coroutine[None, None, SnapshotConfirmation | None]] | None
     query_nodes: QueryNodeClient | None = None
+    read_head: Callable[[ShardId], Awaitable[HeadRead]] = field(kw_only=True)
+    get_time: Callable[[], float] = time.time
     result_cache: ResultCache = field(default_factory=ResultCache)
     translation_cache: SizedCache[Any] = field(default_factory=lambda: SizedCache(_TRANSLATION_CACHE_BYTES))
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
@@ -46,3 +55,14 @@ class ReaderContext:
 
     def __post_init__(self) -> None:
         self.analyzers = Analyzers(self.config, self.database.cache_directory)
+
+    async def read_heads(self, shard_ids: Iterable[ShardId]) -> dict[ShardId, HeadRead]:
+        """Return the heads of those shards whose capture can be reached."""
+        heads = {}
+
+        async def add_head(shard_id: ShardId) -> None:
+            with suppress(TransientError):
+                heads[shard_id] = await self.read_head(shard_id)
+
+        await asyncio.gather(*map(add_head, shard_ids))
+        return heads

@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import GatewayReport, Message, ServedReport, ViewReport
+from crossfeed.cluster.messages import GatewayReport, HeadRead, Message, ReadHead, ServedReport, ViewReport
 from crossfeed.cluster.network import describe_bind_error
 from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
 from crossfeed.model.errors import ConfigError
@@ -46,12 +46,12 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         committed = await retry_transient_errors(lambda: asyncio.to_thread(read_view_snapshot, metadata))
         client = QueryNodeClient(node.network)
         views = ServedViews(database, metadata, client, committed)
-        context = create_context(views.confirm_version, client)
+        create_context = partial(create_context, views.confirm_version, client)
         await retry_transient_errors(views.refresh_views)
         await asyncio.gather(
             views.run(),
             client.run(),
-            _serve_views(node, context, views.receive_report, lambda: GatewayReport({})),
+            _serve_views(node, create_context, views.receive_report, lambda: GatewayReport({})),
             asyncio.to_thread(compile_serving_kernels, database),
         )
         return
@@ -75,7 +75,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         follower.poll_committed_records(metadata),
         _serve_views(
             node,
-            create_context(None if is_exclusive else confirm_version),
+            partial(create_context, None if is_exclusive else confirm_version),
             follower.receive_report,
             build_report,
         ),
@@ -104,7 +104,7 @@ def _open_database(node: Node, locked_name: str) -> QueryDatabase:
 
 def _serve_views(
     node: Node,
-    context: ReaderContext,
+    create_context: Callable[..., ReaderContext],
     receive_report: Callable[[ViewReport], None],
     build_report: Callable[[], GatewayReport],
 ) -> Awaitable[object]:
@@ -132,4 +132,9 @@ def _serve_views(
             raise describe_bind_error(node.listen_address, error) from None
 
     link = CoordinatorLink(node, handle_message, build_report)
-    return asyncio.gather(link.run(), report_pins(), report_served_views(), accept_clients())
+    context = create_context(
+        read_head=lambda shard_id: link.request(ReadHead(shard_id), HeadRead), get_time=node.clock.get_time
+    )
+    return asyncio.gather(
+        link.run(), link.synchronize_clock(), report_pins(), report_served_views(), accept_clients()
+    )

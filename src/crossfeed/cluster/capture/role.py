@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.counters import CaptureTotals
+from crossfeed.cluster.capture.heads import HeadService
 from crossfeed.cluster.capture.lookups import LookupService
 from crossfeed.cluster.capture.repair_groups import RepairGroups
 from crossfeed.cluster.capture.retention import (
@@ -26,8 +27,9 @@ from crossfeed.cluster.capture.retention import (
 from crossfeed.cluster.capture.session import CaptureSession, UnreadableStateError
 from crossfeed.cluster.capture.suspensions import Suspensions
 from crossfeed.cluster.catalog import find_reconfigured_mirrors
+from crossfeed.cluster.connection import Connection
 from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
-from crossfeed.cluster.messages import CaptureReport, ReadViews, ViewsRead
+from crossfeed.cluster.messages import CaptureReport, HeadRead, Message, ReadHead, ReadViews, ViewsRead
 from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.source_catalog import merge_tables
@@ -85,6 +87,7 @@ class _ActiveCapture:
         report: Callable[[CaptureReport], None],
         totals: CaptureTotals,
         lookups: LookupService,
+        heads: HeadService,
         request_views: Callable[[ReadViews], ViewsRead],
     ) -> None:
         self._node = node
@@ -94,6 +97,7 @@ class _ActiveCapture:
         self._report = report
         self._totals = totals
         self._lookups = lookups
+        self._heads = heads
         self._config = self._seen_config = node.config
         self._source = self._create_source()
         self._suspensions = Suspensions()
@@ -122,11 +126,13 @@ class _ActiveCapture:
         threading.Thread(target=self._report_waits, daemon=True).start()
         if self._record.value.writer == 0:  # The first batch may have to wait for the compiler.
             self._send_report(None)
+        self._heads.is_active = True
         try:
             while _has_shard(self._watcher.file_config, self._shard_id) or self._record.value.checkpoint:
                 self._lease.check()
                 views = self._views
                 self._follow_config(views)
+                started_at = time.monotonic()
                 try:
                     self._run_session(views)
                 except FencedError:
@@ -141,11 +147,14 @@ class _ActiveCapture:
                     self._handle_error(error, views)
                     self._wait_for_store()
                 except CrossfeedError as error:
+                    if isinstance(error, TransientError):
+                        self._heads.add_observation(started_at, HeadRead(self._get_generation(), None))
                     self._handle_error(error, views)
                     has_lasted = time.monotonic() - self._last_success_at > _HANDOVER_TIMEOUT
                     if has_lasted and isinstance(error, TransientError) and self._node.config.metadata:
                         raise  # A standby may be able to reach what this process cannot.
         finally:
+            self._heads.is_active = False
             self._has_stopped.set()
 
     def _handle_unreadable_state(self, error: UnreadableStateError, views: ViewSnapshot) -> None:
@@ -153,6 +162,10 @@ class _ActiveCapture:
         self._state_unreadable_since = self._state_unreadable_since or time.monotonic()
         is_lost = time.monotonic() - self._state_unreadable_since > _UNREADABLE_STATE_TIMEOUT
         self._handle_error(LogGapError(error.message) if is_lost else error, views)
+
+    def _get_generation(self) -> int:
+        record = self._record.value
+        return record.checkpoint.position.generation if record.checkpoint else record.first_generation
 
     def _wait_for_store(self) -> None:
         """Delay the next session, whose first write would otherwise hang in the same stall."""
@@ -205,6 +218,8 @@ class _ActiveCapture:
                 self._lease.check()
                 change_count = self._totals.change_count
                 session.capture_batch(interval, views)
+                if probe := session.last_probe:  # The batch shows that the probed server has this log.
+                    self._heads.add_observation(probe[0], HeadRead(*probe[1]))
                 changes_per_second = (self._totals.change_count - change_count) / interval
                 interval = self._config.get_segment_interval(changes_per_second)
                 self._reset_backoff_if_repaired()
@@ -233,7 +248,15 @@ class _ActiveCapture:
         check_marker(self._node.storage)
         store = self._node.storage.objects
         session = CaptureSession(
-            self._source, store, self._record, tables, requests, views, self._totals, self._report_progress
+            self._source,
+            store,
+            self._record,
+            tables,
+            requests,
+            views,
+            self._totals,
+            self._report_progress,
+            self._node.clock.get_time,
         )
         self._lookups.session, self._state_unreadable_since = session, None
         try:
@@ -296,7 +319,7 @@ class _ActiveCapture:
     def _report_progress(self, complete_at: float) -> None:
         self._complete_at, self._last_success_at = complete_at, time.monotonic()
         max_lag = _MAX_HEALTHY_LAG + self._config.get_segment_interval()
-        self._lease.report_progress(is_behind=time.time() - complete_at > max_lag)
+        self._lease.report_progress(is_behind=self._node.clock.get_time() - complete_at > max_lag)
         self._send_report(None)
 
     def _send_report(self, error: str | None, is_blocked: bool = False) -> None:
@@ -382,7 +405,7 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
     loop = asyncio.get_running_loop()
     last_report: CaptureReport | None = None
     totals = CaptureTotals()
-    lookups = LookupService(totals.meter)
+    lookups, heads = LookupService(totals.meter), HeadService()
     recent_segments: deque[tuple[str, Segment]] = deque(maxlen=_RESENT_HEADER_COUNT)
 
     def create_hello() -> CaptureReport | None:
@@ -390,7 +413,12 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
         report = last_report
         return report and replace(report, segments=dict(recent_segments))
 
-    link = CoordinatorLink(node, lookups.handle_message, create_hello)
+    async def handle_message(connection: Connection, message: Message, payload: bytes) -> Message | None:
+        if isinstance(message, ReadHead):
+            return await heads.read_head()
+        return await lookups.handle_message(connection, message, payload)
+
+    link = CoordinatorLink(node, handle_message, create_hello)
 
     def send_report(report: CaptureReport) -> None:
         nonlocal last_report
@@ -422,7 +450,7 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:
                 return _ActiveCapture(
-                    node, watcher, shard_id, lease, send_report, totals, lookups, request_views
+                    node, watcher, shard_id, lease, send_report, totals, lookups, heads, request_views
                 ).run()
             except (FencedError, TransientError) as error:
                 _logger.warning("waiting as a standby: %s", error)
@@ -432,6 +460,9 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
                 lease.abandon()
             time.sleep(HANDOVER_DELAY)
 
-    tasks = map(asyncio.ensure_future, (link.run(), asyncio.to_thread(capture_while_elected)))
+    tasks = map(
+        asyncio.ensure_future,
+        (link.run(), link.synchronize_clock(), asyncio.to_thread(capture_while_elected)),
+    )
     finished, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
     finished.pop().result()

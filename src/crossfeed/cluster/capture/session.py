@@ -73,6 +73,7 @@ class CaptureSession:
     Attributes:
         changed_at: By table name, the monotonic time at which the log last had a change to it.
         background_error: What has ended another thread. The next `capture_batch` raises it.
+        last_probe: The monotonic time at which the latest probe of the log's head began, and its result.
         history_start: The last result of `SourceSession.retain_history`.
     """
 
@@ -86,6 +87,7 @@ class CaptureSession:
         views: ViewSnapshot,
         totals: CaptureTotals,
         report_progress: Callable[[float], None],
+        get_time: Callable[[], float] = time.time,
     ) -> None:
         self.tables = tables
         self.requests = requests
@@ -94,6 +96,8 @@ class CaptureSession:
         self.unreported_segments: dict[str, Segment] = {}
         self._totals = totals
         self._report_progress = report_progress
+        self._get_time = get_time
+        self.last_probe: tuple[float, LogOffset] | None = None
         self._reported_at = 0.0
         self._write_durations = (0.0, 0.0)
         self._writer = ThreadPoolExecutor(1, "segment-writer")
@@ -117,7 +121,7 @@ class CaptureSession:
         # This write fails in a fenced process, before it can take the source's log from its successor.
         record.write(assign_next_writer(replace(value, source_type=source_type)))
         value = record.value
-        self._complete_at = value.complete_at if value.checkpoint else time.time()
+        self._complete_at = value.complete_at if value.checkpoint else get_time()
         self._next_sequence = value.log.next_sequence
         with self._waits.track("the object store to return the connector's state"):
             state = _read_state(store, value.state)
@@ -264,7 +268,9 @@ class CaptureSession:
 
     def _probe_head(self) -> None:
         while not self._is_closed.is_set():
-            self._head_probes.append((time.time(), self.source_session.fetch_head()))
+            started_at, probed_at, head = time.monotonic(), self._get_time(), self.source_session.fetch_head()
+            self._head_probes.append((probed_at, head))
+            self.last_probe = (started_at, head)
             self._is_closed.wait(_HEAD_PROBE_INTERVAL)
 
     def _run_backfills(self, backfills: Sequence[Backfill]) -> None:

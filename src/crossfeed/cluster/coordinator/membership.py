@@ -13,9 +13,11 @@ from crossfeed.cluster.messages import (
     CaptureReport,
     CompactorHello,
     GatewayReport,
+    HeadRead,
     LookUpRows,
     Message,
     QueryNodeReport,
+    ReadHead,
     ReleaseReplica,
     ReplicaId,
     RowsFound,
@@ -24,6 +26,7 @@ from crossfeed.cluster.messages import (
     WorkerHello,
 )
 from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.records import ShardId
 
@@ -251,6 +254,11 @@ class Membership:
         """Capture accepts no connections, since it may run in the source's network."""
         self.looked_up_tables.add(request.table)
         return await self.capture_connections[request.shard_id].request(request, RowsFound)
+
+    async def relay_head_request(self, request: ReadHead) -> HeadRead:
+        if request.shard_id not in self.capture_connections:
+            raise TransientError(f"the capture of source {request.shard_id.source!r} is not connected")
+        return await self.capture_connections[request.shard_id].request(request, HeadRead)
 
     def get_gateway_pins(self, build: int) -> Iterator[int]:
         pins = [item.pins for item in self.gateways.values()] + [

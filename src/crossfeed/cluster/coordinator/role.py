@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -23,7 +24,17 @@ from crossfeed.cluster.lease import (
     Lease,
     is_partition_reported,
 )
-from crossfeed.cluster.messages import CaptureReport, LeaseOverdue, LookUpRows, Message, ReadViews, ViewReport
+from crossfeed.cluster.messages import (
+    CaptureReport,
+    ClockRead,
+    LeaseOverdue,
+    LookUpRows,
+    Message,
+    ReadClock,
+    ReadHead,
+    ReadViews,
+    ViewReport,
+)
 from crossfeed.cluster.node import Node
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.view_relay import ViewRelay
@@ -212,6 +223,10 @@ async def run_coordinator(
             connection.close()
         elif isinstance(message, LookUpRows):
             return await membership.relay_lookup(message)
+        elif isinstance(message, ReadHead):
+            return await membership.relay_head_request(message)
+        elif isinstance(message, ReadClock):
+            return ClockRead(time.time())
         elif isinstance(message, ReadViews):
             return await view_relay.read_views(message)
         else:

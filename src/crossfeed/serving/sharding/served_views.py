@@ -8,16 +8,16 @@ reads them, so no gateway answers at an earlier version than another has.
 import asyncio
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Mapping
 
 import msgspec
 
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.model.errors import TransientError
-from crossfeed.model.status import ViewStatus
 from crossfeed.serving.context import SnapshotConfirmation
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
-from crossfeed.serving.store.build_reports import BuildReports
+from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status
 from crossfeed.serving.store.database import QueryDatabase, ViewState, ViewStates, list_snapshot_ids
 from crossfeed.serving.store.stored_table import StoredTable
 from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_ranks, get_published_ranks
@@ -100,7 +100,10 @@ class ServedViews:
             cause = "the query nodes are behind a gateway that holds all rows"
             return {
                 **views,
-                **{name: ViewState(ViewStatus(name, None, (), cause)) for name in list_behind(views)},
+                **{
+                    name: ViewState(build_unserved_status(name, cause, [self._served[name]]))
+                    for name in list_behind(views)
+                },
             }
 
         deadline = time.monotonic() + UNAVAILABLE_TIMEOUT
@@ -144,12 +147,17 @@ class ServedViews:
         newest_builds = {name: build for build, name in sorted(directory.view_names.items())}
         for name in self._database.get_latest_views().keys() - newest_builds.keys():
             self._database.remove_view(name)
+        records: dict[str, list[ViewRecord]] = defaultdict(list)
+        for item in builds.values():
+            records[item.report.record.name].append(item.report.record)
         for name, build in newest_builds.items():
             entry, problem = entries.get(get_served_key(name)), directory.problems.get(name)
             served = msgspec.msgpack.decode(entry.value, type=ViewRecord) if entry else None
             newest = builds.get(build)
             pending = (
-                newest.build_pending_status(problem) if newest else ViewStatus(name, None, (), "starting")
+                newest.build_pending_status(problem, records[name])
+                if newest
+                else build_unserved_status(name, "starting", records[name])
             )
             if served is None or (served.build, served.version or 0) < self._minimum_ranks.get(name, NO_RANK):
                 self._database.set_status(pending)

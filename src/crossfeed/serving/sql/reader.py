@@ -20,6 +20,7 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
+from crossfeed.cluster.messages import HeadRead
 from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
@@ -48,6 +49,7 @@ from crossfeed.serving.sql.postgres.connection import ConnectionLostError
 from crossfeed.serving.sql.postgres.front_end import SET_CONFIG_REQUEST, FrontEnd
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.values.expression import get_cast_name
+from crossfeed.serving.sql.wait_target import Heads, WaitTarget
 from crossfeed.serving.store.database import list_snapshot_ids
 from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.wire import pg_types
@@ -62,6 +64,7 @@ from crossfeed.serving.wire.pg_types import PgType, ResultColumn, describe_colum
 from crossfeed.serving.wire.protocol import MessageBody
 from crossfeed.serving.wire.results import MessageChunks, QueryResult, RowStream
 from crossfeed.serving.wire.startup import Login
+from crossfeed.storage.records import ShardId
 
 _PLAN_COLUMN = ResultColumn("QUERY PLAN", pg_types.TEXT)
 _DATA_ROW_HEADER_BYTES = 7
@@ -261,7 +264,7 @@ class SnapshotReader:
             stream = RowStream(result.first_chunk, result.later_chunks)
             self._running_stream = stream if result.later_chunks else None
         for name in sorted(references.view_names):
-            for warning in status.build_staleness_warnings(views[name].status, time.time()):
+            for warning in status.build_staleness_warnings(views[name].status, self._context.get_time()):
                 self._write_warning(warning)
         return result.columns, stream
 
@@ -440,7 +443,7 @@ class SnapshotReader:
         if self._settings.dialect == "duckdb":
             variables["settings"] = json.dumps(self._settings.values)
         if references.reads_status:
-            variables["status"] = status.encode_status_variable(views, time.time())
+            variables["status"] = status.encode_status_variable(views, self._context.get_time())
         if references.reads_egress:
             variables["egress"] = encode_egress_variable(self._context.read_egress(), views, self._login)
         for name, value in variables.items():
@@ -478,12 +481,18 @@ class SnapshotReader:
             name, value, is_local = arguments
             self._settings.set_value(name.lower(), value, is_local)
         else:
-            self._wait_for_position(status.WaitTarget(*arguments))
+            self._wait_for_position(WaitTarget(*arguments))
 
-    def _wait_for_position(self, target: status.WaitTarget) -> None:
-        called_at = time.time()
-        while not status.has_reached_target(self._select_readable(self._get_views()), target, called_at):
-            if self._is_pinned:
+    def _wait_for_position(self, target: WaitTarget) -> None:
+        heads: dict[ShardId, HeadRead] = {}
+        while True:
+            if missing := target.list_missing_heads(self._select_readable(self._get_views()), heads):
+                request = self._context.read_heads(missing)
+                heads |= self._cancellation.wait_for_coroutine(request, self._context.loop)
+            views = self._select_readable(self._get_views())
+            if target.is_reached(views, heads) and (self._is_pinned or self._confirm_target(target, heads)):
+                return
+            if self._is_pinned and not target.list_missing_heads(views, heads):
                 raise SqlError(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "this transaction has already read an earlier version",
@@ -491,9 +500,12 @@ class SnapshotReader:
                 )
             with self._cancellation.allow_interrupt(lambda: None):
                 time.sleep(POLL_INTERVAL_SECONDS)
-        # The client's next query may go to another gateway.
-        if not self._is_pinned and (confirm_snapshot := self._confirm_version()):
-            confirm_snapshot(self._get_views())
+
+    def _confirm_target(self, target: WaitTarget, heads: Heads) -> bool:
+        """The client's next query may go to another gateway, which may also know a newly published view."""
+        confirm_snapshot = self._confirm_version()
+        views = confirm_snapshot(self._get_views()) if confirm_snapshot else self._get_views()
+        return target.is_reached(self._select_readable(views), heads)
 
 
 def _list_columns(views: ViewStates) -> dict[str, tuple[Column, ...]]:

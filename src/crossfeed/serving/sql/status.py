@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from crossfeed.model.row_errors import ViewErrors
-from crossfeed.model.status import LAGGING_THRESHOLD, LOADING_MESSAGE, ShardStatus, ViewStatus
+from crossfeed.model.status import LAGGING_THRESHOLD, LOADING_MESSAGE, ViewStatus
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.store.view_state import ViewState, ViewStates
 from crossfeed.serving.wire.startup import Login
@@ -75,69 +75,3 @@ def encode_status_variable(views: ViewStates, now: float) -> str:
         for state in views.values()
     ]
     return msgspec.json.encode(rows).decode()
-
-
-class WaitTarget(msgspec.Struct, frozen=True):
-    """The arguments of `crossfeed.wait_for`."""
-
-    source: str | None
-    position: str | None
-    shard: int | None
-    view_name: str | None
-
-
-def has_reached_target(views: ViewStates, target: WaitTarget, called_at: float) -> bool:
-    """Return whether every published view that reads the target's shard includes the target's position.
-
-    A target without a position stands for every commit before the Unix time `called_at`.
-    """
-    if target.view_name and target.view_name in views:
-        check_view_published(views[target.view_name])
-    shards = [
-        shard
-        for name, state in views.items()
-        if state.is_published and target.view_name in (None, name)
-        for shard in state.status.shards
-        if shard.source == target.source and target.shard in (None, shard.shard)
-    ]
-    if not shards:
-        raise SqlError(
-            SqlState.UNDEFINED_OBJECT,
-            f"no row of crossfeed.positions has source = {target.source!r}"
-            + (f", shard = {target.shard}" if target.shard is not None else "")
-            + (f", view_name = {target.view_name!r}" if target.view_name else ""),
-        )
-    if target.position is None:
-        return all(shard.complete_at >= called_at for shard in shards)
-    if len({shard.shard for shard in shards}) > 1:
-        raise SqlError(
-            SqlState.INVALID_PARAMETER_VALUE,
-            f"source {target.source!r} has several shards, each with its own positions",
-            "pass the shard's index: shard => 0",
-        )
-    return all(_includes_position(shard, target.position.strip()) for shard in shards)
-
-
-def _includes_position(shard: ShardStatus, position: str) -> bool:
-    served_notation, served_log, served_offset = _parse_position(shard.position)
-    notation, log, offset = _parse_position(position)
-    if notation is None or notation != served_notation:
-        raise SqlError(
-            SqlState.INVALID_PARAMETER_VALUE,
-            f"position {position!r} cannot be compared with source {shard.source!r}, at {shard.position!r}",
-            "omit the position to wait for every commit made before the call",
-        )
-    return log == served_log and offset <= served_offset
-
-
-def _parse_position(text: str) -> tuple[str | None, str, tuple[int, ...]]:
-    """Return the notation of a position, the log that it belongs to, and its offset in that log."""
-    if re.fullmatch(r"[0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}", text):
-        return "postgres", "", tuple(int(part, 16) for part in text.split("/"))
-    if re.fullmatch(r"[0-9]{1,20}\.[0-9]{1,20}", text):
-        return "mongodb", "", tuple(map(int, text.split(".")))
-    if match := re.fullmatch(r"([0-9a-f]{40}):([0-9]{1,20})", text):
-        return "valkey", match[1], (int(match[2]),)
-    if re.fullmatch(r"[0-9]{1,20}", text):
-        return "delta", "", (int(text),)
-    return None, "", ()

@@ -10,8 +10,7 @@ from collections import deque
 from crossfeed.cluster.node import RepeatedErrorLog
 from crossfeed.model.errors import CacheCorruptionError, CrossfeedError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
-from crossfeed.model.status import ViewStatus
-from crossfeed.serving.store.build_reports import BuildReports, get_rank
+from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status, get_rank
 from crossfeed.serving.store.checkpoints import Checkpoint, get_checkpoint_name
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.table_replica import TableReplica
@@ -147,7 +146,7 @@ class BuildFollower(BuildReports):
         """Go on serving the old version, unless another gateway may have served a newer one."""
         assert self.served is not None
         self.is_withdrawn = not self._is_only_gateway
-        withdrawn = ViewStatus(self.served.name, None, (), cause)
+        withdrawn = build_unserved_status(self.served.name, cause, [self.served])
         self._database.set_status(
             withdrawn if self.is_withdrawn else self.build_status(self.served, self.errors.message)
         )

@@ -1,6 +1,9 @@
 """The newest record of one build, and the status that readers are shown for it."""
 
 import time
+from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.model.status import LOADING_MESSAGE, ShardStatus, SnapshotId, ViewStatus
@@ -11,6 +14,16 @@ _COORDINATOR_SILENCE_TIMEOUT = 10.0
 
 def get_rank(record: ViewRecord) -> tuple[int, int]:
     return (record.version or 0, record.manifest.sequence)
+
+
+def list_published_sources(name: str, records: Iterable[ViewRecord]) -> tuple[str, ...]:
+    """Return the sources of the published builds of the view `name`."""
+    published = (record for record in records if record.name == name and record.version is not None)
+    return tuple(sorted({cursor.shard_id.source for record in published for cursor in record.cursors}))
+
+
+def build_unserved_status(name: str, message: str, records: Iterable[ViewRecord]) -> ViewStatus:
+    return ViewStatus(name, None, (), message, unserved_sources=list_published_sources(name, records))
 
 
 class BuildReports:
@@ -30,12 +43,13 @@ class BuildReports:
             self.report = ViewReport(record, self.report.message, self.report.is_stopped)
         return is_newer
 
-    def build_pending_status(self, error: str | None) -> ViewStatus:
+    def build_pending_status(self, error: str | None, other_records: Iterable[ViewRecord] = ()) -> ViewStatus:
         """Return the view's status while no build of it is served."""
         record = self.report.record
         progress = self.report.message if record.version is None else LOADING_MESSAGE
         message = error or self._find_pipeline_error() or progress
-        return ViewStatus(record.name, None, (), message, errors=record.latest.errors)
+        status = build_unserved_status(record.name, message, [record, *other_records])
+        return replace(status, errors=record.latest.errors)
 
     def build_status(self, record: ViewRecord, error: str | None = None) -> ViewStatus:
         cause = error or self._find_pipeline_error()
@@ -47,6 +61,7 @@ class BuildReports:
                 cursor.complete_at,
                 "stale" if cause else "fresh",
                 cause,
+                cursor.position.offset,
             )
             for cursor in record.cursors
         )

@@ -20,8 +20,8 @@ from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
-from crossfeed.model.status import ViewStatus
 from crossfeed.serving.store.build_follower import BuildFollower
+from crossfeed.serving.store.build_reports import build_unserved_status
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.storage.metadata_store import MetadataStore
@@ -107,7 +107,7 @@ class Follower:
         for build in view_names.keys() - self._removed_builds:
             name, record = view_names[build], records.get(build)
             if name not in self._database.get_latest_views():
-                self._database.set_status(ViewStatus(name, None, (), "starting"))
+                self._database.set_status(build_unserved_status(name, "starting", records.values()))
             if record and build not in self._builds:
                 self._builds_by_name[name].add(build)
                 self._builds[build] = BuildFollower(
@@ -221,7 +221,9 @@ class Follower:
 
     def _declare_pending_view(self, follower: BuildFollower) -> None:
         """Say why the view cannot be queried yet, or why the rows of a build that has ended are stale."""
-        pending = follower.build_pending_status(follower.errors.message)
+        builds = self._builds_by_name[follower.report.record.name].copy()
+        records = [item.report.record for build in builds if (item := self._builds.get(build))]
+        pending = follower.build_pending_status(follower.errors.message, records)
         rank = self._served_ranks.get(pending.name)
         if rank == _NO_VERSION:  # Another build of the view is about to be exposed.
             return

@@ -1,0 +1,18 @@
+# ANS-6: wait_for compared positions of different logs
+
+**Found:** By the independent client tester. After a restore of the source, the call returned at once for commits that
+no view had.
+
+**Cause:** An LSN does not name its generation, and the served position was that of the previous log.
+
+**Fix:** The gateway asks capture, through the coordinator, for the log's head. Capture answers from its first probe or
+failed connection attempt that began after the request, and the served generation must be at least the answer's. Two
+attempts were rejected. The served generation and `stale` change only once capture has noticed the restore. Requiring
+`complete_at` to pass the call made a served position time out while any source of the view was down.
+
+**Cost and limits:** A call with a served position takes up to a second, and waits while capture or the coordinator is
+down. If the client reaches a restored source and capture does not, nothing tells that from an outage, and the position
+is compared with the old log.
+
+**Test:** `test_position_of_a_replaced_log_does_not_end_the_wait`,
+`test_head_that_was_probed_before_the_request_is_no_answer`

@@ -1,0 +1,17 @@
+"""The coordinator's clock, as another node estimates it. Every `complete_at` is a time on that clock."""
+
+import time
+
+
+class CoordinatorClock:
+    """Its error is at most the shortest round trip to the coordinator since either clock was last set."""
+
+    def __init__(self) -> None:
+        self._offset = 0.0
+
+    def get_time(self) -> float:
+        return time.time() + self._offset
+
+    def add_sample(self, sent_at: float, coordinator_time: float, received_at: float) -> None:
+        """Make the smallest correction that puts `coordinator_time` between the two local times."""
+        self._offset = min(max(self._offset, coordinator_time - received_at), coordinator_time - sent_at)

@@ -1,0 +1,111 @@
+"""When `crossfeed.wait_for` may return.
+
+No clock is involved. A call without a position waits for the head that each shard's log had after the call.
+A position such as an LSN does not name its generation, and repeats after a restore of the source. So a call
+with one takes the generation from that head, and no served position of an earlier generation satisfies it.
+"""
+
+import re
+from collections.abc import Mapping
+
+import msgspec
+
+from crossfeed.cluster.messages import HeadRead
+from crossfeed.model.status import ShardStatus
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.status import check_view_published
+from crossfeed.serving.store.view_state import ViewStates
+from crossfeed.storage.records import ShardId
+
+Heads = Mapping[ShardId, HeadRead]
+
+
+class WaitTarget(msgspec.Struct, frozen=True):
+    """The arguments of `crossfeed.wait_for`."""
+
+    source: str | None
+    position: str | None
+    shard: int | None
+    view_name: str | None
+
+    def list_missing_heads(self, views: ViewStates, heads: Heads) -> set[ShardId]:
+        """Return the shards whose head `is_reached` needs, and `heads` lacks."""
+        if self.position is None:
+            heads = {key: head for key, head in heads.items() if head.offset is not None}
+        elif _parse_position(self.position)[1]:
+            return set()
+        return {ShardId(shard.source, shard.shard) for shard in self._list_shards(views)} - heads.keys()
+
+    def is_reached(self, views: ViewStates, heads: Heads) -> bool:
+        """Return whether every published view that reads the target's shard includes the target."""
+        shards = self._list_shards(views)
+        if not shards or self.list_missing_heads(views, heads):
+            return False
+        for shard in shards:
+            head = heads.get(ShardId(shard.source, shard.shard), HeadRead(0, None))
+            required_offset = head.offset if self.position is None else 0
+            if (shard.generation, shard.offset) < (head.generation, required_offset):
+                return False
+        return self.position is None or all(_includes_position(shard, self.position) for shard in shards)
+
+    def _list_shards(self, views: ViewStates) -> list[ShardStatus]:
+        """Check the arguments, and return their rows of `crossfeed.positions`, or none until all exist."""
+        states = [state for name, state in views.items() if self.view_name in (None, name)]
+        if any(self.source in state.status.unserved_sources for state in states):
+            return []
+        if self.view_name and states:
+            check_view_published(states[0])
+        shards = [
+            shard
+            for state in states
+            for shard in state.status.shards
+            if state.is_published and shard.source == self.source and self.shard in (None, shard.shard)
+        ]
+        if not shards:
+            raise SqlError(
+                SqlState.UNDEFINED_OBJECT,
+                f"no row of crossfeed.positions has source = {self.source!r}"
+                + (f", shard = {self.shard}" if self.shard is not None else "")
+                + (f", view_name = {self.view_name!r}" if self.view_name else ""),
+            )
+        if self.position is not None:
+            _check_position(shards, self.position)
+        return shards
+
+
+def _check_position(shards: list[ShardStatus], position: str) -> None:
+    if len({shard.shard for shard in shards}) > 1:
+        raise SqlError(
+            SqlState.INVALID_PARAMETER_VALUE,
+            f"source {shards[0].source!r} has several shards, each with its own positions",
+            "pass the shard's index: shard => 0",
+        )
+    notation = _parse_position(position)[0]
+    for shard in shards:
+        if notation is None or notation != _parse_position(shard.position)[0]:
+            raise SqlError(
+                SqlState.INVALID_PARAMETER_VALUE,
+                f"position {position!r} cannot be compared with source {shard.source!r}, "
+                f"at {shard.position!r}",
+                "omit the position to wait for every commit made before the call",
+            )
+
+
+def _includes_position(shard: ShardStatus, position: str) -> bool:
+    _, served_log, served_offset = _parse_position(shard.position)
+    _, log, offset = _parse_position(position)
+    return log == served_log and offset <= served_offset
+
+
+def _parse_position(text: str) -> tuple[str | None, str, tuple[int, ...]]:
+    """Return the notation of a position, the log that it belongs to, and its offset in that log."""
+    text = text.strip()
+    if re.fullmatch(r"[0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}", text):
+        return "postgres", "", tuple(int(part, 16) for part in text.split("/"))
+    if re.fullmatch(r"[0-9]{1,20}\.[0-9]{1,20}", text):
+        return "mongodb", "", tuple(map(int, text.split(".")))
+    if match := re.fullmatch(r"([0-9a-f]{40}):([0-9]{1,20})", text):
+        return "valkey", match[1], (int(match[2]),)
+    if re.fullmatch(r"[0-9]{1,20}", text):
+        return "delta", "", (int(text),)
+    return None, "", ()

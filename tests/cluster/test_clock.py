@@ -1,0 +1,37 @@
+"""Nodes measure lag on the coordinator's clock, and capture's answers about the head need no clock."""
+
+import asyncio
+import time
+
+import pytest
+
+from crossfeed.cluster.capture.heads import HeadService
+from crossfeed.cluster.clock import CoordinatorClock
+from crossfeed.cluster.messages import HeadRead
+from crossfeed.model.errors import TransientError
+
+
+@pytest.mark.parametrize("offset", [-3600, 0, 3600])
+def test_clock_keeps_the_precision_of_the_shortest_round_trip(offset):
+    clock = CoordinatorClock()
+    for delay in (100, 0.5, 100):
+        clock.add_sample(1000 - delay, 1000 + offset, 1000 + 3 * delay)
+    earliest, estimate, latest = time.time(), clock.get_time(), time.time()
+    assert earliest - 2 <= estimate - offset <= latest + 2
+
+
+def test_head_that_was_probed_before_the_request_is_no_answer():
+    async def check_answers():
+        service, probed_at = HeadService(), time.monotonic()
+        service.is_active = True
+        request = asyncio.create_task(service.read_head())
+        await asyncio.sleep(0)
+        service.add_observation(probed_at, HeadRead(1, 5))
+        assert not (await asyncio.wait([request], timeout=0.2))[0]
+        service.add_observation(time.monotonic(), HeadRead(1, 6))
+        assert await request == HeadRead(1, 6)
+        service.is_active = False
+        with pytest.raises(TransientError, match="standby"):
+            await service.read_head()
+
+    asyncio.run(check_answers())

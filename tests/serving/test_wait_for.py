@@ -1,0 +1,53 @@
+"""`crossfeed.wait_for` does not return on incomplete or outdated knowledge of the views."""
+
+import time
+
+import psycopg
+import pytest
+
+from crossfeed.cluster.messages import HeadRead
+from crossfeed.model.positions import Position
+from crossfeed.model.schema import Column
+from crossfeed.model.stored_view import StoredView
+from crossfeed.serving.store.build_reports import BuildReports
+from crossfeed.storage.records import Cursor, ShardId, ViewRecord
+from tests.serving.gateway import build_status
+
+
+def check_wait_times_out(connection, arguments="'erp', '0/1'"):
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        connection.execute(f"SET LOCAL statement_timeout = 500; SELECT crossfeed.wait_for({arguments})")
+
+
+def declare_pending_view(gateway, source, version):
+    view = StoredView.from_flat_relation("view", 1, (Column("value", "INTEGER"),))
+    cursor = Cursor(ShardId(source, 0), 0, Position(1, 0), "0/0", 0.0)
+    record = ViewRecord("large", 1, 1, view, version, cursors=(cursor,))
+    gateway.database.set_status(BuildReports(record).build_pending_status(None))
+
+
+def test_wait_includes_a_published_view_that_is_being_loaded(gateway):
+    with gateway.connect() as connection:
+        for source, version in (("crm", 1), ("erp", None)):
+            declare_pending_view(gateway, source, version)
+            assert connection.execute("SELECT crossfeed.wait_for('erp', '0/1')").fetchone() == (True,)
+        declare_pending_view(gateway, "erp", 1)
+        check_wait_times_out(connection)
+
+
+@pytest.mark.parametrize("head_offset", [5, None])
+def test_position_of_a_replaced_log_does_not_end_the_wait(gateway, head_offset):
+    gateway.database.set_status(build_status(position="0/FFFF"))
+    with gateway.connect() as connection:
+        gateway.head = HeadRead(1, head_offset)
+        assert connection.execute("SELECT crossfeed.wait_for('erp', '0/1')").fetchone() == (True,)
+        gateway.head = HeadRead(2, head_offset)
+        check_wait_times_out(connection)
+
+
+@pytest.mark.parametrize("head_offset", [5, None])
+def test_capture_clock_that_is_ahead_does_not_end_the_wait(gateway, head_offset):
+    gateway.database.set_status(build_status(complete_at=time.time() + 3600))
+    gateway.head = HeadRead(1, head_offset)
+    with gateway.connect() as connection:
+        check_wait_times_out(connection, "'erp'")
