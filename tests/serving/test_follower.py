@@ -244,3 +244,71 @@ def test_unpublished_edit_keeps_confirmations_waiting_for_a_loading_view(gateway
         await wait_for_state("a", lambda status: status.version == 2)
 
     follow(gateway, storage, False, scenario)
+
+
+def set_catalog(storage, *names):
+    definitions = tuple(
+        ViewDefinition(name, build, "", (), Plan((), ())) for build, name in enumerate(names, 1)
+    )
+    OwnedRecord.acquire(
+        storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, len(names) + 1)
+    )
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_view_renamed_by_case_replaces_its_donor(gateway, storage, is_running):
+    set_catalog(storage, "Items")
+    Writer(storage, "Items", 1).commit_values("[1]")
+
+    async def scenario(follower, wait_for_state):
+        if is_running:
+            await wait_for_state("Items", lambda status: status.version == 1)
+        set_catalog(storage, "Items", "items")
+        Writer(storage, "items", 2).commit_values("[2]")
+        await follower.wait_for_committed_versions(storage.metadata)
+        await wait_for_state("items", lambda status: status.version == 1)
+        assert fetch_rows(gateway, "items") == [([2],)]
+
+    follow(gateway, storage, False, scenario)
+
+
+@pytest.mark.parametrize("is_load_slow", [False, True])
+def test_queries_wait_for_a_published_successor_until_a_timeout(gateway, storage, monkeypatch, is_load_slow):
+    set_catalog(storage, "a", "a")
+    Writer(storage, "a", 1).commit_values("[1]")
+    resumed = threading.Event()
+    update_counts = []
+
+    class SlowFollower(build_follower.BuildFollower):
+        """Build 2 never catches up before `resumed`. With `is_load_slow`, it stays in one update."""
+
+        def update_hidden_table(self):
+            if self.report.record.build == 2 and not resumed.is_set():
+                update_counts.append(1)
+                resumed.wait(None if is_load_slow else 0)
+                return False
+            return super().update_hidden_table()
+
+    monkeypatch.setattr("crossfeed.serving.store.follower.BuildFollower", SlowFollower)
+    monkeypatch.setattr(
+        "crossfeed.serving.store.follower._SWAP_TIMEOUT", 0.1 if is_load_slow else 3600, raising=False
+    )
+
+    async def scenario(follower, wait_for_state):
+        await wait_for_state("a", lambda status: status.version == 1)
+        Writer(storage, "a", 2).commit_values("[2]", "[3]")
+        confirmation = asyncio.create_task(follower.wait_for_committed_versions(storage.metadata))
+        try:
+            await (
+                confirmation
+                if is_load_slow
+                else asyncio.to_thread(wait_until, lambda: len(update_counts) > 3)
+            )
+            assert gateway.database.get_latest_views()["a"].is_published != is_load_slow
+            assert confirmation.done() == is_load_slow
+        finally:
+            resumed.set()
+        await (wait_for_state("a", lambda status: status.version == 2) if is_load_slow else confirmation)
+        assert fetch_rows(gateway, "a") == [([3],)]
+
+    follow(gateway, storage, False, scenario)

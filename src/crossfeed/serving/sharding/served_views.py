@@ -18,7 +18,13 @@ from crossfeed.model.errors import TransientError
 from crossfeed.serving.context import SnapshotConfirmation
 from crossfeed.serving.sharding.client import UNAVAILABLE_TIMEOUT, QueryNodeClient
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status
-from crossfeed.serving.store.database import QueryDatabase, ViewState, ViewStates, list_snapshot_ids
+from crossfeed.serving.store.database import (
+    QueryDatabase,
+    ViewState,
+    ViewStates,
+    list_snapshot_ids,
+    select_served_builds,
+)
 from crossfeed.serving.store.stored_table import StoredTable
 from crossfeed.serving.store.version_ceilings import NO_RANK, get_committed_ranks, get_published_ranks
 from crossfeed.storage.metadata_store import MetadataStore
@@ -144,7 +150,9 @@ class ServedViews:
         else:
             names = self._initial_names | {build: item.report.record.name for build, item in builds.items()}
             directory = ServingDirectory(0, names, (), dict.fromkeys(names.values(), "no query node has run"))
-        newest_builds = {name: build for build, name in sorted(directory.view_names.items())}
+        newest_builds = {
+            name: build for build, name in sorted(select_served_builds(directory.view_names).items())
+        }
         for name in self._database.get_latest_views().keys() - newest_builds.keys():
             self._database.remove_view(name)
         records: dict[str, list[ViewRecord]] = defaultdict(list)

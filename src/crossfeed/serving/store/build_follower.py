@@ -54,22 +54,17 @@ class BuildFollower(BuildReports):
         self._database = database
         self._store = store
         self._replica: TableReplica | None = None
-        self._is_caught_up = self._is_exposed = False
-
-    @property
-    def is_ready_to_expose(self) -> bool:
-        """Whether the build is published, and its hidden table lacks at most the latest versions."""
-        return self._is_caught_up and self.report.record.version is not None
+        self._is_exposed = False
 
     def update_hidden_table(self) -> bool:
         """Bring the hidden table to the newest record. Return whether it is ready to be exposed.
 
         It is not after a full load or a long catch-up, because more has been committed meanwhile.
         """
-        record, self._is_caught_up = self.report.record, False
+        record, is_caught_up = self.report.record, False
         try:
             if self._replica:
-                self._is_caught_up = self._replica.advance_to(record) <= _MAX_CAUGHT_UP_BYTES
+                is_caught_up = self._replica.advance_to(record) <= _MAX_CAUGHT_UP_BYTES
             else:
                 self._load_table(record)
         except CrossfeedError as error:
@@ -77,7 +72,7 @@ class BuildFollower(BuildReports):
             return False
         self.pinned_sequence = record.manifest.sequence
         self.errors.set_error(None)
-        return self._is_caught_up and record.version is not None
+        return is_caught_up and record.version is not None
 
     def expose_hidden_table(self) -> None:
         try:

@@ -41,6 +41,15 @@ def list_snapshot_ids(views: ViewStates) -> list[SnapshotId]:
     return [state.status.snapshot_id for state in views.values() if state.status.snapshot_id]
 
 
+def select_served_builds(view_names: Mapping[int, str]) -> dict[int, str]:
+    """Of names that differ only in case, which DuckDB cannot tell apart, keep that of the newest build.
+
+    A renamed view's old build stays in the catalog while the new one copies from it.
+    """
+    spellings = {fold_case(name): name for _, name in sorted(view_names.items())}
+    return {build: name for build, name in view_names.items() if spellings[fold_case(name)] == name}
+
+
 class QueryDatabase:
     """Thread-safe."""
 

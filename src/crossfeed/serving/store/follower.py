@@ -8,6 +8,7 @@ or past everything that it served before. A query node is told only the coordina
 
 import asyncio
 import logging
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -20,10 +21,11 @@ from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import wait_for_event
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
+from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.build_follower import BuildFollower
 from crossfeed.serving.store.build_reports import build_unserved_status
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
-from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.database import QueryDatabase, select_served_builds
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectStore
 from crossfeed.storage.records import ViewRecord, ViewSnapshot, read_view_snapshot
@@ -35,6 +37,8 @@ _BUILD_POLL_INTERVAL = 0.1
 _STATUS_INTERVAL, _STATUS_INTERVAL_PER_BUILD = 0.5, 0.005
 _RETRY_DELAY = 0.5
 _CONFIRMATION_TIMEOUT = 30.0
+_SWAP_TIMEOUT = 20.0
+"""How long queries wait for a view's published successor to be loaded. Then those of that view fail."""
 # Confirmations skip a view that cannot be queried. Before it becomes queryable it gets this rank, which makes
 # later confirmations wait, and then one more update, which covers the earlier ones.
 _NO_VERSION = (0, 0)
@@ -72,6 +76,7 @@ class Follower:
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._served_ranks: dict[str, tuple[int, int]] = {}
         self._served_changed = asyncio.Condition()
+        self._swap_deadlines: dict[int, float] = defaultdict(lambda: time.monotonic() + _SWAP_TIMEOUT)
 
     def get_pins(self) -> dict[int, int]:
         return {build: follower.pinned_sequence for build, follower in self._builds.items()}
@@ -103,9 +108,13 @@ class Follower:
         # A build never returns to the catalog, so this holds even if a later catalog has been handled.
         self._removed_builds |= {build for build in range(next_build) if build not in view_names}
         later_names = {build: name for build, name in self._view_names.items() if build >= next_build}
-        self._view_names = {**view_names, **later_names}
+        self._view_names = select_served_builds({**view_names, **later_names})
+        self._removed_builds |= view_names.keys() - self._view_names.keys()
+        spellings = {fold_case(name): name for name in self._database.get_latest_views()}
         for build in view_names.keys() - self._removed_builds:
             name, record = view_names[build], records.get(build)
+            if spellings.get(fold_case(name), name) != name:
+                continue  # The view is declared with a later catalog, once `run` has removed its old name.
             if name not in self._database.get_latest_views():
                 self._database.set_status(build_unserved_status(name, "starting", records.values()))
             if record and build not in self._builds:
@@ -157,6 +166,7 @@ class Follower:
                     tasks.create_task(self._follow_build(build, self._builds[build]))
                 await asyncio.sleep(_BUILD_POLL_INTERVAL)
                 await self._remove_dropped_views()
+                await self._expire_swaps()
         for name in self._database.get_latest_views():
             await asyncio.to_thread(self._database.remove_view, name)
 
@@ -166,6 +176,23 @@ class Follower:
                 if not self._builds_by_name[name]:
                     await asyncio.to_thread(self._database.remove_view, name)
                     self._served_ranks.pop(name, None)
+
+    async def _expire_swaps(self) -> None:
+        """The successor's own task cannot do this during a load."""
+        for name, rank in list(self._served_ranks.items()):
+            if rank != _NO_VERSION and rank[0] in self._removed_builds and self._is_swap_overdue(rank[0]):
+                async with self._view_locks[name], self._served_changed:
+                    if followers := self._list_followers(name):
+                        self._declare_pending_view(followers[-1])
+                    self._served_changed.notify_all()
+
+    def _is_swap_overdue(self, ended_build: int) -> bool:
+        return time.monotonic() > self._swap_deadlines[ended_build]
+
+    def _list_followers(self, name: str) -> list[BuildFollower]:
+        """Thread-safe."""
+        builds = sorted(self._builds_by_name[name] - self._removed_builds)
+        return [follower for build in builds if (follower := self._builds.get(build))]
 
     def _is_superseded(self, build: int, name: str) -> bool:
         records = (self._builds[item].report.record for item in self._builds_by_name[name])
@@ -221,13 +248,16 @@ class Follower:
 
     def _declare_pending_view(self, follower: BuildFollower) -> None:
         """Say why the view cannot be queried yet, or why the rows of a build that has ended are stale."""
-        builds = self._builds_by_name[follower.report.record.name].copy()
-        records = [item.report.record for build in builds if (item := self._builds.get(build))]
+        followers = self._list_followers(follower.report.record.name)
+        records = [item.report.record for item in followers]
         pending = follower.build_pending_status(follower.errors.message, records)
         rank = self._served_ranks.get(pending.name)
         if rank == _NO_VERSION:  # Another build of the view is about to be exposed.
             return
-        has_ended = rank is not None and rank[0] in self._removed_builds and not follower.is_ready_to_expose
+        has_ended = rank is not None and rank[0] in self._removed_builds
+        has_successor = any(item.report.record.version and not item.errors.message for item in followers)
+        if rank and has_ended and has_successor and not self._is_swap_overdue(rank[0]):
+            return
         if rank is None or (has_ended and not self._is_only_gateway):
             self._database.set_status(pending)
             if has_ended:  # Otherwise the event loop may have set `_NO_VERSION` since `rank` was read.
