@@ -8,7 +8,7 @@ counted as transient, so the view stayed `stale` for good. The same tester follo
 - The pipeline's store has a marker object (`storage/marker.py`). `crossfeed run` refuses to start without it, and capture
   checks it before each session, which covers clusters and S3 endpoints. A store of an earlier release gets the marker once
   it shows one registered object. `drop` does not check, because it must release the slots of a pipeline whose objects are lost.
-- A segment that a version has failed to read for 10 s, and that the coordinator also finds missing or corrupt in the
+- A segment that a version has failed to read for 15 s, and that the coordinator also finds missing or corrupt in the
   marked store, starts a repair of its shard. So does a connector's lost state. That also heals pipelines that the bug has hit.
   The delay is there because a MinIO node that has just rejoined can deny an object.
 - A `local_directory` without `metadata.sqlite3` is refused if the default directory has that file, or if a local `url` has a

@@ -2,8 +2,8 @@
 
 Every step can be repeated, and a record is deleted only after the things that it leads to. The catalog is
 rewritten first, so no view is ever served from deleted objects. A shard's capture record exists before
-anything is created in its source, and is deleted after that has been removed. The pipeline's record goes
-last, because it holds the id that is in the names of all slots, publications and objects.
+anything is created in its source, and loses its checkpoint after that has been removed. The pipeline's
+record goes last, because it holds the id that is in the names of all slots, publications and objects.
 """
 
 import re
@@ -15,6 +15,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.capture.retention import abandon_log
 from crossfeed.cluster.damaged_builds import DAMAGED_BUILDS_KEY
 from crossfeed.cluster.lease import LEASE_DURATION
 from crossfeed.cluster.source_catalog import SourceCatalog
@@ -35,6 +36,7 @@ from crossfeed.storage.records import (
     Catalog,
     ShardId,
     get_view_key,
+    read_capture_records,
     read_view_snapshot,
 )
 from crossfeed.storage.serving_records import SERVING_PREFIX
@@ -125,7 +127,10 @@ def _drop_views(storage: PipelineStorage, view_name: str | None, is_permanent: b
             views = {name: item for name, item in applied.definitions.views.items() if name != view_name}
             request = DefinitionRequest(replace(applied.definitions, views=views), "`crossfeed drop`")
             applied = accept_request(applied, request)
-        return replace(catalog, definitions=kept, applied=applied)
+        reloaded = (view_name,) if view_name and not is_permanent else ()
+        return replace(
+            catalog, definitions=kept, applied=applied, reloaded_views=catalog.reloaded_views + reloaded
+        )
 
     OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, remove_definitions)
     views = read_view_snapshot(storage.metadata)
@@ -141,8 +146,7 @@ def _delete_record(storage: PipelineStorage, key: str) -> None:
 def _list_unread_shards(storage: PipelineStorage) -> list[ShardId]:
     definitions = read_view_snapshot(storage.metadata).catalog.definitions
     read_shards = {shard_id for item in definitions for shard_id in item.get_tables_by_shard()}
-    key_parts = [key.split("/") for key in storage.metadata.get_prefix(CAPTURE_RECORD_PREFIX)]
-    return sorted({ShardId(parts[1], int(parts[2])) for parts in key_parts} - read_shards)
+    return sorted(read_capture_records(storage.metadata).keys() - read_shards)
 
 
 def _release_shards(
@@ -169,13 +173,27 @@ def _release_shards(
         except CrossfeedError as error:
             failures.append(error.message)
         else:
-            _delete_record(storage, shard_id.key)
+            _clear_capture_record(storage, shard_id)
     if failures:
         raise TransientError(
             "these sources may still hold a replication slot:\n  " + "\n  ".join(failures),
             "Make each one reachable through the configuration, and run the same command again. For a "
             "source that no longer exists, add --abandon-source NAME.",
         )
+
+
+def _clear_capture_record(storage: PipelineStorage, shard_id: ShardId) -> None:
+    """The record stays, so that a later log of the shard has a higher generation."""
+
+    def clear_record(stored: CaptureRecord | None) -> CaptureRecord:
+        assert stored is not None
+        record = replace(stored, writer=stored.writer + 1, backfills=())
+        return (
+            abandon_log(record, "`crossfeed drop` has released the source") if record.checkpoint else record
+        )
+
+    OwnedRecord.acquire(storage.metadata, shard_id.key, CaptureRecord, clear_record)
+    storage.objects.delete(storage.objects.list_names(shard_id.key))
 
 
 def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:

@@ -233,7 +233,9 @@ class _Reconciliation:
         ]
         definitions += choose_origins(self._config, self._added.values(), self._definitions, self._stored)
         next_build = self._stored.catalog.next_build + len(self._added)
-        catalog = replace(self._stored.catalog, definitions=tuple(definitions), next_build=next_build)
+        catalog = replace(
+            self._stored.catalog, definitions=tuple(definitions), next_build=next_build, reloaded_views=()
+        )
         return prune_catalog(ViewSnapshot(catalog, self._stored.records))
 
     def _list_kept_builds(self, name: str) -> list[ViewDefinition]:
@@ -321,6 +323,8 @@ def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) ->
 def add_donors(
     definition: ViewDefinition, existing: Iterable[ViewDefinition], stored: ViewSnapshot
 ) -> ViewDefinition:
+    if definition.name in stored.catalog.reloaded_views:
+        return definition
     candidates = {item.name: item for item in existing if stored.is_published(item.build)}.values()
     donors = {
         mirror.name: chosen

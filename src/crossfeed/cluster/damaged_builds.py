@@ -1,4 +1,4 @@
-"""The replacement of a build whose stored rows are wrong.
+"""The replacement of a build whose stored rows are wrong or lost.
 
 The build is frozen, and a copy of its definition succeeds it. The successor's mirrors are seeded from the
 frozen ones, which no log continues. So repair compares every one with its source before the successor is
@@ -13,11 +13,11 @@ from crossfeed.storage.owned_record import OwnedRecord, read_record
 from crossfeed.storage.records import Catalog, Donor, ViewDefinition, ViewRecord, ViewSnapshot
 
 DAMAGED_BUILDS_KEY = "damaged-builds"
-_FREEZE_CAUSE = "`crossfeed verify --repair` has requested a rebuild"
+_FREEZE_CAUSE = "a stored object is lost, or `crossfeed verify --repair` has requested a rebuild"
 
 
 def report_damaged_build(metadata: MetadataStore, build: int) -> None:
-    """Make the coordinator replace the published `build`."""
+    """Make the coordinator replace `build`."""
     OwnedRecord.acquire(metadata, DAMAGED_BUILDS_KEY, set[int], lambda stored: {*(stored or ()), build})
 
 

@@ -7,13 +7,11 @@ wrote there would be registered and acknowledged to the source, and so be lost. 
 
 from collections.abc import Iterator
 
-import msgspec
-
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, CaptureRecord, read_view_snapshot
+from crossfeed.storage.records import read_capture_records, read_view_snapshot
 
 _MARKER_NAME = "marker"
 
@@ -50,8 +48,7 @@ def _list_head_manifests(metadata: MetadataStore) -> list[str]:
 
 
 def _iterate_last_capture_objects(metadata: MetadataStore) -> Iterator[str]:
-    for entry in metadata.get_prefix(CAPTURE_RECORD_PREFIX).values():
-        record = msgspec.msgpack.decode(entry.value, type=CaptureRecord)
+    for record in read_capture_records(metadata).values():
         for stream in (record.log, record.state):
             if stream.next_sequence > stream.first_sequence:
                 yield stream.get_name(stream.next_sequence - 1)

@@ -182,11 +182,13 @@ class Catalog(msgspec.Struct, frozen=True):
     """The builds of all views, oldest first, and the `applied` definitions from which they were planned.
 
     `applied` is None in a new pipeline, and in one of format 1 until a coordinator has supplied it.
+    `reloaded_views` were dropped to be loaded from their sources, so their next builds get no donors.
     """
 
     definitions: tuple[ViewDefinition, ...] = ()
     next_build: int = 1
     applied: AppliedDefinitions | None = None
+    reloaded_views: tuple[str, ...] = ()
 
 
 class Cursor(msgspec.Struct, frozen=True):
@@ -453,6 +455,27 @@ class ViewSnapshot:
 def is_migration_pending(metadata: MetadataStore) -> bool:
     record = read_record(metadata, PIPELINE_KEY, PipelineRecord)
     return record is not None and record.needs_migration
+
+
+def read_capture_records(metadata: MetadataStore) -> dict[ShardId, CaptureRecord]:
+    """Only the records that have changed since the last call are transferred and decoded."""
+    return {
+        ShardId(source, int(shard)): entry.value
+        for key, entry in metadata.get_decoded_prefix(CAPTURE_RECORD_PREFIX, _decode_capture_record).items()
+        for _, source, shard in [key.split("/")]
+    }
+
+
+def read_log_ends(metadata: MetadataStore) -> dict[ShardId, LogOffset]:
+    """Return, for each shard, an offset that no committed version is beyond, and that its log will reach."""
+    return {
+        shard_id: item.checkpoint.position.log_offset if item.checkpoint else (item.first_generation, 0)
+        for shard_id, item in read_capture_records(metadata).items()
+    }
+
+
+def _decode_capture_record(key: str, value: bytes) -> CaptureRecord:
+    return msgspec.msgpack.decode(value, type=CaptureRecord)
 
 
 def read_catalog(metadata: MetadataStore) -> Catalog:

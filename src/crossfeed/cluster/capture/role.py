@@ -58,7 +58,7 @@ from crossfeed.storage.segments import Segment, Stream
 _TRANSIENT_RETRY_DELAY = 0.5
 _PERMANENT_RETRY_DELAY = 10.0
 _HANDOVER_TIMEOUT = 10.0
-_UNREADABLE_STATE_TIMEOUT = 10.0
+_UNREADABLE_STATE_TIMEOUT = 15.0
 _RESENT_HEADER_COUNT = 32
 _MAX_HEALTHY_LAG = 1.5
 _STORE_PROBE_SIZE = 300_000  # With one node paused, MinIO still takes much smaller writes.

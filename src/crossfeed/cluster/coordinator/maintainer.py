@@ -5,7 +5,7 @@ import functools
 import logging
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ from crossfeed.cluster.coordinator import transitions
 from crossfeed.cluster.coordinator.access import AccessController
 from crossfeed.cluster.coordinator.attempts import PlannedVersion, VersionChain
 from crossfeed.cluster.coordinator.gaps import Gap
-from crossfeed.cluster.coordinator.lost_segments import find_segment_shard, is_segment_lost
+from crossfeed.cluster.coordinator.lost_objects import LostObjectDetector
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.pacing import VersionPacer, VersionQueue
 from crossfeed.cluster.coordinator.placement import get_single_range_limit
@@ -33,16 +33,19 @@ from crossfeed.cluster.coordinator.step_runner import (
 )
 from crossfeed.cluster.coordinator.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.view_store import ViewStore
+from crossfeed.cluster.damaged_builds import report_damaged_build
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import DataError, TransientError, UnreadableObjectError
+from crossfeed.model.errors import CrossfeedError, DataError, TransientError, UnreadableObjectError
+from crossfeed.model.positions import LogOffset
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
+from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord, read_log_ends
 
 _IDLE_CHECK_INTERVAL = 0.25
 _TRANSIENT_RETRY_DELAY = 0.1
 _MISSING_HISTORY_RETRY_DELAY = 0.5
+_MANIFEST_RETRY_DELAY = 1.0
 _logger = logging.getLogger(__name__)
 
 
@@ -99,8 +102,11 @@ class ViewMaintainer:
         self._progress = "starting"
         self._state = transitions.BuildState()
         self._commit_lock = asyncio.Lock()
+        self._min_offsets: dict[ShardId, LogOffset] | None = None
+        self._lost_objects = LostObjectDetector(builds.storage)
 
     async def run(self) -> None:
+        await self._wait_for_manifests()
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.store.compact_continuously())
@@ -144,6 +150,13 @@ class ViewMaintainer:
         self._state = state
         self._errors.set_error(state.error)
 
+    async def _wait_for_manifests(self) -> None:
+        while error := self.store.load_error:
+            self._set_state(self._state.record_stop(str(error)))
+            await self._recover_lost_object(error)
+            await asyncio.sleep(_MANIFEST_RETRY_DELAY)
+            await asyncio.to_thread(self.store.try_load_manifests)
+
     async def _commit_continuously(self) -> None:
         while True:
             started_at, next_change = time.monotonic(), self._membership.next_change
@@ -158,14 +171,14 @@ class ViewMaintainer:
                 await asyncio.sleep(delay)
             except TransientError as error:
                 self._handle_transient_error(error)
-                if isinstance(error, UnreadableObjectError):
-                    await self._repair_lost_segment(error)
+                await self._recover_lost_object(error)
                 await asyncio.sleep(_TRANSIENT_RETRY_DELAY)
             else:
                 if has_committed and self._latest.version is not None:
                     self._replicas.find_runners(self.store.record.manifest)
                     await self._pace_versions(started_at, self._latest.next_row_id > first_row_id)
                 elif not has_committed:
+                    await self._recover_lost_object(self._replicas.error)
                     await wait_for_event(next_change, _IDLE_CHECK_INTERVAL)
             await asyncio.sleep(self._builds.pacer.reserve_pass(time.monotonic()))
 
@@ -178,15 +191,22 @@ class ViewMaintainer:
         has_left_worker = isinstance(error, SlowWorkerError | StoreWaitError)
         self._set_state(self._state.record_transient_error(str(error), has_left_worker, time.monotonic()))
 
-    async def _repair_lost_segment(self, error: UnreadableObjectError) -> None:
-        """A store may deny an object for a while, so the delay must have lasted."""
-        now, shard_id = time.monotonic(), find_segment_shard(error.object_name, self._shard_ids)
-        if not (shard_id and self._latest.cursors and self._state.is_lost_segment_check_due(now)):
+    async def _recover_lost_object(self, error: CrossfeedError | None) -> None:
+        """If `error` names a lost object, repair the shard whose log lacks it, or have the build replaced."""
+        if not isinstance(error, UnreadableObjectError) or self.definition.is_frozen:
             return
-        if await asyncio.to_thread(is_segment_lost, self._builds.storage, error.object_name):
-            self._set_state(self._state.postpone_next_repair(now))
+        name, records = error.object_name, [self._latest, self.store.get_published_record(self._latest)]
+        if not await self._lost_objects.is_lost(name, records, time.monotonic()):
+            return
+        _logger.error("view %r has lost an object: %s", self.definition.name, error)
+        shard_ids = [item for item in self._shard_ids if name.startswith(f"{item.key}/")]
+        if shard_ids and self._latest.cursors:
             async with self._commit_lock:
-                await self._request_repairs({shard_id: Gap(error.message)})
+                await self._request_repairs(dict.fromkeys(shard_ids, Gap(error.message)))
+        else:
+            with suppress(TransientError):
+                metadata = self._builds.storage.metadata
+                await asyncio.to_thread(report_damaged_build, metadata, self.definition.build)
 
     async def _pace_versions(self, started_at: float, has_run_steps: bool) -> None:
         """Wait until the successor of the version that began at `started_at` may begin."""
@@ -204,6 +224,8 @@ class ViewMaintainer:
 
     async def _commit_next_version(self, now: float) -> bool:
         """Commit what is available. Return false if that is nothing."""
+        if self._min_offsets is None and self._latest.version is None:
+            self._min_offsets = await asyncio.to_thread(read_log_ends, self._builds.storage.metadata)
         await self.store.commit_finished_merge()
         self._latest = replace(self._latest, manifest=self.store.record.manifest)
         # The limit doubles for a build that is within it, so that one near the limit does not alternate.
@@ -223,7 +245,7 @@ class ViewMaintainer:
                 return True
         if runners is None:
             cause = "workers are loading the view" if self._membership.workers else "no worker is running"
-            self._set_state(self._state.record_delay(self._replicas.error or cause, now))
+            self._set_state(self._state.record_delay(str(self._replicas.error or cause), now))
             return False
         schedule = await self._create_schedule(scheduler, len(runners))
         try:
@@ -318,6 +340,8 @@ class ViewMaintainer:
             return replace(record, version=record.version + transitions.has_changed(record, self._latest))
         if not transitions.can_publish(record, scheduler.is_exact(record)):
             return record
+        if not transitions.has_reached(record, self._min_offsets or {}):
+            return record
         builds = self._builds.list_by_name(self.definition.name)
         if not (predecessors := [item for item in builds if item.store.record.version is not None]):
             return transitions.publish_build(record, None)
@@ -364,6 +388,7 @@ class ViewMaintainer:
 
     def _finish_version(self, record: ViewRecord, has_changed: bool) -> None:
         self._latest = record
+        self._lost_objects.clear()
         self._set_state(self._state.record_success(record))
         if has_changed:
             self.publish_report()

@@ -37,6 +37,7 @@ _SINGLE_RANGES = 0
 _SIGNAL_INTERVAL_PER_RANGE = 0.0005
 _CAPTURE_ABSENCE_TIMEOUT = 10.0
 _QUARANTINE_DURATION = 20.0
+_COMPACTOR_DEMOTION_DURATION = 300.0
 _FIRST_CONNECTION_TIMEOUT = 10.0
 _RESTART_TIMEOUT = 300.0
 _logger = logging.getLogger(__name__)
@@ -103,6 +104,7 @@ class Membership:
         self._workers_changed_at: float | None = None
         self._max_worker_count = 0
         self._demoted_until: dict[Address, float] = {}
+        self._compactor_demoted_until: dict[Connection, float] = {}
         self._is_signal_pending = False
         self.next_change = asyncio.Event()
 
@@ -186,6 +188,9 @@ class Membership:
         self._max_worker_count = max(self._max_worker_count, len(connected))
         self._demoted_until = {key: end for key, end in self._demoted_until.items() if end > now}
         self.compactors = [item for item in self.compactors if not item.closed.is_set()]
+        self._compactor_demoted_until = {
+            key: end for key, end in self._compactor_demoted_until.items() if end > now
+        }
         self._checkpoint_pins = {
             key: (
                 pins,
@@ -234,6 +239,12 @@ class Membership:
 
     def is_demoted(self, worker: Worker) -> bool:
         return worker.address in self._demoted_until
+
+    def demote_compactor(self, compactor: Connection) -> None:
+        self._compactor_demoted_until[compactor] = time.monotonic() + _COMPACTOR_DEMOTION_DURATION
+
+    def list_undemoted_compactors(self) -> list[Connection]:
+        return [item for item in self.compactors if item not in self._compactor_demoted_until]
 
     def quarantine_worker(self, address: Address) -> None:
         """Move ranges away from a worker that another one cannot reach, although the coordinator can."""

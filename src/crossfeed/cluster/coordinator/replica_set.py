@@ -120,7 +120,7 @@ class ReplicaSet:
         self._has_had_runners = False
         self._head = ManifestRef()
         self._committed_at = 0.0
-        self.error: str | None = None
+        self.error: CrossfeedError | None = None
         self.needs_one_range = False
 
     def find_runners(self, head: ManifestRef) -> list[ReplicaState] | None:
@@ -290,7 +290,7 @@ class ReplicaSet:
             state.set_head(head)
             self.error = None
         except CrossfeedError as error:
-            state.head, state.pinned_sequence, self.error = None, head.sequence, str(error)
+            state.head, state.pinned_sequence, self.error = None, head.sequence, error
             state.failure_count += 1
             if isinstance(error, PeerUnreachableError) and self._is_range_lost(state.replica_id):
                 self._membership.quarantine_worker(error.address)

@@ -43,7 +43,9 @@ from crossfeed.model.concurrency import map_in_threads
 from crossfeed.model.errors import ConfigError, FencedError, TransientError
 from crossfeed.storage.fencing import FencedMetadataStore
 from crossfeed.storage.manifest import Manifest
+from crossfeed.storage.marker import check_marker
 from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.object_store import ObjectStoreError
 from crossfeed.storage.records import (
     VIEW_RECORD_PREFIX,
     Catalog,
@@ -157,7 +159,12 @@ class _ActiveCoordinator:
             def open_store(definition: ViewDefinition) -> ViewStore:
                 record = open_view_record(self._storage, views, definition, self._lease.epoch)
                 manifest = self._known_manifests.pop(definition.build, None)
-                return ViewStore(self._storage, record, definition.plan, self._membership, manifest)
+                store = ViewStore(self._storage, record, definition.plan, self._membership, manifest)
+                if isinstance(store.load_error, ObjectStoreError):
+                    raise store.load_error  # A standby may be able to reach the store.
+                if store.load_error:
+                    check_marker(self._storage)  # Otherwise only this view stops.
+                return store
 
             return list(map_in_threads(open_store, added, _OPEN_THREAD_COUNT))
 

@@ -8,6 +8,7 @@
 """
 
 import asyncio
+import logging
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -19,11 +20,13 @@ from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.scheduling import Scheduler
 from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.messages import CopyMirror, DonorColumns, MirrorCopied
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import TransientError, UnreadableObjectError
 from crossfeed.model.partitions import PartitionRange, split_partitions
 from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import Position
 from crossfeed.storage.records import Backfill, Cursor, Seed, ViewDefinition, ViewRecord, list_shards
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -77,10 +80,6 @@ async def copy_next_mirror(
         if any(not donor.is_stopped for donor in behind):
             continue
 
-        if behind or not has_all_donors or not all(donor.is_continued(mirror) for donor in donors):
-            cursors = tuple(Cursor(shard_id, 0, Position(0, 0), "", 0.0) for shard_id in list_shards(mirror))
-        else:
-            cursors = () if backfills else tuple(map(donors[0].record.get_cursor, list_shards(mirror)))
         with ExitStack() as resources:
             attempt = resources.enter_context(store.start_attempt())
             for donor in donors:
@@ -103,8 +102,12 @@ async def copy_next_mirror(
                 PartitionRange(),
                 attempt.get_object_name(definition.build, "seed"),
             )
-            # `crossfeed drop` may have removed a donor. The seed is then empty, and repair fetches every row.
+            # If a donor is dropped or unreadable, the seed is empty, and repair fetches every row.
             counts = await _copy_ranges(request, membership) if has_all_donors else ()
+            if behind or not counts or not all(donor.is_continued(mirror) for donor in donors):
+                cursors = tuple(Cursor(key, 0, Position(0, 0), "", 0.0) for key in list_shards(mirror))
+            else:
+                cursors = () if backfills else tuple(map(donors[0].record.get_cursor, list_shards(mirror)))
             seeds = store.record.seeds | {mirror.name: Seed(request.name_prefix, counts, cursors)}
             await store.commit_record(replace(store.record, seeds=seeds))
         return True
@@ -112,7 +115,11 @@ async def copy_next_mirror(
 
 
 async def _copy_ranges(request: CopyMirror, membership: Membership) -> tuple[int, ...]:
-    """Return the number of segments that the compactors have written for each partition range."""
+    """Return the number of segments that the compactors have written for each partition range.
+
+    Return no numbers if the object store denies an input to every compactor. One that fails is left out of
+    the next attempt, which has other names, because its write may still take effect.
+    """
     if not membership.compactors:
         raise TransientError("no compactor is running, and one must copy the rows of other views")
     remaining = enumerate(split_partitions(membership.range_count))
@@ -121,7 +128,22 @@ async def _copy_ranges(request: CopyMirror, membership: Membership) -> tuple[int
     async def copy_remaining(compactor: Connection) -> None:
         for index, partitions in remaining:
             part = replace(request, partitions=partitions, name_prefix=f"{request.name_prefix}-{index}")
-            counts[index] = (await compactor.request(part, MirrorCopied)).segment_count
+            try:
+                counts[index] = (await compactor.request(part, MirrorCopied)).segment_count
+            except TransientError:
+                membership.demote_compactor(compactor)
+                raise
 
-    await asyncio.gather(*map(copy_remaining, membership.compactors))
+    compactors = membership.list_undemoted_compactors() or membership.compactors
+    copies = [asyncio.ensure_future(copy_remaining(compactor)) for compactor in compactors]
+    try:
+        await asyncio.gather(*copies)
+    except UnreadableObjectError as error:
+        if membership.list_undemoted_compactors():
+            raise
+        _logger.warning("table %s is read from its source instead: %s", request.table.label, error)
+        return ()
+    finally:
+        for copy in copies:
+            copy.cancel()
     return tuple(counts)

@@ -1,12 +1,14 @@
 """The decisions of a build's maintainer, as pure functions. Nothing here reads a clock or a socket.
 
 Invariant: for one view name, readers see versions whose numbers rise and whose positions never go back, and
-each is exact. Three rules keep it:
+each is exact. Four rules keep it:
 
 1. A build gets its first version only when it is exact and has no blocking error (`can_publish`).
 2. A build that replaces another first catches up with the logs, and then *takes over*: its predecessor
    stops committing. It is published once it has reached all of that one's positions (`publish_build`).
 3. Every failure ends a takeover, so a build that cannot progress never holds its predecessor back.
+4. A build is published only at or after the checkpoints that were stored when its maintainer started
+   (`has_reached`). No version of a removed build, whose record is gone, was beyond those.
 
 A `DataError` escalates, since a later change may correct the row. The version is first tried again *netted*
 (see `scheduling`). If the correction is further on than one step holds, a repair skips to the present.
@@ -22,6 +24,7 @@ from crossfeed.cluster.coordinator.access import abandon_moves
 from crossfeed.cluster.coordinator.gaps import Gap
 from crossfeed.cluster.messages import StepDone
 from crossfeed.model.hot_keys import advance_hot_keys
+from crossfeed.model.positions import LogOffset
 from crossfeed.model.row_errors import merge_errors
 from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
@@ -74,11 +77,6 @@ class BuildState:
         """Return whether a repair may follow a `DataError`."""
         return self.is_netting and now >= self.repair_due_at
 
-    def is_lost_segment_check_due(self, now: float) -> bool:
-        """Return whether a repair may follow an `UnreadableObjectError`."""
-        has_lasted = self.delayed_since is not None and now - self.delayed_since >= _DELAY_REPORT_SECONDS
-        return has_lasted and now >= self.repair_due_at
-
     def postpone_next_repair(self, now: float) -> Self:
         delay = min(max(2 * self.repair_delay, _FIRST_REPAIR_DELAY), _MAX_REPAIR_DELAY)
         return dataclasses.replace(self, repair_delay=delay, repair_due_at=now + delay)
@@ -128,11 +126,15 @@ def can_publish(record: ViewRecord, is_exact: bool) -> bool:
     return is_exact and not record.errors.blocking.count
 
 
+def has_reached(record: ViewRecord, offsets: Mapping[ShardId, LogOffset]) -> bool:
+    return all(item.position.log_offset >= offsets.get(item.shard_id, (0, 0)) for item in record.cursors)
+
+
 def publish_build(record: ViewRecord, predecessor: ViewRecord | None) -> ViewRecord:
     """Give `record` its first version, unless it is behind the last version of its paused `predecessor`."""
     if predecessor:
         offsets = {cursor.shard_id: cursor.position.log_offset for cursor in predecessor.cursors}
-        if any(item.position.log_offset < offsets.get(item.shard_id, (0, 0)) for item in record.cursors):
+        if not has_reached(record, offsets):
             return record
     last_version = (predecessor.version or 0) if predecessor else 0
     return replace(record, version=last_version + 1, seeds={}, previewed_sequences={})

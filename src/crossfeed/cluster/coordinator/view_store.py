@@ -76,7 +76,11 @@ def _create_record(definition: ViewDefinition, epoch: int) -> ViewRecord:
 
 
 class ViewStore:
-    """Construction reads the manifest, and blocks. One task calls the `commit_*` methods."""
+    """Construction reads the manifest, and blocks. One task calls the `commit_*` methods.
+
+    Attributes:
+        load_error: Why the manifests could not be read. Until it is None, nothing may be committed or run.
+    """
 
     def __init__(
         self,
@@ -92,10 +96,8 @@ class ViewStore:
         self.update_plan(plan)
         self._membership = membership
         self._build = record.value.build
-        self._manifest: Manifest = read_manifest(storage.objects, record.value.manifest, known=known_manifest)
-        self._published_manifest = self._manifest
-        if unpublished := record.value.unpublished:
-            self._manifest = read_manifest(storage.objects, unpublished.manifest)
+        self.load_error: TransientError | None = None
+        self.try_load_manifests(known_manifest)
         self._attempt_numbers = itertools.count(1)
         self._running_attempts: set[Attempt] = set()
         self._merges: list[_Merge] = []
@@ -107,6 +109,18 @@ class ViewStore:
     @property
     def record(self) -> ViewRecord:
         return self._record.value.latest
+
+    def try_load_manifests(self, known_manifest: Manifest | None = None) -> None:
+        record = self._record.value
+        try:
+            self._manifest: Manifest = read_manifest(self._objects, record.manifest, known=known_manifest)
+            self._published_manifest = self._manifest
+            if record.unpublished:
+                self._manifest = read_manifest(self._objects, record.unpublished.manifest)
+        except TransientError as error:
+            self.load_error = error
+        else:
+            self.load_error = None
 
     def get_published_record(self, latest: ViewRecord) -> ViewRecord:
         """Return `latest` as it is stored and reported to readers."""

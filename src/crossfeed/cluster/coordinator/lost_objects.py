@@ -1,0 +1,53 @@
+"""Tells an object that is lost or corrupt from one that a node cannot read for a while.
+
+A store may deny an object for some seconds, and one node may have a wrong store. So an object counts as lost
+only if reading it has failed for `_UNREADABLE_TIMEOUT`, and then fails in the coordinator, in a marked store.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+from crossfeed.model.errors import TransientError, UnreadableObjectError
+from crossfeed.storage.encoding import read_table
+from crossfeed.storage.manifest import read_manifest
+from crossfeed.storage.marker import check_marker
+from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, ViewRecord
+from crossfeed.storage.segments import read_changes, read_segment
+
+_UNREADABLE_TIMEOUT = 15.0
+
+
+class LostObjectDetector:
+    """Watches the objects that one build needs."""
+
+    def __init__(self, storage: PipelineStorage) -> None:
+        self._storage = storage
+        self._first_failure_times: dict[str, float] = {}
+
+    def clear(self) -> None:
+        self._first_failure_times.clear()
+
+    async def is_lost(self, name: str, records: Sequence[ViewRecord], now: float) -> bool:
+        """Record a failure to read the object `name`. `records` are the build's committed states."""
+        if now - self._first_failure_times.setdefault(name, now) < _UNREADABLE_TIMEOUT:
+            return False
+        del self._first_failure_times[name]
+        try:
+            await asyncio.to_thread(self._read_object, name, records)
+        except TransientError as error:
+            return isinstance(error, UnreadableObjectError) and error.object_name == name
+        return False
+
+    def _read_object(self, name: str, records: Sequence[ViewRecord]) -> None:
+        store = self._storage.objects
+        check_marker(self._storage)
+        seeds = (seed for record in records for seed in record.seeds.values())
+        if name.startswith(CAPTURE_RECORD_PREFIX) or any(name in seed.list_segment_names() for seed in seeds):
+            for part in read_segment(store, name).parts.values():
+                read_changes(store, part.extent)
+            return
+        for head in {record.manifest for record in records}:
+            for piece in (piece for layer in read_manifest(store, head).layers for piece in layer):
+                if piece.extent.object_name == name:
+                    read_table(store, piece.extent)
