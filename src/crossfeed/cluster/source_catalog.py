@@ -17,6 +17,7 @@ from crossfeed.model.predicates import unite_predicates
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.model.types import covers_source_type
 from crossfeed.sources.base import Source
+from crossfeed.sources.identity import check_distinct_shards
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.records import (
     ShardId,
@@ -82,6 +83,10 @@ class SourceCatalog:
         if key not in self._descriptions:
             shards = self._query_shards(source_name, lambda source: source.describe_table(name_parts))
             schema = shards[0].schema
+            if len(shards) > 1:
+                names = [schema.name]
+                locations = self._query_shards(source_name, lambda item: item.fetch_identity(names).locations)
+                check_distinct_shards(source_name, dict(enumerate(locations)))
             for shard, description in enumerate(shards):
                 schema = _add_enum_values(schema, description.schema)
                 _check_same_schema(schema, _add_enum_values(description.schema, schema), shard)

@@ -53,6 +53,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.checksums import TableChecksums
+from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.metering import EgressMeter
 from crossfeed.sources.rate_limit import RateLimiter, ResultT
 from crossfeed.sources.waits import WaitTracker
@@ -153,6 +154,7 @@ class SessionRequest:
         backfilling_tables: Names of the tables whose backfill has not ended.
         chunk_row_count: The target size of a chunk. Tests lower it.
         first_generation: The generation of the log that begins if there is no checkpoint.
+        database_id: The `SourceIdentity.database_id` that the caller has accepted, if any.
     """
 
     tables: Sequence[TableSchema]
@@ -161,6 +163,7 @@ class SessionRequest:
     backfilling_tables: frozenset[str] = frozenset()
     chunk_row_count: int = DEFAULT_CHUNK_ROW_COUNT
     first_generation: int = 1
+    database_id: str = ""
 
 
 class SourceSession(ABC):
@@ -328,6 +331,15 @@ class Source(ABC, Generic[ConfigT]):
 
         `name_parts` are the identifiers after the source's name in view SQL: `["orders"]` or
         `["billing", "invoices"]`. As in DuckDB they match in any letter case; an exact match wins.
+        """
+
+    @abstractmethod
+    def fetch_identity(
+        self, table_names: Sequence[str], checkpoint: Checkpoint | None = None
+    ) -> SourceIdentity:
+        """Identify what the URL leads to. `table_names` are `TableSchema.name`s, which need not exist.
+
+        `checkpoint` is the last durable one. It may name servers through which a session would connect.
         """
 
     def profile_table(self, table: TableSchema) -> TableProfile:

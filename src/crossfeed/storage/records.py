@@ -402,6 +402,9 @@ class CaptureRecord(msgspec.Struct, frozen=True):
         table_gaps: By table name, its last gap.
         table_errors: By table name, why it has no valid contents at `checkpoint`.
         corrected_offsets: By table name, where its last error ended. A version must not stop before that.
+        locations: The `SourceIdentity.locations` to which the URL led at the last start of a session.
+        database_id: The `SourceIdentity.database_id` of the last session that opened.
+        url_digest: Of that session's URL, without its credentials.
     """
 
     writer: int
@@ -416,6 +419,9 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     table_gaps: dict[str, TableGap] = {}
     table_errors: dict[str, str] = {}
     corrected_offsets: dict[str, LogOffset] = {}
+    locations: frozenset[str] = frozenset()
+    database_id: str = ""
+    url_digest: str = ""
 
     def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
         return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)

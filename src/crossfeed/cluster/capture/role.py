@@ -14,6 +14,7 @@ from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.heads import HeadService
+from crossfeed.cluster.capture.identity import store_database_id, verify_identity
 from crossfeed.cluster.capture.lookups import LookupService
 from crossfeed.cluster.capture.repair_groups import RepairGroups
 from crossfeed.cluster.capture.retention import (
@@ -247,6 +248,8 @@ class _ActiveCapture:
     ) -> Iterator[CaptureSession]:
         check_marker(self._node.storage)
         store = self._node.storage.objects
+        names = [table.name for table in tables]
+        database_id = verify_identity(self._source, names, self._record, self._node.storage.metadata)
         session = CaptureSession(
             self._source,
             store,
@@ -257,9 +260,11 @@ class _ActiveCapture:
             self._totals,
             self._report_progress,
             self._node.clock.get_time,
+            database_id,
         )
         self._lookups.session, self._state_unreadable_since = session, None
         try:
+            store_database_id(self._source, database_id, self._record)
             yield session
         finally:
             session.close()
@@ -310,7 +315,9 @@ class _ActiveCapture:
         record = self._record.value
         if record.checkpoint is None:
             return
-        record = replace(record, writer=record.writer + 1, backfills=())
+        record = replace(
+            record, writer=record.writer + 1, backfills=(), locations=frozenset(), database_id=""
+        )
         self._record.write(record)
         self._source.drop()
         self._record.write(abandon_log(record, "no view read the source for a time"))

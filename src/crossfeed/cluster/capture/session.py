@@ -88,6 +88,7 @@ class CaptureSession:
         totals: CaptureTotals,
         report_progress: Callable[[float], None],
         get_time: Callable[[], float] = time.time,
+        database_id: str = "",
     ) -> None:
         self.tables = tables
         self.requests = requests
@@ -128,7 +129,12 @@ class CaptureSession:
         backfilling = {item.table.name for item in value.backfills if item.exact_from is None}
         backfilling |= {r.table.name for r in requests if not any(map(r.is_served_by, value.backfills))}
         request = SessionRequest(
-            tables, value.checkpoint, state, frozenset(backfilling), first_generation=value.first_generation
+            tables,
+            value.checkpoint,
+            state,
+            frozenset(backfilling),
+            first_generation=value.first_generation,
+            database_id=database_id,
         )
         with self._waits.track("the source to open its log"):
             self.source_session = source.open_session(request)

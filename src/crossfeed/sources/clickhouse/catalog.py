@@ -11,7 +11,7 @@ from clickhouse_connect.driver.binding import format_str
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.model.names import match_name
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.clickhouse.client import Client, quote_name
+from crossfeed.sources.clickhouse.client import SERVER_ID, Client, quote_name
 from crossfeed.sources.clickhouse.types import TypeMapping, map_type
 from crossfeed.sources.warehouse import check_column_types
 
@@ -37,6 +37,12 @@ class CatalogTable:
     def check_columns(self, table: TableSchema, error_type: type[CrossfeedError]) -> None:
         """Raise `error_type` unless every column of `table` exists with its type."""
         check_column_types(self.label, table, {n: c.sql_type for n, c in self.columns.items()}, error_type)
+
+
+def fetch_server_identity(client: Client) -> tuple[str, str]:
+    """Return the `SourceIdentity.database_id` of the server that answers, and the URL's database."""
+    [row] = _fetch_rows(client, f"SELECT {SERVER_ID} AS server_id, currentDatabase() AS database")
+    return row["server_id"], row["database"]
 
 
 def resolve_table(client: Client, name_parts: Sequence[str]) -> tuple[str, int]:
@@ -83,7 +89,7 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
         f"FROM (SELECT name, type, position FROM system.columns WHERE database = {database} "
         f"AND table = {table} AND default_kind != 'EPHEMERAL') AS c CROSS JOIN "
         f"(SELECT engine, engine_full FROM system.tables WHERE database = {database} AND name = {table}) "
-        "AS t ORDER BY position",
+        f"AS t WHERE {client.server_condition} ORDER BY position",
     )
     if not rows:
         raise ConfigError(f"{label} does not exist", "Create the table again, and capture continues.")
@@ -99,7 +105,8 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
         else:
             unsupported_columns[row["name"]] = f"the ClickHouse type {row['type']} is not supported"
     sign = _SIGN_COLUMN_PATTERN.match(rows[0]["engine_full"])
-    row_source = f"{'.'.join(map(quote_name, parts))} WHERE {f'{sign[1]} > 0' if sign else 'true'}"
+    row_source = f"{'.'.join(map(quote_name, parts))} WHERE {client.server_condition}"
+    row_source += f" AND {sign[1]} > 0" if sign else ""
     return CatalogTable(
         label, row_source, columns, unsupported_columns, {row["name"]: row["type"] for row in rows}
     )

@@ -8,6 +8,7 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 
 import clickhouse_connect
 import pyarrow as pa
+from clickhouse_connect.driver.binding import format_str
 from clickhouse_connect.driver.exceptions import ClickHouseError, ProgrammingError
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
@@ -17,6 +18,8 @@ from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.rate_limit import ResultT, ThrottledError
 from crossfeed.storage.temporary_files import open_temporary_file
+
+SERVER_ID = "concat('server ', toString(serverUUID()))"
 
 _QUERY_SETTINGS = {
     # Reads ReplacingMergeTree and the other merging engines as if all parts were merged.
@@ -77,10 +80,18 @@ _HINTS_BY_ERROR_CODE = {
 
 
 class Client:
-    """A connection pool that several threads may use."""
+    """A connection pool that several threads may use.
 
-    def __init__(self, context: ShardContext[ClickHouseConfig]) -> None:
+    Attributes:
+        server_condition: True in SQL, but fails its query on any other server than `server_id`. As a scalar
+            subquery, it is evaluated even if the query reads no row.
+    """
+
+    def __init__(self, context: ShardContext[ClickHouseConfig], server_id: str = "") -> None:
         self.label = context.label
+        message = format_str(f"the URL has led to another replica than {server_id}. Point it at one replica")
+        guard = f"(SELECT throwIf({SERVER_ID} != {format_str(server_id)}, {message})) = 0"
+        self.server_condition = guard if server_id else "true"
         self._context = context
         options = _parse_url(context.url, self.label)
         self._client = self._send_request(

@@ -77,7 +77,7 @@ class ClickHouseSession(PollingSession):
         self._stale_hashes: dict[str, NDArray[np.uint64]] = {}
         # Guards `_checkpoint`, `_indexes`, `_stale_hashes` and `_started_poll_number`.
         self._lock = threading.Lock()
-        self._client = Client(context)
+        self._client = Client(context, request.database_id)
 
     def run_poll(self, duration: float) -> Generator[LogBatch, None, None]:
         delay = self._next_poll_time - time.monotonic()

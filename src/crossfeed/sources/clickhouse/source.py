@@ -5,9 +5,10 @@ from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import ClickHouseConfig
 from crossfeed.model.errors import ConfigError, ProblemList
-from crossfeed.model.positions import Position
+from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.warehouse import resolve_primary_key
 
 try:
@@ -18,7 +19,7 @@ except ImportError:
         "In Crossfeed's directory, run: pip install '.[clickhouse]'",
     ) from None
 
-from crossfeed.sources.clickhouse.catalog import fetch_catalog_table, resolve_table
+from crossfeed.sources.clickhouse.catalog import fetch_catalog_table, fetch_server_identity, resolve_table
 from crossfeed.sources.clickhouse.checksums import LiveChecksums
 from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.queries import TableQueries
@@ -37,6 +38,14 @@ class ClickHouseSource(Source[ClickHouseConfig]):
         schema = TableSchema(self.context.source_name, name, columns, key)
         fallible = frozenset(name for name, mapping in table.columns.items() if mapping.failure_template)
         return TableDescription(schema, row_count, table.unsupported_columns, fallible_columns=fallible)
+
+    def fetch_identity(
+        self, table_names: Sequence[str], checkpoint: Checkpoint | None = None
+    ) -> SourceIdentity:
+        with closing(Client(self.context)) as client:
+            server_id, database = fetch_server_identity(client)
+        names = (name if "." in name else f"{database}.{name}" for name in table_names)
+        return SourceIdentity(frozenset(f"table {name} of {server_id}" for name in names), server_id)
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         """There are no lookups, because the server cannot read a table as of an earlier poll."""

@@ -83,6 +83,12 @@ class TableDirectory:
 
         return self.context.send_request(detect_throttling)
 
+    def resolve_location(self) -> str:
+        """Return one text for all spellings of the directory's URL."""
+        if self._is_remote:
+            return str(_normalize_uri(self.url))
+        return str(Path(unquote(urlsplit(self.url).path) if "://" in self.url else self.url).resolve())
+
     def list_siblings(self) -> list[str]:
         """Return the names of all directories under the shard's URL."""
         handler = self._parent_handler

@@ -10,7 +10,7 @@ from deltalake.exceptions import TableNotFoundError
 from crossfeed.config.sources import DeltaConfig
 from crossfeed.model.errors import ConfigError, DataError, ProblemList
 from crossfeed.model.names import match_name
-from crossfeed.model.positions import Position
+from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
 from crossfeed.sources.delta.directory import TableDirectory
@@ -19,6 +19,7 @@ from crossfeed.sources.delta.profile import profile_snapshot
 from crossfeed.sources.delta.replay import NoLogError, load_snapshot
 from crossfeed.sources.delta.session import DeltaSession
 from crossfeed.sources.delta.snapshot import Snapshot
+from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.warehouse import resolve_primary_key
 
 _URL_PATTERN = re.compile(r"file:///.*|s3a?://[\w.-]+(/[^?@]*)?")
@@ -47,6 +48,13 @@ class DeltaSource(Source[DeltaConfig]):
         return TableDescription(
             schema, row_count, snapshot.unsupported_columns, fallible_columns=fallible_columns
         )
+
+    def fetch_identity(
+        self, table_names: Sequence[str], checkpoint: Checkpoint | None = None
+    ) -> SourceIdentity:
+        """A copy of a table keeps its id, so only the directory identifies it."""
+        directories = (TableDirectory(self.context, name) for name in table_names)
+        return SourceIdentity(frozenset(directory.resolve_location() for directory in directories))
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         snapshot = self._load_snapshot(TableDirectory(self.context, table.name))

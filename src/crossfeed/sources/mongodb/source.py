@@ -24,6 +24,7 @@ from crossfeed.sources.base import (
     check_generation,
     limit_chunk_row_count,
 )
+from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.mongodb.backfill import (
     estimate_decoded_size,
     estimate_document_count,
@@ -59,6 +60,19 @@ class MongoSource(Source[MongoConfig]):
             _check_collection(client, name)
             fallible = frozenset(schema.arrow_schema.names).difference(schema.primary_key)
             return TableDescription(schema, estimate_document_count(client, name), fallible_columns=fallible)
+
+    def fetch_identity(
+        self, table_names: Sequence[str], checkpoint: Checkpoint | None = None
+    ) -> SourceIdentity:
+        """Routers have no identifier of their cluster, and cloned replica sets have equal UUIDs."""
+        with Client(self.context) as client:
+            _check_server(client)
+            if client.is_sharded:
+                uuids = filter(None, map(_get_uuid, client.list_collections(table_names).values()))
+                return SourceIdentity(frozenset(f"collection {uuid.hex()}" for uuid in uuids))
+            database_id = f"database {client.database_name} of replica set {client.hello['setName']}"
+            process_id = client.hello["topologyVersion"]["processId"]
+        return SourceIdentity(frozenset([f"{database_id}, on process {process_id}"]), database_id)
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         with Client(self.context) as client:

@@ -4,9 +4,10 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
 from crossfeed.config.sources import PostgresConfig
-from crossfeed.model.positions import Position
+from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.sources.base import DEFAULT_CHUNK_ROW_COUNT, SessionRequest, Source, SourceSession
+from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool
@@ -32,6 +33,17 @@ class PostgresSource(Source[PostgresConfig]):
     def describe_table(self, name_parts: Sequence[str]) -> TableDescription:
         with self._connect() as connection:
             return describe_table(connection, name_parts)
+
+    def fetch_identity(
+        self, table_names: Sequence[str], checkpoint: Checkpoint | None = None
+    ) -> SourceIdentity:
+        """Servers that were cloned from one another differ in their start times."""
+        with self._connect() as connection:
+            [(database_id, start_time)] = connection.query(
+                "SELECT format('database %I of cluster %s', current_database(), system_identifier), "
+                "extract(epoch FROM pg_postmaster_start_time())::text FROM pg_control_system()"
+            )
+        return SourceIdentity(frozenset([f"{database_id}, started at {start_time}"]), database_id)
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         with self._connect() as connection:

@@ -10,12 +10,14 @@ import pyarrow as pa
 from crossfeed.config.sources import ValkeyConfig
 from crossfeed.model.errors import ConfigError, ProblemList
 from crossfeed.model.names import find_name_matches
-from crossfeed.model.positions import Position
+from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.schema import TableDescription, TableSchema
 from crossfeed.sources.base import SessionRequest, Source, SourceSession
+from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_columns
 from crossfeed.sources.valkey.session import ValkeySession
+from crossfeed.sources.valkey.state import ResumeToken, decode_record
 from crossfeed.sources.valkey.stream import HANDSHAKE_REQUEST
 from crossfeed.sources.valkey.table_layout import TableLayout
 from crossfeed.sources.valkey.topology import connect_to_primaries
@@ -36,6 +38,20 @@ class ValkeySource(Source[ValkeyConfig]):
             key_count * match_count // max(len(sample), 1),
             fallible_columns=frozenset(fallible),
         )
+
+    def fetch_identity(
+        self, table_names: Sequence[str], checkpoint: Checkpoint | None = None
+    ) -> SourceIdentity:
+        """A replica has the replication ID of its primary."""
+        token = decode_record(checkpoint.resume_token, ResumeToken) if checkpoint else None
+        with connect_to_primaries(self.context, token) as clients:
+            return SourceIdentity(
+                frozenset(
+                    f"database {client.connection.login.database} of replication ID "
+                    f"{client.fetch_info('replication')['master_replid']}"
+                    for client in clients
+                )
+            )
 
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         layouts = [TableLayout(self.context, self._resolve_table_name(t.name), t.columns) for t in tables]

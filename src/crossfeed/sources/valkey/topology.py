@@ -12,7 +12,7 @@ from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
-from crossfeed.sources.valkey.state import SentinelPrimary
+from crossfeed.sources.valkey.state import ResumeToken, SentinelPrimary
 from crossfeed.sources.valkey.urls import SourceUrl, parse_url
 
 _SENTINEL_TIMEOUT_SECONDS = 2.0
@@ -60,10 +60,14 @@ def connect_client(
 
 
 @contextmanager
-def connect_to_primaries(context: ShardContext) -> Iterator[list[Client]]:
-    """Connect to each server that holds keys of the source."""
+def connect_to_primaries(context: ShardContext, token: ResumeToken | None = None) -> Iterator[list[Client]]:
+    """Connect to each server that holds keys of the source. `token` has further nodes of a cluster."""
     url = parse_url(context.url, context.label)
-    with closing(connect_client(context, url)) as client, ExitStack() as stack:
+    nodes = token.nodes if token and token.url_addresses == url.addresses else []
+    with (
+        closing(connect_client(context, url, [node.address for node in nodes])) as client,
+        ExitStack() as stack,
+    ):
         primaries = list_primaries(client) if client.is_cluster_node else []
         clients = [stack.enter_context(closing(Client(context, p.address, url.login))) for p in primaries]
         for primary_client in clients:

@@ -1,0 +1,74 @@
+"""The checks that a shard's URL leads to the same database as before, and to no other shard's.
+
+A repair makes the views equal to whatever the URL leads to. So another database is accepted only if the
+operator has asked for it, by editing the URL.
+
+Each capture stores its locations before it reads those of the other shards. Of two captures of the same
+rows, at least the later one therefore sees the other, and captures nothing.
+"""
+
+import hashlib
+import re
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.sources.base import Source
+from crossfeed.sources.identity import check_distinct_shards
+from crossfeed.storage.metadata_store import MetadataStore
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, CaptureRecord, ShardId
+
+_CREDENTIALS_PATTERN = re.compile(
+    r"(?<=://).*@|(?:password|secret)\w*\s*=\s*(?:'[^']*'|[^&\s]*)", re.IGNORECASE
+)
+
+
+def verify_identity(
+    source: Source, table_names: Sequence[str], record: OwnedRecord[CaptureRecord], metadata: MetadataStore
+) -> str:
+    """Return the `SourceIdentity.database_id` that the next session may capture.
+
+    A refusal is a `TransientError`, so that no view is planned again for the wrong database's schema, and a
+    standby, whose route may lead to the right one, gets its turn.
+    """
+    context, stored = source.context, record.value
+    is_same_type = stored.source_type == context.config.type
+    identity = source.fetch_identity(table_names, stored.checkpoint if is_same_type else None)
+    if stored.url_digest == _digest_url(context.url) and stored.database_id not in ("", identity.database_id):
+        raise TransientError(
+            f"{context.label}: the URL leads to {identity.database_id or 'a cluster'}, but the views hold "
+            f"the rows of {stored.database_id}",
+            "Make the URL lead there again. To replace the rows with those of the new database, edit the "
+            "URL, for example by adding a parameter with its default value, and reload the configuration.",
+        )
+    if len(context.config.urls) > 1:
+        if stored.locations != identity.locations:
+            record.write(replace(stored, locations=identity.locations))
+        _check_other_shards(source, identity.locations, metadata)
+    return identity.database_id
+
+
+def store_database_id(source: Source, database_id: str, record: OwnedRecord[CaptureRecord]) -> None:
+    """Call once a session has opened, since until then the previous database's log can still continue."""
+    value = replace(record.value, database_id=database_id, url_digest=_digest_url(source.context.url))
+    if value != record.value:
+        record.write(value)
+
+
+def _check_other_shards(source: Source, locations: frozenset[str], metadata: MetadataStore) -> None:
+    name, own_shard = source.context.source_name, source.context.shard
+    entries = metadata.get_prefix(f"{CAPTURE_RECORD_PREFIX}{name}/")
+    for shard in range(len(source.context.config.urls)):
+        if shard != own_shard and (entry := entries.get(ShardId(name, shard).key)):
+            other = msgspec.msgpack.decode(entry.value, type=CaptureRecord)
+            try:
+                check_distinct_shards(name, {own_shard: locations, shard: other.locations})
+            except ConfigError as error:
+                raise TransientError(error.message, error.hint) from None
+
+
+def _digest_url(url: str) -> str:
+    return hashlib.sha256(_CREDENTIALS_PATTERN.sub("", url).encode()).hexdigest()[:16]

@@ -1,0 +1,34 @@
+"""What a shard's URL leads to, and the check that no two shards of a source lead to the same rows."""
+
+from collections.abc import Mapping, Set
+from dataclasses import dataclass
+
+from crossfeed.model.errors import ConfigError
+
+
+@dataclass(frozen=True)
+class SourceIdentity:
+    """The identity of a shard, at one time.
+
+    Attributes:
+        locations: Where its tables are stored. Shards with a common location have the same rows. Shards that
+            were cloned from one server have none in common. A restart may change them.
+        database_id: Stays the same through a restart. Empty if the store has no such identifier.
+    """
+
+    locations: frozenset[str]
+    database_id: str = ""
+
+
+def check_distinct_shards(source_name: str, locations_by_shard: Mapping[int, Set[str]]) -> None:
+    """Raise `ConfigError` if two shards have a common location."""
+    first_shards: dict[str, int] = {}
+    for shard, locations in sorted(locations_by_shard.items()):
+        for location in sorted(locations):
+            if (first_shard := first_shards.setdefault(location, shard)) != shard:
+                raise ConfigError(
+                    f"shards {first_shard} and {shard} of source {source_name!r} lead to the same data "
+                    f"({location}), which would double its rows",
+                    f"List each database once in sources.{source_name}.urls. Replicas are not shards, and "
+                    "one URL names a whole Valkey or MongoDB cluster.",
+                )
