@@ -29,7 +29,7 @@ def build_table(rows, columns):
     return pa.Table.from_pylist([dict(zip(schema.names, row, strict=True)) for row in rows], schema)
 
 
-def count_differences(directory, view_sql, stored_rows):
+def count_differences(directory, view_sql, stored_rows, describe_current=describe_table, **fields):
     plan = plan_view("actual", view_sql, describe_table)
     version = SimpleNamespace(
         read_view_rows=lambda: [build_table(stored_rows, plan.columns)],
@@ -38,8 +38,8 @@ def count_differences(directory, view_sql, stored_rows):
         ],
     )
     with open_scratch_database(directory) as database:
-        definition = ViewDefinition("actual", 1, "", (), plan)
-        differences = compare_with_join(database, definition, version, view_sql, describe_table)
+        definition = ViewDefinition("actual", 1, "", (), plan, **fields)
+        differences = compare_with_join(database, definition, version, view_sql, describe_current)
     return {difference.description: difference.row_count for difference in differences}
 
 
@@ -68,3 +68,40 @@ def test_rows_are_compared_as_a_multiset_without_collation(tmp_path):
         "in the join but not in the view": 1,
         "in the view but not in the join": 2,
     }
+
+
+STAR_SQL = (
+    "SELECT o.* EXCLUDE (shape, tags), u.name AS other FROM erp.orders o JOIN tms.Orders u ON u.id = o.id"
+)
+PLANNED_COLUMNS = dict.fromkeys(["erp.orders", "tms.Orders"], ("id", "name", "tags", "shape"))
+
+
+@pytest.mark.parametrize(
+    ("planned_columns", "unsupported"), [({}, {}), (PLANNED_COLUMNS, {}), (PLANNED_COLUMNS, {"area": "no"})]
+)
+def test_star_does_not_select_columns_added_later(tmp_path, planned_columns, unsupported):
+    def describe_wider_table(source_name, name_parts):
+        schema = TableSchema(source_name, name_parts[0], (*COLUMNS, Column("note", "VARCHAR")), ("id",))
+        return TableDescription(schema, 10, {"shape": "unsupported"} | unsupported)
+
+    arguments = ({"actual": STAR_SQL}, [(1, "a", "upper")], describe_wider_table)
+    assert count_differences(tmp_path, *arguments, planned_columns=planned_columns) == {}
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "length(json_extract_string(repeat('[', o.id::INT) || ']', '$')) - 1",
+        "9223372036854775806 + o.id - 9223372036854775806",
+        "(ln(2 - o.id) + 1)::BIGINT",
+        "replace(o.id::VARCHAR, '2', 'x')",
+        "day(strptime(((o.id - 1) * 40 + 1)::VARCHAR, '%d'))",
+        "list_transform([o.id], lambda x: x + 9223372036854775806)[1] - 9223372036854775806",
+    ],
+)
+@pytest.mark.parametrize(
+    "template", ["SELECT o.id {}", "SELECT max(o.id + 0) * 1 AS id {} GROUP BY o.id + 1"]
+)
+def test_expression_may_fail_on_a_row_that_a_join_excludes(tmp_path, value, template):
+    sql = template.format(f"FROM erp.orders o JOIN erp.Orders u ON u.id = o.id WHERE {value} = 1")
+    assert count_differences(tmp_path, {"actual": sql}, [(1,)]) == {}

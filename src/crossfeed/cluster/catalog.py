@@ -175,7 +175,7 @@ def _choose_donors(
     return tuple(donors)
 
 
-def _list_read_columns(plan: Plan) -> set[tuple[str, str]]:
+def list_read_columns(plan: Plan) -> set[tuple[str, str]]:
     return {(item.table.label, column.name) for item in plan.mirrors for column in item.table.value_columns}
 
 
@@ -202,7 +202,7 @@ class _Reconciliation:
             if _STAR_PATTERN.search(self._config.view_sql.get(item.name, "")) and self._is_current(item):
                 with suppress(CrossfeedError):
                     plan = plan_build(self._config, item.name, item.build, self._sources).plan
-                    if not _list_read_columns(plan) <= _list_read_columns(item.plan):
+                    if not list_read_columns(plan) <= list_read_columns(item.plan):
                         self._outdated_builds.add(item.build)
 
     def create_catalog(self, blocked_shards: Collection[ShardId]) -> Catalog:
@@ -307,16 +307,26 @@ class _Reconciliation:
 def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) -> ViewDefinition:
     """Return a build of the view `name` that mirrors every table in full."""
     references: dict[str, tuple[str, ...]] = {}
+    columns: dict[str, tuple[str, ...]] = {}
 
     def describe_table(source_name: str, name_parts: Sequence[str]) -> TableDescription:
         description = sources.describe_table(source_name, name_parts)
         references[description.schema.label] = tuple(name_parts)
+        columns[description.schema.label] = (
+            *description.schema.value_names,
+            *description.unsupported_columns,
+        )
         return description
 
     plan = plan_view(name, config.view_sql, describe_table)
     digests = compute_sql_digest(config, name), compute_table_digests(config, plan)
     return ViewDefinition(
-        name, build, *digests, plan, {m.name: references[m.table.label] for m in plan.mirrors}
+        name,
+        build,
+        *digests,
+        plan,
+        {m.name: references[m.table.label] for m in plan.mirrors},
+        planned_columns=columns,
     )
 
 

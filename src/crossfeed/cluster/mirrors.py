@@ -79,7 +79,7 @@ class _ColumnLookup:
         self._shards: dict[int, IndexedTable] = defaultdict(lambda: IndexedTable(table.arrow_schema))
         for batch in batches:
             for shard, rows in batch.items():
-                self._shards[shard].insert(rows, 1)
+                self._shards[shard].insert(_conform_rows(rows, table), 1)
 
     def join_columns(self, shard: int, rows: pa.Table) -> pa.Table:
         """Return those of `rows` whose key is known, with the columns appended."""
@@ -90,6 +90,11 @@ class _ColumnLookup:
         for name in self._value_names:
             rows = rows.append_column(name, stored.read_column(name, slots))
         return rows
+
+
+def _conform_rows(rows: pa.Table, table: TableSchema) -> pa.Table:
+    """Select the columns of `table`. Chunks and frozen mirrors from format 1 lack the error columns."""
+    return Changes.from_rows(rows).conform_to(table).rows
 
 
 def _read_chunks(
@@ -122,7 +127,7 @@ def copy_mirror(store: ObjectStore, request: CopyMirror) -> int:
     for batch in read_donor(first):
         parts = {}
         for shard, rows in batch.items():
-            rows = rows.select([*table.key_names, *first.columns])
+            rows = _conform_rows(rows, table.select_columns(first.columns))
             for lookup in lookups:
                 rows = lookup.join_columns(shard, rows)
             parts[str(shard)] = Changes.from_rows(rows.select(table.arrow_schema.names))

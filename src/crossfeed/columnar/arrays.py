@@ -13,6 +13,8 @@ from crossfeed.columnar.intrinsics import get_address, load_word
 Indexes = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
+_MICROSECONDS_PER_DAY = 86_400_000_000
+
 # A step makes hundreds of type checks, and these ids are several times faster than `pyarrow.types`.
 _BOOLEAN_ID = pa.bool_().id
 _VARIABLE_WIDTH_IDS = {pa.large_string().id, pa.large_binary().id}
@@ -175,10 +177,19 @@ def find_distinct_rows(columns: Sequence[pa.Array]) -> Indexes:
     return representatives
 
 
+def _validate_column(column: pa.ChunkedArray) -> None:
+    """A TIME may be 24:00, which Arrow's own validation rejects."""
+    if pa.types.is_time64(column.type):
+        microseconds = column.cast(pa.int64())
+        column = microseconds.filter(pc.not_equal(microseconds, _MICROSECONDS_PER_DAY)).cast(column.type)
+    column.validate(full=True)
+
+
 def drop_malformed_rows(rows: pa.Table) -> pa.Table:
     """Return `rows` without those that have a value which its type forbids, such as invalid UTF-8."""
     try:
-        rows.validate(full=True)
+        for column in rows.columns:
+            _validate_column(column)
     except pa.ArrowInvalid:
         if middle := len(rows) // 2:
             return pa.concat_tables(map(drop_malformed_rows, (rows[:middle], rows[middle:])))

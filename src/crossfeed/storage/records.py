@@ -123,6 +123,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         planning_error: Why a frozen build has no successor.
         is_removed: The configuration does not need the build. It stays only as a donor.
         estimates: By mirror name.
+        planned_columns: By table label, the names of all columns that the table had when it was planned.
     """
 
     name: str
@@ -138,6 +139,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     is_removed: bool = False
     estimates: dict[str, AccessEstimate] = {}
     is_outdated: bool = False
+    planned_columns: dict[str, tuple[str, ...]] = {}
 
     @property
     def is_frozen(self) -> bool:
@@ -170,7 +172,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         if mirror.name not in self.donors:
             return None if self.get_estimate(mirror).path == "lookup" else mirror.table
         donated = {name for donor in self.donors[mirror.name] for name in donor.columns}
-        missing = {column.name for column in mirror.table.columns}.difference(donated, mirror.table.key_names)
+        missing = set(mirror.table.value_names).difference(donated, mirror.table.key_names)
         return mirror.table.select_columns(missing) if missing else None
 
     def has_single_origin(self, mirror: Mirror) -> bool:

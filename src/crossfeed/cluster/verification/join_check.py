@@ -7,11 +7,13 @@ with the planner's rewrite of its expressions. So is SQL whose result in DuckDB 
 """
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
 
 import duckdb
+from msgspec.structs import replace
 
+from crossfeed.cluster.catalog import list_read_columns
 from crossfeed.cluster.verification.database import CATALOG_NAME, define_columns, insert_rows
 from crossfeed.cluster.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
 from crossfeed.cluster.verification.version_copy import VersionCopy
@@ -20,10 +22,12 @@ from crossfeed.model.plan import Plan
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableDescription
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.planner.binder import Binder, DescribeTable
-from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS
+from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS, is_scalar
+from crossfeed.planner.clauses.state import iterate_expression
+from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import Sandbox, get_catalog_name
-from crossfeed.planner.syntax import get_name_path, iterate_nodes
+from crossfeed.planner.syntax import Node, get_name_path, iterate_children, iterate_nodes
 from crossfeed.storage.records import ViewDefinition
 
 # A schema of their own keeps these tables' names apart from those of the configured views.
@@ -39,7 +43,7 @@ def compare_with_join(
     describe_table: DescribeTable,
 ) -> tuple[Difference, ...]:
     """Compare the stored rows and the join as multisets."""
-    plan = definition.plan
+    plan, describe_table = definition.plan, _hide_added_columns(definition, view_sql, describe_table)
     database.execute(f"CREATE SCHEMA {_SCHEMA}")
     for mirror in plan.mirrors:
         name = f"{_SCHEMA}.mirror_{mirror.name}"
@@ -56,12 +60,15 @@ def compare_with_join(
     insert_rows(database, f"{_SCHEMA}.actual", version.read_view_rows())
     outputs = ", ".join(f"#{number}::{get_carried_type(c.type)}" for number, c in enumerate(plan.columns, 1))
     insert_sql = f"INSERT INTO {_SCHEMA}.expected SELECT {outputs} FROM {quote_identifier(definition.name)}"
-    try:
-        _create_views(database, definition, view_sql, describe_table, uses_try_cast=False)
-        database.execute(insert_sql)
-    except duckdb.ConversionException:  # DuckDB may evaluate a cast before the condition that protects it.
-        _create_views(database, definition, view_sql, describe_table, uses_try_cast=True)
-        database.execute(insert_sql)
+    # DuckDB may evaluate an expression before the join or the condition that excludes its row.
+    for rewrite_query in (None, _suppress_cast_errors, _suppress_errors):
+        try:
+            _create_views(database, definition, view_sql, describe_table, rewrite_query)
+            database.execute(insert_sql)
+            break
+        except (duckdb.DataError, duckdb.InvalidInputException):
+            if rewrite_query is _suppress_errors:
+                raise
     database.execute(
         f"""
         CREATE TABLE {_SCHEMA}.differences AS SELECT * EXCLUDE (weight), sum(weight) AS total FROM (
@@ -72,12 +79,56 @@ def compare_with_join(
     return tuple(filter(None, (_describe_rows(database, plan, sign) for sign in _DESCRIPTIONS)))
 
 
+def _hide_added_columns(
+    definition: ViewDefinition, view_sql: Mapping[str, str], describe_table: DescribeTable
+) -> DescribeTable:
+    """Return `describe_table` without the columns that were added after `definition` was planned."""
+    added: set[tuple[str, str]] = set()
+    if not definition.planned_columns:  # Only the columns that a `*` now selects can be told then.
+        current_plan = plan_view(definition.name, view_sql, describe_table)
+        added = list_read_columns(current_plan) - list_read_columns(definition.plan)
+
+    def describe_planned_table(source_name: str, name_parts: Sequence[str]) -> TableDescription:
+        table = describe_table(source_name, name_parts)
+        label, names = table.schema.label, [*table.schema.value_names, *table.unsupported_columns]
+        kept = {name for name in definition.planned_columns.get(label, names) if (label, name) not in added}
+        unsupported = {name: cause for name, cause in table.unsupported_columns.items() if name in kept}
+        return replace(table, schema=table.schema.select_columns(kept), unsupported_columns=unsupported)
+
+    return describe_planned_table
+
+
+def _suppress_cast_errors(query: Node) -> None:
+    for node in iterate_nodes(query):
+        if node.get("class") == "CAST":
+            node["try_cast"] = True
+
+
+def _suppress_errors(node: Node) -> None:
+    """Put each operation below `node` in a `TRY` of its own, so that `GROUP BY` expressions still match."""
+    for child in iterate_children(node) if node.get("class") != "LAMBDA" else ():
+        _suppress_errors(child)
+    if _needs_try(node):
+        operand, alias = node | {"alias": ""}, node.get("alias", "")
+        node.clear()
+        node |= {"class": "OPERATOR", "type": "OPERATOR_TRY", "alias": alias, "children": [operand]}
+
+
+def _needs_try(node: Node) -> bool:
+    """A comparison of two columns stays as it is, because a hash join needs that form."""
+    if node.get("class") not in ("FUNCTION", "CAST", "OPERATOR", "BETWEEN", "COMPARISON"):
+        return False
+    classes = [part["class"] for part in iterate_expression(node)]
+    is_join_condition = node["class"] == "COMPARISON" and classes.count("COLUMN_REF") > 1
+    return "COLUMN_REF" in classes and "STAR" not in classes and is_scalar(node) and not is_join_condition
+
+
 def _create_views(
     database: duckdb.DuckDBPyConnection,
     definition: ViewDefinition,
     view_sql: Mapping[str, str],
     describe_table: DescribeTable,
-    uses_try_cast: bool,
+    rewrite_query: Callable[[Node], None] | None,
 ) -> None:
     """Create the configured view, the views that it reads, and the source tables that they name."""
     table_names: dict[str, str] = {}
@@ -88,8 +139,6 @@ def _create_views(
         is_rewritten = binder.rewriter.has_source_types or binder.rewriter.has_order_dependence
         for view_name, query in (rewritten if is_rewritten else queries).items():
             for node in iterate_nodes(query):
-                if uses_try_cast and node.get("class") == "CAST":
-                    node["try_cast"] = True
                 if node["type"] != "BASE_TABLE" or len(path := get_name_path(node)) == 1:
                     continue
                 table = describe_table(path[0], tuple(path[1:]))
@@ -99,6 +148,8 @@ def _create_views(
                     path[0] += " "
                 node["qualified_name"] = {"path": path}
                 _create_source_view(database, list(map(quote_identifier, path)), table, definition.plan)
+            if rewrite_query:
+                rewrite_query(query)
             sql = sandbox.format_query(query)
             database.execute(f"CREATE OR REPLACE VIEW {quote_identifier(view_name)} AS {sql}")
 

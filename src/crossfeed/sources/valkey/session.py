@@ -115,7 +115,7 @@ class ValkeySession(SourceSession):
                 self._partition_keys(table.name, decode_record(descriptor, ChunkDescriptor))
             keys, values, high_offset = self._chunks.pop((table.name, descriptor))
         rows = self._layouts[table.name].build_rows(keys.tolist(), values.tolist())
-        return Chunk(rows.select(table.arrow_schema.names), high_offset)
+        return Chunk(Changes.from_rows(rows).conform_to(table).rows, high_offset)
 
     def close(self) -> None:
         self._connections.close()
