@@ -1,5 +1,6 @@
 """What connectors share in order to produce the error columns of `model.cell_errors`."""
 
+import re
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
@@ -35,9 +36,14 @@ def convert_cells(stored: pa.Array, convert: Callable[[pa.Array], pa.Array], car
     """Apply `convert`, which raises if any value does not fit. Bisection finds those, since they are rare."""
     try:
         return Cells.from_causes(convert(stored), {})
+    except (pa.ArrowNotImplementedError, pa.ArrowTypeError):  # No value of the stored type fits.
+        indexes = pc.indices_nonzero(stored.is_valid()).to_pylist()
+        return Cells.from_causes(pa.nulls(len(stored), carried), dict.fromkeys(indexes, CellError.WRONG_TYPE))
     except (pa.ArrowInvalid, duckdb.DataError, duckdb.InvalidInputException) as error:
         if len(stored) <= 1:
-            cause = CellError.INEXACT if "lose data" in str(error) else CellError.OUT_OF_RANGE
+            cause = (
+                CellError.INEXACT if re.search("lose data|data loss", str(error)) else CellError.OUT_OF_RANGE
+            )
             cause = CellError.INVALID_UTF8 if "UTF8" in str(error) else cause
             return Cells.from_causes(pa.nulls(len(stored), carried), dict.fromkeys(range(len(stored)), cause))
     middle = len(stored) // 2

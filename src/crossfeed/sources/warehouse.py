@@ -4,6 +4,7 @@ Both poll, and neither store enforces a primary key, so the key comes from the c
 connector checks it.
 """
 
+import math
 from abc import abstractmethod
 from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
 from functools import cache
@@ -11,6 +12,7 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from crossfeed.model.changes import Changes, concatenate_changes
 from crossfeed.model.errors import ConfigError, CrossfeedError, InvalidKeyError
@@ -81,6 +83,14 @@ def format_as_text(values: pa.Array | pa.ChunkedArray, sql_type: str) -> pa.Chun
     with open_cursor() as cursor:
         relation = cursor.from_arrow(pa.table({"value": values})).project(f"value::{sql_type}::VARCHAR")
         return relation.to_arrow_table()[0].cast(pa.large_string())
+
+
+def normalize_floats(values: pa.Array) -> pa.Array:
+    """Return `values` with the same bits for both zeros and for every NaN, if they are floats."""
+    if not pa.types.is_floating(values.type):
+        return values
+    nan, zero = (pa.scalar(value, values.type) for value in (math.nan, 0.0))
+    return pc.if_else(pc.is_nan(values), nan, pc.add(values, zero))
 
 
 def join_identifiers(names: Iterable[str]) -> str:

@@ -8,6 +8,7 @@ from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError
 from crossfeed.model.predicates import Comparison
 from crossfeed.model.types import normalize_type
+from tests.sources.checksum_checks import assert_nothing_is_fetched, read_table
 from tests.sources.replica import Replica, describe_with_errors
 
 UUID = "00112233-4455-6677-8899-aabbccddeeff"
@@ -115,6 +116,7 @@ def test_value_that_does_not_fit_is_refused(database, column_type, literal):
         ("String", r"'\xff'", CellError.INVALID_UTF8),
         ("Array(String)", r"['a', '\xff']", CellError.INVALID_UTF8),
         ("DateTime64(9)", "'2020-01-01 00:00:00.000000001'", CellError.INEXACT),
+        ("DateTime64(7)", "'2020-01-01 00:00:00.0000001'", CellError.INEXACT),
         ("Decimal(4, 2)", "toDecimal32(360, 2)", CellError.OUT_OF_RANGE),
     ],
 )
@@ -166,3 +168,25 @@ def test_quoted_names_and_composite_key(database):
         database.execute(f"ALTER TABLE {table} DELETE WHERE key = 'a'")
         replica.catch_up()
         assert list(replica.rows[schema.name]) == [("b", UUID)]
+
+
+@pytest.mark.parametrize("precision", [7, 8])
+def test_fine_timestamp_keeps_its_whole_range(database, precision):
+    column_type, year = f"DateTime64({precision}, 'UTC')", 9999 if precision == 7 else 4000
+    database.execute(
+        f"CREATE TABLE rates (id Int8, value Nullable({column_type}), list Array({column_type})) "
+        "ENGINE MergeTree ORDER BY id",
+        f"INSERT INTO rates VALUES (1, '{year}-12-31 00:00:00.000001', ['1000-01-01 00:00:00']), "
+        "(2, NULL, []), (3, '2020-01-01 00:00:00', [])",
+    )
+    source = database.create_source()
+    table = source.describe_table(["rates"]).schema
+    rows = read_table(source, table)
+    assert_nothing_is_fetched(source, table, rows)
+    assert rows.sort_by("id").to_pylist()[0] == {
+        "id": 1,
+        "value": INSTANT.replace(year, 12, 31, 0, microsecond=1),
+        "list": "['1000-01-01 00:00:00+00']",
+    }
+    predicate = ((Comparison("value", ">", ("3000-01-01 00:00:00+00",)),),)
+    assert read_table(source, replace(table, predicate=predicate))["id"].to_pylist() == [1]

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, Mask
+from crossfeed.columnar.arrays import Indexes, Mask, get_array
 from crossfeed.columnar.hashing import Hashes
 from crossfeed.model.errors import DataError
 from crossfeed.model.schema import TableSchema
@@ -16,6 +16,7 @@ from crossfeed.sources.clickhouse.diff import read_batches
 from crossfeed.sources.clickhouse.queries import BUCKET, SLOT_COUNT, TableQueries
 from crossfeed.sources.clickhouse.row_hashes import hash_rows
 from crossfeed.sources.clickhouse.state import RowIndex
+from crossfeed.sources.warehouse import normalize_floats
 
 
 class LiveChecksums(TableChecksums):
@@ -31,9 +32,9 @@ class LiveChecksums(TableChecksums):
         self._catalog_table.check_columns(table, DataError)
 
     def hash_keys(self, rows: pa.Table) -> Hashes:
-        return hash_rows(rows, self._table.primary_key, self._catalog_table.type_names) % np.uint64(
-            SLOT_COUNT
-        )
+        names = self._table.primary_key
+        keys = pa.table({name: normalize_floats(get_array(rows, name)) for name in names})
+        return hash_rows(keys, names, self._catalog_table.type_names) % np.uint64(SLOT_COUNT)
 
     def hash_rows(self, rows: pa.Table) -> Hashes:
         return hash_rows(rows, self._value_names, self._catalog_table.type_names)

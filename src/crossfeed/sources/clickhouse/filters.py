@@ -12,7 +12,7 @@ from crossfeed.sources.predicates import parse_constants
 def build_condition(
     table: TableSchema, build_value: Callable[[str], str], build_failure_condition: Callable[[str], str]
 ) -> str:
-    """`build_value` returns the expression whose result is decoded as a column. A failing value passes."""
+    """`build_value` returns the expression that is compared for a column. A failing value passes."""
     types = {column.name: column.type for column in table.columns}
     clauses = [
         " OR ".join(

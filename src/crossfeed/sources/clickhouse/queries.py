@@ -4,7 +4,8 @@ A row's hash covers the RowBinary encoding of its captured columns. That encodin
 length prefixes, so different rows have different inputs. Hashing the columns directly would make the hash
 of any row with a NULL itself NULL, which `sum` skips.
 
-A row's slot is 16 bits of its key's hash. Its bucket is the slot modulo the poll's bucket count.
+A row's slot is 16 bits of its key's hash. Its bucket is the slot modulo the poll's bucket count. Equal
+keys must share a slot, so that hash has one form for both zeros of a float, and one for every NaN.
 
 Every query sees only the rows that pass the table's predicate. So a poll reports a row that begins to pass as
 an upsert and one that ceases to as a delete, also if it is the predicate that has changed.
@@ -38,10 +39,10 @@ class TableQueries:
         self.label = catalog_table.label
         self._mappings = {column.name: catalog_table.columns[column.name] for column in table.value_columns}
         self._aliases = {name: f"_crossfeed_{index}" for index, name in enumerate(self._mappings)}
-        self.condition = build_condition(table, self._build_value, self._build_failure_condition)
+        self.condition = build_condition(table, self._build_operand, self._build_failure_condition)
         self._source = f"{catalog_table.row_source} AND {self.condition}"
-        self._row_hash = self._build_hash(self._mappings)
-        self._slot = f"toUInt16({self._build_hash(table.primary_key)} % {SLOT_COUNT})"
+        self._row_hash = _build_hash(map(self._build_value, self._mappings))
+        self._slot = f"toUInt16({_build_hash(map(self._build_key_value, table.primary_key))} % {SLOT_COUNT})"
 
     def build_digest_query(self) -> str:
         """Select the sum of all row hashes. Sums of UInt64 wrap around."""
@@ -110,7 +111,15 @@ class TableQueries:
     def _build_failure_condition(self, column_name: str) -> str:
         return (self._mappings[column_name].failure_template or "0").format(self._build_value(column_name))
 
-    def _build_hash(self, column_names: Iterable[str]) -> str:
-        return (
-            f"sipHash64(formatRowNoNewline('RowBinary', {', '.join(map(self._build_value, column_names))}))"
-        )
+    def _build_key_value(self, column_name: str) -> str:
+        value = self._build_value(column_name)
+        cast = {"FLOAT": "toFloat32", "DOUBLE": "toFloat64"}.get(self._mappings[column_name].sql_type)
+        return f"if(isNaN({value}), {cast}(nan), if({value} = 0, {cast}(0), {value}))" if cast else value
+
+    def _build_operand(self, column_name: str) -> str:
+        mapping = self._mappings[column_name]
+        return (mapping.operand_template or mapping.template).format(quote_name(column_name))
+
+
+def _build_hash(values: Iterable[str]) -> str:
+    return f"sipHash64(formatRowNoNewline('RowBinary', {', '.join(values)}))"

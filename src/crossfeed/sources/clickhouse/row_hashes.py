@@ -66,7 +66,10 @@ def _encode_values(values: pa.Array, type_name: str) -> pa.Array:
         case "Decimal", (precision, _):
             width = 4 if precision <= 9 else 8 if precision <= 18 else 16
             encoded = pc.binary_slice(pack_values(get_values(values), get_validity(values)), 0, width)
-        case "DateTime64", (precision, *_) if precision > 6:
+        case "DateTime64", (7 | 8, *_):
+            decimals = values.view(pa.int64()).cast(pa.decimal128(38, 3))
+            encoded = pack_values(get_values(decimals), get_validity(decimals))
+        case "DateTime64", (9, *_):
             microseconds = get_values(values).view(np.int64)
             fits = get_validity(values) & (np.abs(microseconds) <= _MAX_NANOSECOND_TIMESTAMP)
             encoded = pack_values(microseconds * 1000, fits)

@@ -5,12 +5,18 @@ A to B and back between two polls, a chunk may hold B while no poll ever reports
 keeps only the rows whose hash is in the index of the last poll. Indexed rows that it did not find are
 marked stale, which makes the next poll report their keys whatever their state, and the chunk's
 `high_offset` is that poll. Marks are not stored, so the caller must reach `high_offset` in this session.
+
+The server has no snapshot of several tables. A table that is equal in two reads is taken to have had those
+rows in between, so the states coexisted if all other tables were read, unchanged, after the last change.
+Tables that change during every pass never allow that, so a poll ends after `_MAX_PASS_COUNT` passes.
 """
 
+import itertools
 import math
 import threading
 import time
 from collections.abc import Generator, Iterator
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -35,11 +41,18 @@ from crossfeed.sources.clickhouse.checksums import PollChecksums
 from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.diff import TableDiff, find_members
 from crossfeed.sources.clickhouse.queries import ROW_HASH, SLOT_COUNT, TableQueries
-from crossfeed.sources.clickhouse.state import RowIndex, decode_state, encode_snapshot, encode_updates
+from crossfeed.sources.clickhouse.state import (
+    IndexUpdate,
+    RowIndex,
+    decode_state,
+    encode_snapshot,
+    encode_updates,
+)
 from crossfeed.sources.warehouse import PollingSession, group_changes
 
 # Replaying an update copies the index, so their number bounds the time to open a session.
 _MAX_UPDATE_COUNT = 200
+_MAX_PASS_COUNT = 4
 
 
 class _ResumeToken(msgspec.Struct, frozen=True):
@@ -51,6 +64,16 @@ class _ChunkDescriptor(msgspec.Struct, frozen=True):
     start_slot: int
     stop_slot: int
     format_version: int = 1
+
+
+@dataclass
+class _Poll:
+    """The state of an unfinished poll, by table name."""
+
+    indexes: dict[str, RowIndex]
+    stale_hashes: dict[str, NDArray[np.uint64]]
+    updates: dict[str, IndexUpdate] = field(default_factory=dict)
+    errors: dict[str, str] = field(default_factory=dict)
 
 
 class ClickHouseSession(PollingSession):
@@ -88,10 +111,9 @@ class ClickHouseSession(PollingSession):
         with self._lock:
             self._started_poll_number += 1
             stale_hashes, self._stale_hashes = self._stale_hashes, {}
-        diffs: dict[str, TableDiff] = {}
-        errors: dict[str, str] = {}
-        changes = yield from group_changes(self._read_changes(stale_hashes, diffs, errors))
-        indexes = self._indexes | {name: diff.index for name, diff in diffs.items()}
+        poll = _Poll(dict(self._indexes), stale_hashes)
+        changes = yield from group_changes(self._read_changes(poll))
+        indexes, errors = poll.indexes, poll.errors
         if indexes.keys() != self._indexes.keys():
             self._state_sizes = []
         digests = {name: index.digest for name, index in indexes.items()}
@@ -102,7 +124,7 @@ class ClickHouseSession(PollingSession):
             self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(_ResumeToken(digests)))
         self._next_poll_time = time.monotonic() + self._poll_interval
         self._table_errors = errors
-        yield LogBatch(changes, self._checkpoint, self._build_state_update(diffs), table_errors=errors)
+        yield LogBatch(changes, self._checkpoint, self._build_state_update(poll.updates), table_errors=errors)
 
     def fetch_head(self) -> LogOffset:
         with self._lock:
@@ -162,25 +184,37 @@ class ClickHouseSession(PollingSession):
         rows = result.take(row_indexes[find_members(row_hashes, indexed)])
         return Chunk(queries.decode_rows(rows, table), high_offset)
 
-    def _read_changes(
-        self, stale_hashes: dict[str, NDArray[np.uint64]], diffs: dict[str, TableDiff], errors: dict[str, str]
-    ) -> Iterator[tuple[str, Changes]]:
-        """Yield the changes of every table, and add its `TableDiff` to `diffs` or its error to `errors`."""
-        for table in self._tables:
-            stale = stale_hashes.get(table.name, np.empty(0, np.uint64))
-            diff = TableDiff(self._client, table, self._indexes.get(table.name), stale)
-            try:
-                for changes in diff.read_changes():
-                    yield table.name, changes
-                diffs[table.name] = diff
-            except InvalidKeyError as error:  # It precedes the table's first change.
-                if len(stale):  # A chunk waits for this poll to report its keys.
-                    raise TransientError(error.message, error.hint) from None
-                errors[table.name] = str(error)
+    def _read_changes(self, poll: _Poll) -> Iterator[tuple[str, Changes]]:
+        """Read the tables in a cycle, until all others are unchanged since the last one that had changed."""
+        unconfirmed_count = len(self._tables)
+        for table in itertools.islice(itertools.cycle(self._tables), _MAX_PASS_COUNT * len(self._tables)):
+            has_changed = yield from self._read_table(table, poll)
+            unconfirmed_count = len(self._tables) - 1 if has_changed else unconfirmed_count - 1
+            if not unconfirmed_count:
+                return
 
-    def _build_state_update(self, diffs: dict[str, TableDiff]) -> StateUpdate | None:
+    def _read_table(self, table: TableSchema, poll: _Poll) -> Generator[tuple[str, Changes], None, bool]:
+        """Yield the changes since `poll.indexes`, and update `poll`. Return whether there were any."""
+        stale = poll.stale_hashes.pop(table.name, np.empty(0, np.uint64))
+        diff = TableDiff(self._client, table, poll.indexes.get(table.name), stale)
+        try:
+            for changes in diff.read_changes():
+                yield table.name, changes
+        except InvalidKeyError as error:  # It precedes the table's first change.
+            if len(stale):  # A chunk waits for this poll to report its keys.
+                raise TransientError(error.message, error.hint) from None
+            poll.errors[table.name] = str(error)
+            return False
+        poll.errors.pop(table.name, None)
+        poll.indexes[table.name] = diff.index
+        if diff.update:
+            if table.name in poll.updates:  # A stored update has one step for each table.
+                self._state_sizes = []
+            poll.updates[table.name] = diff.update
+        return diff.update is not None
+
+    def _build_state_update(self, updates: dict[str, IndexUpdate]) -> StateUpdate | None:
         if self._state_sizes:
-            updates = {name: diff.update for name, diff in diffs.items() if diff.update}
             if not updates:
                 return None
             data = encode_updates(updates)

@@ -48,12 +48,20 @@ class TypeMapping:
     Attributes:
         template: An expression over `{}` whose Arrow form can be cast to `arrow_type`.
         failure_template: Holds for that expression if the value may not fit. None if all values fit.
+        operand_template: Replaces `template` in comparisons.
+        integer_type: `arrow_type` with integers for the timestamps that `template` gives as decimals.
     """
 
     sql_type: str
     template: str
     arrow_type: pa.DataType
     failure_template: str | None = "1"
+    operand_template: str | None = None
+    integer_type: pa.DataType | None = None
+
+    @property
+    def first_cast_type(self) -> pa.DataType:
+        return self.integer_type or self.arrow_type
 
     def decode_cells(self, values: pa.ChunkedArray) -> Cells:
         """Return the carried form of `values`."""
@@ -62,7 +70,7 @@ class TypeMapping:
         return convert_cells(values.combine_chunks(), self._cast_values, get_arrow_type(self.sql_type))
 
     def _cast_values(self, values: pa.Array) -> pa.Array:
-        values = values.cast(self.arrow_type)
+        values = values.cast(self.first_cast_type).cast(self.arrow_type)
         values.validate(full=True)  # The server does not enforce a Decimal's precision.
         is_nested = pa.types.is_nested(self.arrow_type)
         return format_as_text(values, self.sql_type).combine_chunks() if is_nested else values
@@ -77,19 +85,35 @@ def map_type(type_name: str) -> TypeMapping | None:
             return map_type(value_type)
         case "Array", (element_type,) if element := map_type(element_type):
             template = f"arrayMap(element -> {element.template.format('element')}, {{}})"
-            return TypeMapping(f"{element.sql_type}[]", template, pa.list_(element.arrow_type))
+            return TypeMapping(
+                f"{element.sql_type}[]",
+                template,
+                pa.list_(element.arrow_type),
+                integer_type=pa.list_(element.first_cast_type),
+            )
         case "Map", (key_type, value_type) if (key := map_type(key_type)) and (value := map_type(value_type)):
             entry = f"({key.template.format('key')}, {value.template.format('value')})"
             return TypeMapping(
                 f"MAP({key.sql_type}, {value.sql_type})",
                 f"mapApply((key, value) -> {entry}, {{}})",
                 pa.map_(key.arrow_type, value.arrow_type),
+                integer_type=pa.map_(key.first_cast_type, value.first_cast_type),
             )
         case "Decimal", (precision, scale) if precision <= 38:
             sql_type, template = f"DECIMAL({precision},{scale})", "{}"
             limit = f"toDecimal256('1{'0' * (precision - scale)}', {scale})"
             failure_template = f"abs(toDecimal256({{}}, {scale})) >= {limit}"
-        case "DateTime64", (precision, *_) if precision > 6:
+        case "DateTime64", ((7 | 8) as precision, *_):
+            # Arrow has only nanoseconds for these, whose range is smaller. So they come as microseconds.
+            return TypeMapping(
+                _TIMESTAMP_TYPE,
+                f"toDecimal128(reinterpretAsInt64({{}}), 3) / {10 ** (precision - 6)}",
+                get_arrow_type(_TIMESTAMP_TYPE),
+                "{0} != floor({0})",
+                _SCALAR_TYPES[base_name][1],
+                pa.int64(),
+            )
+        case "DateTime64", (9, *_):
             # Keeps the nanoseconds, so that the cast to microseconds fails if there are any.
             sql_type, template = _TIMESTAMP_TYPE, "toDateTime64({}, 9, 'UTC')"
             failure_template = "toUnixTimestamp64Nano({}) % 1000 != 0"

@@ -1,0 +1,13 @@
+# ROW-37: a ClickHouse poll joined states that never coexisted
+
+The author of the list of promises found it in the manual. A write to a parent and then to its child, between the reads of
+the two tables, gave a version with only the child.
+
+A poll now reads the tables in a cycle until every other table is unchanged after the last change. Cost: up to one more scan
+of each table after a change.
+
+Open: tables that change during each of four passes. ClickHouse has no snapshot across tables outside its experimental
+transactions, and one query takes its tables' snapshots in turn too. Cycling without a bound would stop every view of a source
+with two busy tables, also those that read only one, so the poll then ends with its last reads.
+
+Test: `test_poll_has_table_states_that_coexisted`, whose last case is an expected failure.

@@ -1,0 +1,52 @@
+"""Keys that are equal in a mirror, and tables that change while a poll reads them."""
+
+import pytest
+
+from crossfeed.model.errors import DataError
+from crossfeed.sources.clickhouse.diff import TableDiff
+from tests.sources.checksum_checks import assert_nothing_is_fetched, read_table
+
+
+@pytest.mark.parametrize("column_type", ["Float32", "Nullable(Float64)"])
+@pytest.mark.parametrize("key", ["0.0", "nan"])
+def test_equal_float_keys_are_duplicates(database, column_type, key):
+    database.execute(
+        f"CREATE TABLE rates (id {column_type}, rate Int8) ENGINE MergeTree ORDER BY rate",
+        "INSERT INTO rates SELECT number + 1, 0 FROM numbers(5000)",
+        f"INSERT INTO rates SELECT toFloat64({key}), 1",
+    )
+    with database.follow() as replica:
+        database.execute("INSERT INTO rates SELECT -id, 2 FROM rates WHERE rate = 1")
+        with pytest.raises(DataError, match="2 rows with the primary key"):
+            replica.catch_up()
+        database.execute("ALTER TABLE rates DELETE WHERE rate = 1")
+        source, table = replica.source, replica.tables["rates"]
+        assert_nothing_is_fetched(source, table, read_table(source, table))
+
+
+@pytest.mark.parametrize(
+    "write_count",
+    [
+        1,
+        2,
+        pytest.param(100, marks=pytest.mark.xfail(strict=True, reason="there is no snapshot of two tables")),
+    ],
+)
+def test_poll_has_table_states_that_coexisted(database, monkeypatch, write_count):
+    """Each key is inserted into `rates` before `zones`, and both come between the reads of these tables."""
+    keys, read_changes = list(range(1, write_count + 1)), TableDiff.read_changes
+
+    def read_then_write(diff):
+        yield from read_changes(diff)
+        if keys and diff._table.name == "rates":
+            key = keys.pop()
+            database.execute(*(f"INSERT INTO {name} (id) VALUES ({key})" for name in ("rates", "zones")))
+
+    database.create_rates(1)
+    database.create_rates(1, name="zones")
+    with database.follow(["rates", "zones"]) as replica:
+        monkeypatch.setattr(TableDiff, "read_changes", read_then_write)
+        replica.read_until(lambda: len(replica.rows["zones"]) > 1)
+        assert replica.rows["zones"].keys() <= replica.rows["rates"].keys()
+        replica.reopen()
+        database.assert_replicated(replica)
