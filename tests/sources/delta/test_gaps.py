@@ -6,8 +6,10 @@ import pyarrow as pa
 import pytest
 from deltalake import Field
 
+from crossfeed.model.cell_errors import CellError
 from crossfeed.model.errors import DataError, LogGapError
 from tests.sources.delta.lake import FEED_PROPERTY, build_rates
+from tests.sources.replica import Replica, describe_with_errors
 
 
 @pytest.fixture
@@ -132,3 +134,74 @@ def test_unknown_reader_feature_stops_capture(lake, replica):
     features = {"readerFeatures": ["futureFeature"], "writerFeatures": ["futureFeature"]}
     lake.commit_actions([{"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}}])
     assert_stopped(replica, DataError, "futureFeature")
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_table_that_is_captured_again_never_goes_back_in_one_generation(lake, is_recreated):
+    lake.create(build_rates([1]), "fuel")
+    lake.create(build_rates([1]))
+    lake.write(build_rates([2]))
+    with lake.follow(["fuel", "rates"]) as replica:
+        table = replica.tables.pop("rates")
+        for _ in range(2):
+            replica.reopen()
+            replica.catch_up()
+        if is_recreated:
+            shutil.rmtree(Path(lake.url, "rates"))
+            lake.create(build_rates([3]))
+        replica.tables["rates"] = table
+        replica.reopen()
+        if is_recreated:
+            assert_stopped(replica, LogGapError, "deleted and recreated")
+        else:
+            lake.assert_replicated(replica)
+
+
+def read_table_gaps(replica):
+    replica.table_gaps = {}
+    replica.reopen()
+    replica.catch_up()
+    return list(replica.table_gaps)
+
+
+def test_hole_from_an_interrupted_log_cleanup_is_a_gap(lake, replica):
+    for key in (11, 12):
+        lake.write(build_rates([key]))
+    remove_commits(lake, [2])
+    assert (read_table_gaps(replica), replica.checkpoint.position.text) == (["rates"], "3")
+
+
+def test_commits_are_not_interpreted_without_the_files_that_preceded_them(lake, replica):
+    lake.commit_actions([{"add": file} for file in lake.read_actions(1, "add")])
+    lake.write(build_rates([11]))
+    remove_commits(lake, range(2))
+    assert read_table_gaps(replica) == ["rates"]
+
+
+@pytest.mark.parametrize("zone", [{"region": "EU"}, 1])
+def test_newly_captured_column_with_another_type_in_removed_files_is_a_gap_in_its_table(lake, zone):
+    lake.create(build_rates(range(3)))
+    replica = lake.create_replica()
+    replica.tables["rates"] = replica.tables["rates"].select_columns(())
+    with replica:
+        replica.backfill()
+        lake.write(pa.table({"id": [1], "zone": [zone]}), mode="overwrite", schema_mode="overwrite")
+        replica.tables["rates"] = replica.source.describe_table(["rates"]).schema
+        assert read_table_gaps(replica) == ["rates"]
+
+
+def test_file_whose_column_has_another_type_gives_error_cells(lake):
+    lake.create_from_actions("long", stored=pa.array([{"region": "EU"}, None]))
+    source = lake.create_source()
+    with Replica(source, [describe_with_errors(source, "rates").select_columns(["value"])]) as replica:
+        replica.backfill()
+        rows = [list(row.values()) for row in replica.rows["rates"].values()]
+        assert [CellError.WRONG_TYPE in row[2:] for row in rows] == [True, False]
+
+
+@pytest.mark.xfail(strict=True, reason="the log does not record the writer's time zone")
+def test_partition_timestamp_of_a_writer_outside_utc_keeps_its_instant(lake):
+    """A Spark session in Asia/Tokyo writes this text for 03:00 UTC."""
+    lake.create_from_actions("timestamp", partition="2020-06-01 12:00:00")
+    with lake.follow() as replica:
+        assert replica.rows["rates"][(1,)]["value"].hour == 3

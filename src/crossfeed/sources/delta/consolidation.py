@@ -50,7 +50,7 @@ def check_snapshot_keys(snapshot: Snapshot, table: TableSchema) -> None:
 
 
 def read_net_changes(
-    base: Snapshot | None,
+    base: Snapshot,
     snapshot: Snapshot,
     table: TableSchema,
     commits: Sequence[Commit],
@@ -92,7 +92,7 @@ def read_net_changes(
 
 
 def _read_feed(
-    base: Snapshot | None, snapshot: Snapshot, table: TableSchema, commits: Sequence[Commit]
+    base: Snapshot, snapshot: Snapshot, table: TableSchema, commits: Sequence[Commit]
 ) -> Iterator[tuple[pa.Table, object]]:
     directory = snapshot.directory
     reader = DataFileReader(directory, table, snapshot.columns)

@@ -22,6 +22,7 @@ from crossfeed.sources.delta.data_files import DataFileReader
 from crossfeed.sources.delta.pruning import build_conditions
 from crossfeed.sources.delta.snapshot import Snapshot
 from crossfeed.sources.delta.table_log import TableLog
+from crossfeed.sources.warehouse import normalize_floats
 
 
 class _PageToken(msgspec.Struct, frozen=True, array_like=True):
@@ -38,10 +39,8 @@ def scan_rows(snapshot: Snapshot, table: TableSchema, keys: pa.Table | None = No
     reader = DataFileReader(snapshot.directory, table, snapshot.columns, conditions)
     for rows in reader.read_files(snapshot.list_files(conditions)):
         for field in () if keys is None else keys.schema:
-            operands = [get_array(part, field.name) for part in (rows, keys)]
-            if pa.types.is_floating(field.type):
-                # `is_in` compares bits, so each zero and each NaN needs one form.
-                operands = [pc.if_else(pc.is_nan(values), np.nan, pc.add(values, 0.0)) for values in operands]
+            # `is_in` compares bits.
+            operands = [normalize_floats(get_array(part, field.name)) for part in (rows, keys)]
             rows = rows.filter(pc.is_in(*operands))
         yield rows
 

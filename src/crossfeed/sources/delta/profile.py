@@ -1,5 +1,7 @@
 """What the cost model needs to know about a Delta table, from its log and one Parquet footer."""
 
+from functools import lru_cache
+
 import duckdb
 
 from crossfeed.model.schema import TableProfile, TableSchema
@@ -37,6 +39,12 @@ def profile_snapshot(snapshot: Snapshot, table: TableSchema) -> TableProfile:
     )
 
 
+def get_log_retention_seconds(snapshot: Snapshot) -> float:
+    name = "delta.logRetentionDuration"
+    return _parse_duration(snapshot.properties.get(name, _DEFAULT_RETENTIONS[name]))
+
+
+@lru_cache
 def _parse_duration(text: str) -> float:
     with open_cursor() as cursor:
         try:

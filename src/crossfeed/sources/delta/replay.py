@@ -50,7 +50,7 @@ def load_snapshot(directory: TableDirectory, version: int | None = None) -> Snap
         pointer = _read_pointer(directory)
         if pointer and (version is None or pointer.version <= version):
             end_version = commit_files.find_last_version(pointer.version) if version is None else version
-            # Log cleanup deletes the oldest files first, so the search did not stop at a deleted one.
+            # Log cleanup keeps the commits from the latest checkpoint on. An outdated hint lacks its own.
             if commit_files.has_commit(pointer.version):
                 checkpoint = _read_checkpoint(directory, pointer.list_names())
                 return Snapshot(
@@ -68,6 +68,19 @@ def load_snapshot(directory: TableDirectory, version: int | None = None) -> Snap
     start = [_read_checkpoint(directory, parts) for parts in _list_checkpoints(names, end_version)[-1:]]
     return Snapshot(
         directory, start + commit_files.read_commits(start[0].version if start else -1, end_version)
+    )
+
+
+def fetch_checkpoint_version(directory: TableDirectory) -> int:
+    """Return the version of the latest checkpoint, or -1. Lists the log if the hint is being replaced."""
+    try:
+        pointer = _read_pointer(directory)
+    except FileNotFoundError:
+        return -1
+    if pointer:
+        return pointer.version
+    return max(
+        (int(name[:20]) for name in filter(_CHECKPOINT_PATTERN.fullmatch, directory.list_log())), default=-1
     )
 
 

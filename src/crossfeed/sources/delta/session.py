@@ -29,20 +29,27 @@ from crossfeed.sources.warehouse import PollingSession, group_changes
 
 
 class _ResumeToken(msgspec.Struct, frozen=True):
+    """`former_cursors` are the last ones of the tables that were captured earlier in this generation."""
+
     cursors: dict[str, TableCursor]
     format_version: int = 1
+    former_cursors: dict[str, TableCursor] = {}
 
 
-def _decode_cursors(checkpoint: Checkpoint) -> dict[str, TableCursor]:
-    return msgspec.msgpack.decode(checkpoint.resume_token, type=_ResumeToken).cursors
+def _decode_token(checkpoint: Checkpoint) -> _ResumeToken:
+    return msgspec.msgpack.decode(checkpoint.resume_token, type=_ResumeToken)
 
 
 class DeltaSession(PollingSession):
     def __init__(self, context: ShardContext[DeltaConfig], request: SessionRequest) -> None:
-        cursors = _decode_cursors(request.checkpoint) if request.checkpoint else {}
+        token = _decode_token(request.checkpoint) if request.checkpoint else _ResumeToken({})
+        cursors = token.cursors
         self._logs = {
             table.name: TableLog(TableDirectory(context, table.name), table, cursors.get(table.name))
             for table in request.tables
+        }
+        self._former_cursors = token.former_cursors | {
+            name: cursor for name, cursor in cursors.items() if name not in self._logs
         }
         self._chunk_row_count = request.chunk_row_count
         self._head_lock = threading.Lock()
@@ -71,7 +78,7 @@ class DeltaSession(PollingSession):
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         log = self._logs[table.name]
         with log.directory.translate_errors():
-            snapshot = log.load_snapshot(_decode_cursors(start)[table.name].version)
+            snapshot = log.load_snapshot(_decode_token(start).cursors[table.name].version)
             return plan_chunks(snapshot, table, self._chunk_row_count, start.position.log_offset)
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
@@ -113,7 +120,16 @@ class DeltaSession(PollingSession):
 
     def _build_checkpoint(self, log_offset: LogOffset) -> Checkpoint:
         cursors = {name: log.cursor for name, log in self._logs.items() if log.cursor}
+        for name, cursor in cursors.items():
+            former = self._former_cursors.pop(name, cursor)
+            if former.table_id != cursor.table_id or former.version > cursor.version:
+                raise LogGapError(
+                    f"{self._logs[name].directory.label} was deleted and recreated: it does not continue "
+                    f"from version {former.version}, at which it was last captured"
+                )
         versions = {name: str(cursor.version) for name, cursor in cursors.items()}
         position = Position(*log_offset, table_texts=versions)
         position = msgspec.structs.replace(position, text=position.format_for_tables(versions))
-        return Checkpoint(position, msgspec.msgpack.encode(_ResumeToken(cursors)))
+        return Checkpoint(
+            position, msgspec.msgpack.encode(_ResumeToken(cursors, former_cursors=self._former_cursors))
+        )

@@ -131,16 +131,13 @@ class Snapshot:
             )
 
 
-def list_changed_files(
-    base: Snapshot | None, commits: Sequence[Commit]
-) -> Iterator[tuple[DataFile, int | None]]:
+def list_changed_files(base: Snapshot, commits: Sequence[Commit]) -> Iterator[tuple[DataFile, int | None]]:
     """Yield the files that hold the row changes of the `commits` after `base`, each with its rows' weight.
 
     The weight is None for a change data file, whose `_change_type` column gives it per row. As the protocol
     specifies, such files replace a commit's `add` and `remove` actions when there are any.
 
     A table is a set of files, so an action or a commit that a writer has repeated changes no row.
-    Without `base`, the first commit that names a file is assumed not to be a repetition.
     """
     states: dict[str, DataFile | None] = {}
     for commit in commits:
@@ -152,7 +149,7 @@ def list_changed_files(
         has_effect = False
         for path in removed | added:
             if path not in states:
-                states[path] = base.find_file(path) if base else removed.get(path)
+                states[path] = base.find_file(path)
             old, new = states[path], added.get(path)
             states[path] = new
             if old is new or (old and new and old.deletion_vector == new.deletion_vector):

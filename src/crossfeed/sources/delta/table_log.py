@@ -1,8 +1,10 @@
 """The log of one Delta table, and the checks that it continues from a stored cursor."""
 
+import itertools
+import math
+import time
 from collections import deque
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 
 import msgspec
@@ -10,15 +12,18 @@ import msgspec
 from crossfeed.model.changes import Changes
 from crossfeed.model.errors import InvalidKeyError, LogGapError
 from crossfeed.model.schema import TableSchema
+from crossfeed.sources.delta.actions import Commit
 from crossfeed.sources.delta.backfill import ChunkReader
 from crossfeed.sources.delta.commit_files import CommitFiles
 from crossfeed.sources.delta.consolidation import check_snapshot_keys, read_net_changes
 from crossfeed.sources.delta.directory import MissingFileError, TableDirectory
-from crossfeed.sources.delta.replay import load_snapshot
+from crossfeed.sources.delta.profile import get_log_retention_seconds
+from crossfeed.sources.delta.replay import fetch_checkpoint_version, load_snapshot
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.delta.snapshot import Snapshot
 
 _RECENT_SNAPSHOT_COUNT = 8
+_MAX_TRUSTED_RETENTION_SECONDS = 60.0  # An unread commit may have shortened the retention.
 
 
 class _ColumnReplacedError(LogGapError):
@@ -53,6 +58,7 @@ class TableLog:
         self.chunk_reader = ChunkReader(directory, lambda: self.columns)
         self.gap_cause: str | None = None
         self.key_error: str | None = None
+        self._refreshed_at = -math.inf
         self._read_version: int | None = None
         self._snapshot: Snapshot | None = None
         self._recent_snapshots: deque[Snapshot] = deque(maxlen=_RECENT_SNAPSHOT_COUNT)
@@ -61,16 +67,26 @@ class TableLog:
     def refresh_head(self) -> tuple[int, str | None]:
         """Return the latest version and its fingerprint. An idle table costs two small requests."""
         version, fingerprint = self._head
+        started_at = time.monotonic()
         with self.directory.translate_errors():
             head = self.commit_files.find_last_version(version) if fingerprint else version
             head_fingerprint = self.commit_files.read_fingerprint(head) if head > version else fingerprint
-            # Log cleanup deletes the oldest files first. So if the previous head's file is still there
-            # after the search, the search did not stop at a deleted file.
-            if not self._confirm_commit(version, fingerprint):
+            if not self._confirm_commit(version, fingerprint) or self._has_hole_after(head):
                 head = self._find_head_by_replay()
                 head_fingerprint = self.commit_files.fetch_fingerprint(head)
-        self._head = (head, head_fingerprint)
+        self._head, self._refreshed_at = (head, head_fingerprint), started_at
         return self._head
+
+    def _has_hole_after(self, version: int) -> bool:
+        """Return whether the search for the head ended at a commit that log cleanup has deleted.
+
+        Cleanup deletes in any order, but only commits that precede a checkpoint and are older than the
+        retention. The commits in question are newer than the previous search.
+        """
+        retention = get_log_retention_seconds(self._snapshot) if self._snapshot else 0.0
+        if time.monotonic() - self._refreshed_at < min(retention, _MAX_TRUSTED_RETENTION_SECONDS):
+            return False
+        return fetch_checkpoint_version(self.directory) > version
 
     def read_changes(self, version: int, fingerprint: str | None) -> Iterator[Changes]:
         """Yield the net changes up to a result of `refresh_head`, then move `cursor` there.
@@ -106,14 +122,11 @@ class TableLog:
                 snapshot = self._find_snapshot(version)
                 check_snapshot_keys(snapshot, self.table)
             else:
-                base = self._snapshot
-                if base is None and self.cursor.version < version:
-                    with suppress(FileNotFoundError):  # Log cleanup may have kept only the later commits.
-                        base = load_snapshot(self.directory, self.cursor.version)
-                snapshot = base or self._find_snapshot(version)
+                # Only the cursor's list of files shows which actions are repetitions.
+                base = self._snapshot or self._load_base(self.cursor.version, version)
                 commits = self.commit_files.read_commits(self.cursor.version, version)
-                if snapshot.version < version:
-                    snapshot = self._check_snapshot(Snapshot(self.directory, commits, snapshot))
+                snapshot = self._check_snapshot(Snapshot(self.directory, commits, base)) if commits else base
+                self._check_earlier_types(base, commits, snapshot)
                 yield from read_net_changes(base, snapshot, self.table, commits)
             # The table may have been replaced while its files were read.
             self._confirm_commit(version, fingerprint)
@@ -121,6 +134,25 @@ class TableLog:
         self._recent_snapshots.append(snapshot)
         identities = self._list_identities(snapshot)
         self.cursor = TableCursor(snapshot.table_id, version, fingerprint, self.table.primary_key, identities)
+
+    def _load_base(self, version: int, head_version: int) -> Snapshot:
+        """A version before the head may lack the feed, or a column that is newly captured."""
+        return (
+            self._find_snapshot(version)
+            if version == head_version
+            else load_snapshot(self.directory, version)
+        )
+
+    def _check_earlier_types(self, base: Snapshot, commits: Sequence[Commit], snapshot: Snapshot) -> None:
+        """Raise unless the types of `snapshot` also describe the files that `commits` add and remove."""
+        schemas = [base, *(Snapshot(self.directory, [commit], base) for commit in commits if commit.metadata)]
+        for schema, column in itertools.product(schemas, self.table.value_columns):
+            earlier = schema.columns.get(column.name)
+            if column.name in schema.unsupported_columns or (earlier and earlier.sql_type != column.type):
+                raise _ColumnReplacedError(
+                    f"{self.directory.label}: column {column.name!r} has another type at version "
+                    f"{snapshot.version} than at version {schema.version}"
+                )
 
     def _find_snapshot(self, version: int) -> Snapshot:
         """Return the table at `version`. Thread-safe."""
