@@ -80,11 +80,16 @@ def _open_database() -> duckdb.DuckDBPyConnection:
     return open_private_database()
 
 
+def parse_type(type_text: str) -> duckdb.sqltypes.DuckDBPyType:
+    """Raises `duckdb.Error` for an unknown type."""
+    with _open_database().cursor() as connection:
+        return connection.sqltype(type_text)
+
+
 @cache
 def normalize_type(type_text: str) -> str:
     """Return DuckDB's canonical spelling of `type_text`. Raises `duckdb.Error` for an unknown type."""
-    with _open_database().cursor() as connection:
-        return str(connection.sqltype(type_text))
+    return str(parse_type(type_text))
 
 
 def get_carried_type(sql_type: str) -> str:

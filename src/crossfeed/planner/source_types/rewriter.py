@@ -119,7 +119,7 @@ class ExpressionRewriter:
         if (resolution := builder.scope.resolve_name(names)) is None:
             return Term(node)
         value, field_names = resolution
-        if field_names and value.type == "JSON":
+        if field_names and "JSON" in value.type:
             document = Term(build_column_reference(*names[:-1]))
             extraction = builder.build_term(f"($1).{quote_identifier(names[-1])}", document)
             return self.rewrite_expression(extraction.node, builder.scope)
@@ -129,7 +129,7 @@ class ExpressionRewriter:
             value.source_type,
             is_list=value.type.endswith("[]"),
             is_varchar=value.is_varchar,
-            reads_json=any(variable.type == "JSON" for variable in value.variables),
+            reads_json=any("JSON" in variable.type for variable in value.variables),
         )
 
     def _rewrite_lambda(
