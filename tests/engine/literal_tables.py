@@ -32,7 +32,9 @@ class LiteralTables:
         return cluster
 
     def upsert_tables(self, cluster):
-        cluster.apply({(item.name, 0): Changes.from_rows(self.read_rows(item)) for item in cluster.plan.mirrors})
+        cluster.apply(
+            {(item.name, 0): Changes.from_rows(self.read_rows(item)) for item in cluster.plan.mirrors}
+        )
 
     def compute_expected_rows(self, sql):
         relation = self.database.sql(sql)

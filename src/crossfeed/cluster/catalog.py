@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.outdated_plans import PLANNER_VERSION, has_outdated_plan
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.cluster.source_types import update_source_types
 from crossfeed.cluster.table_growth import find_outgrown_builds, measure_row_counts, update_estimates
@@ -248,7 +249,11 @@ class _Reconciliation:
     def _is_current(self, definition: ViewDefinition) -> bool:
         if definition.sql_digest != self._sql_digests[definition.name] or definition.is_frozen:
             return False
-        if definition.is_outdated or definition.build in self._outdated_builds:
+        if (
+            definition.is_outdated
+            or definition.build in self._outdated_builds
+            or has_outdated_plan(definition)
+        ):
             return False
         record = self._stored.records.get(definition.build)
         # A mirror cannot become full in place if its log is filtered, or if its store has no pages.
@@ -327,6 +332,7 @@ def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) ->
         plan,
         {m.name: references[m.table.label] for m in plan.mirrors},
         planned_columns=columns,
+        planner_version=PLANNER_VERSION,
     )
 
 

@@ -58,6 +58,8 @@ class SourceType(msgspec.Struct, frozen=True, omit_defaults=True):
             itself (`simple`), or with Unicode's rules for context (`full`).
         is_turkic: Whether that `lower` maps `I` to a dotless `i`.
         length: The `n` of a `char(n)`.
+        is_padded: Whether each value of a `char` has its own padding, as in a `UNION` of several lengths.
+            A view's column never has.
     """
 
     kind: Literal["citext", "enum", "char", "numeric", "collated", "other"]
@@ -66,6 +68,7 @@ class SourceType(msgspec.Struct, frozen=True, omit_defaults=True):
     case_mapping: CaseMapping = "simple"
     is_turkic: bool = False
     length: int = 0
+    is_padded: bool = False
 
 
 def covers_source_type(planned: SourceType | None, actual: SourceType | None) -> bool:

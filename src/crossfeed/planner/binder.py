@@ -16,14 +16,16 @@ from crossfeed.planner.clauses.joins import FromItem, JoinBinder, UnboundJoin
 from crossfeed.planner.clauses.modifiers import rewrite_modifiers
 from crossfeed.planner.clauses.select import EnclosingQuery, SelectBinder
 from crossfeed.planner.clauses.state import NULL_TYPE, Query, QueryState
+from crossfeed.planner.expressions import bind_expression
 from crossfeed.planner.logical import Block, Scan
 from crossfeed.planner.sandbox import Sandbox, build_empty_query
 from crossfeed.planner.scalar import Scalar, Variable, cast_scalar
 from crossfeed.planner.scope import Scope, ScopeColumn
 from crossfeed.planner.source_types.comparisons import resolve_union_type
 from crossfeed.planner.source_types.numerics import NUMERIC, STAND_IN_TYPE
+from crossfeed.planner.source_types.padding import PADDED_CHAR, add_padding, strip_padding
 from crossfeed.planner.source_types.rewriter import ExpressionRewriter
-from crossfeed.planner.source_types.terms import Term
+from crossfeed.planner.source_types.terms import Term, TermBuilder
 from crossfeed.planner.syntax import (
     Node,
     build_column_reference,
@@ -57,10 +59,38 @@ class Binder:
         self.rewriter = ExpressionRewriter(sandbox)
 
     def bind_view(self, view_name: str) -> Query:
+        query = self._bind_named_view(view_name)
+        padded = [index for index, (_, value) in enumerate(query.outputs) if value.source_type == PADDED_CHAR]
+        return self._convert_outputs(query, padded, strip_padding)
+
+    def _bind_named_view(self, view_name: str) -> Query:
         with name_view_in_errors(view_name):
             query = self._bind_query(self._queries[view_name], {})
             _check_distinct_names([name for name, _ in query.outputs])
             return query
+
+    def _convert_outputs(
+        self, query: Query, indexes: Sequence[int], convert: Callable[[TermBuilder, Term], Term]
+    ) -> Query:
+        """Return `query` with `convert` applied to its outputs at `indexes`."""
+        if not indexes:
+            return query
+        self.rewriter.has_source_types = True
+        names = [f"column{index}" for index in range(len(query.outputs))]
+        scope = Scope(tuple(ScopeColumn((), n, v) for n, (_, v) in zip(names, query.outputs, strict=True)))
+        syntax = self._sandbox.parse_query(f"SELECT {', '.join(names)} FROM (SELECT 1) t({', '.join(names)})")
+        syntax["from_table"]["subquery"]["node"] = query.syntax
+        outputs, items = list(query.outputs), syntax["select_list"]
+        for index, (name, value) in enumerate(query.outputs):
+            if index in indexes:
+                term = self.rewriter.rewrite_expression(items[index], scope)
+                term = convert(TermBuilder(scope, self._sandbox), term)
+                value = replace(
+                    bind_expression(term.node, scope, self._sandbox), source_type=term.source_type
+                )
+                outputs[index], items[index] = (name, value), term.node
+            items[index] |= {"alias": name}
+        return replace(query, outputs=tuple(outputs), syntax=syntax)
 
     def _bind_query(
         self, node: Node, common_tables: Mapping[str, _CommonTable], enclosing: EnclosingQuery | None = None
@@ -121,8 +151,8 @@ class Binder:
 
     def _bind_union(self, node: Node, branches: Sequence[Query]) -> Query:
         stub = node | {"children": [branch.stub for branch in branches]}
-        outputs, converted = [], []
-        for index, column in enumerate(self._describe_stub(stub)):
+        columns, union_types = self._describe_stub(stub), []
+        for index, column in enumerate(columns):
             values = [branch.outputs[index][1] for branch in branches]
             source_types = {value.source_type for value in values if value.type != NULL_TYPE}
             if (NUMERIC in source_types and len(source_types) > 1) or any(
@@ -132,13 +162,18 @@ class Binder:
                     f'the UNION of "{column.name}", which has COLLATE or mixes numeric with another type,',
                     "Cast the column to one type, such as a DECIMAL, in every branch.",
                 )
-            sql_type = "VARCHAR" if NUMERIC in source_types else column.type
+            terms = [_get_output_term(b, index) for b in branches if b.outputs[index][1].type != NULL_TYPE]
+            union_types.append(source_types.pop() if len(source_types) == 1 else resolve_union_type(terms))
+        padded = [index for index, source_type in enumerate(union_types) if source_type == PADDED_CHAR]
+        branches = [self._convert_outputs(branch, padded, add_padding) for branch in branches]
+        outputs, converted = [], []
+        for index, (column, source_type) in enumerate(zip(columns, union_types, strict=True)):
+            values = [branch.outputs[index][1] for branch in branches]
+            sql_type = "VARCHAR" if source_type == NUMERIC else column.type
             converted.append(
                 [v if v.type == sql_type else cast_scalar(v, sql_type, is_fallible=True) for v in values]
             )
             value = Scalar.from_variable(Variable(column.name, sql_type, values[0].is_varchar))
-            terms = [_get_output_term(b, index) for b in branches if b.outputs[index][1].type != NULL_TYPE]
-            source_type = source_types.pop() if len(source_types) == 1 else resolve_union_type(terms)
             outputs.append((column.name, replace(value, source_type=source_type)))
         blocks = (branch.block for branch in branches)
         rows = build_union(
@@ -172,7 +207,9 @@ class Binder:
         if table := common_tables.get(path[0].lower()):
             query = self._bind_query(table.definition["query_node"], table.visible_tables)
             return self._inline_query(query, node, path[0], table.definition["aliases"])
-        return self._inline_query(self.bind_view(find_view_name(path[0], self._queries)), node, path[0])
+        return self._inline_query(
+            self._bind_named_view(find_view_name(path[0], self._queries)), node, path[0]
+        )
 
     def _bind_subquery(self, select: Node, common_tables: Mapping[str, _CommonTable]) -> Query:
         try:

@@ -120,6 +120,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         invalid_mirrors: The mirrors whose table has another schema or configuration now. They are not
             captured any more, and the build is *frozen*: it can be read but not updated.
         is_outdated: A column's source type has changed. The build runs until a new one replaces it.
+        planner_version: The `PLANNER_VERSION` of the release that made `plan`.
         planning_error: Why a frozen build has no successor.
         is_removed: The configuration does not need the build. It stays only as a donor.
         estimates: By mirror name.
@@ -140,6 +141,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
     estimates: dict[str, AccessEstimate] = {}
     is_outdated: bool = False
     planned_columns: dict[str, tuple[str, ...]] = {}
+    planner_version: int = 0
 
     @property
     def is_frozen(self) -> bool:

@@ -87,3 +87,26 @@ def test_computed_varchar_compares_as_char(database):
         assert Counter(rows) == Counter(database.execute(sql)), condition
     with pytest.raises(ConfigError, match="and other text"):
         plan_query(database, "SELECT a FROM pairs UNION SELECT b FROM pairs")
+
+
+@pytest.mark.parametrize("second_type", ["char(3)", "char(5)", "varchar", "text"])
+def test_each_char_value_keeps_its_own_padding(database, second_type):
+    load_pairs(database, "char(3)", ["abc", "c", "c "], second_type)
+    source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
+    values = [
+        *("coalesce(a, b)", "coalesce(b, a)", "coalesce(a, 'c')", "coalesce(a, 'c ')", "nullif(a, b)"),
+        *("CASE WHEN id % 2 = 0 THEN a ELSE b END", "CASE WHEN id % 2 = 0 THEN b ELSE a END"),
+        *("greatest(a, b)", "least(b, a)", "(ARRAY[a, b])[1 + id % 2]", "coalesce(coalesce(a, 'c'), b)"),
+    ]
+    relations = [f"SELECT id, {value} AS c FROM pairs" for value in values]
+    for other in ["'c'", *["b"] * second_type.startswith("char")]:
+        relations.append(f"SELECT id, a AS c FROM pairs UNION ALL SELECT id, {other} FROM pairs")
+    for relation in relations:
+        outputs = "c LIKE '%c', c LIKE 'c__', c ~ 'c $', c = 'c', c < 'c ', c || '|', length(c)"
+        for sql in [
+            f"SELECT id, {outputs} FROM ({relation}) r",
+            f"SELECT count(*) FROM ({relation}) r GROUP BY c",
+            f"SELECT id, c FROM ({relation}) r",
+        ]:
+            expected = database.execute(sql.replace("id, c FROM", "id, c::text FROM"))
+            assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(expected), sql

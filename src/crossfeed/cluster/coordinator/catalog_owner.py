@@ -16,6 +16,7 @@ from crossfeed.cluster.catalog import is_planned_from, prune_catalog, reconcile_
 from crossfeed.cluster.coordinator.maintainer import Builds
 from crossfeed.cluster.damaged_builds import read_damaged_builds, replace_damaged_builds
 from crossfeed.cluster.node import RepeatedErrorLog
+from crossfeed.cluster.outdated_plans import has_outdated_plan
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.table_growth import find_outgrown_builds
 from crossfeed.config.definitions import check_url_is_known, extract_definitions, merge_definitions
@@ -108,7 +109,10 @@ class CatalogOwner:
 
     def _lacks_builds(self) -> bool:
         newest = {item.name: item for item in self.catalog.definitions if not item.is_removed}
-        return any(name not in newest or newest[name].is_frozen for name in self._watcher.config.views)
+        return any(
+            name not in newest or newest[name].is_frozen or has_outdated_plan(newest[name])
+            for name in self._watcher.config.views
+        )
 
     def _reconcile(
         self,

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.types import SourceType, quote_literal
 from crossfeed.planner.source_types.numerics import NUMERIC, convert_numerics, convert_to_text
+from crossfeed.planner.source_types.padding import PADDED_CHAR, add_padding, resolve_char_type, strip_padding
 from crossfeed.planner.source_types.terms import Term, TermBuilder
 from crossfeed.planner.syntax import build_refusal
 
@@ -43,6 +44,8 @@ def resolve_union_type(branches: Sequence[Term]) -> SourceType | None:
         raise build_refusal("the UNION of char(n) and a literal with trailing spaces", "Remove the spaces.")
     if source_type is None and any(term.kind == "char" for term in branches):
         raise build_refusal("the UNION of char(n) and other text", "Cast the char(n) to VARCHAR.")
+    if source_type and source_type.kind == "char":
+        return resolve_char_type(branches)
     if source_type and source_type.kind == "enum":
         if not texts.issubset(source_type.labels):
             return None
@@ -54,9 +57,19 @@ def resolve_union_type(branches: Sequence[Term]) -> SourceType | None:
 def convert_to_common_type(
     builder: TermBuilder, operands: Sequence[Term]
 ) -> tuple[list[Term], SourceType | None]:
-    """Return `operands` as values of one type, as the results of a `CASE` must be, and that type."""
+    """Return `operands` as values of one type, as the results of a `CASE` must be, and that type.
+
+    Among `char`, `varchar` and `text`, that is the type of the first operand that is no literal.
+    """
+    first = next((term for term in operands if not term.is_literal), operands[0])
+    if first.kind == "char" and all(term.kind in ("", "char") for term in operands):
+        char_type = resolve_char_type(operands)
+        return [
+            add_padding(builder, term) if char_type == PADDED_CHAR else term for term in operands
+        ], char_type
+    operands = [strip_padding(builder, term) for term in operands]
     source_type = resolve_source_type(operands)
-    if source_type is None:
+    if source_type is None or source_type.kind == "char":
         return list(operands), None
     if source_type.kind == "enum" and not all(
         term.source_type == source_type
@@ -68,13 +81,12 @@ def convert_to_common_type(
         if (texts := convert_to_text(builder, operands)) is None:
             return convert_numerics(builder, operands, "CAST($1 AS DOUBLE)"), None
         return texts, NUMERIC
-    if source_type.kind == "char":
-        return build_keys(builder, operands, is_ordered=False), source_type
     return list(operands), source_type
 
 
 def build_keys(builder: TermBuilder, operands: Sequence[Term], is_ordered: bool) -> list[Term]:
     """Return keys that are equal, and if `is_ordered` also sort, as `operands` do in their source."""
+    operands = [strip_padding(builder, term) for term in operands]
     source_type = resolve_source_type(operands)
     if is_ordered:
         _check_order(operands)

@@ -12,6 +12,7 @@ import json
 import re
 from collections.abc import Callable
 from dataclasses import replace
+from typing import Any
 
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
@@ -36,7 +37,8 @@ _EXACT_TYPE_PATTERN = re.compile("VARCHAR|JSON|DECIMAL|BIGINT|HUGEINT")
 _QUOTE_NUMBERS = r"""
 replace(replace(replace(
     regexp_replace(
-        CAST({value} AS VARCHAR), '("(?:[^"\\]|\\.)*")|(-?\d[\d.eE+-]*)', '\1' || chr(1) || '\2' || chr(2), 'g'),
+        CAST({value} AS VARCHAR),
+        '("(?:[^"\\]|\\.)*")|(-?\d[\d.eE+-]*)', '\1' || chr(1) || '\2' || chr(2), 'g'),
     chr(1) || chr(2), ''), chr(1), '"\u0000\u0001'), chr(2), '"')::JSON
 """
 _UNQUOTE_NUMBERS = r"""
@@ -61,7 +63,8 @@ def rewrite_json_function(builder: TermBuilder, node: Node, operands: list[Term]
     if not is_constructor and "JSON" not in types:
         return None
     forms = [
-        term.json_forms or (term, builder.build_term(_map_leaves("$1", parse_type(sql_type), _quote_leaf), term))
+        term.json_forms
+        or (term, builder.build_term(_map_leaves("$1", parse_type(sql_type), _quote_leaf), term))
         if "JSON" in sql_type
         else (term, term)
         for term, sql_type in zip(operands, types, strict=True)
@@ -92,7 +95,7 @@ def _rewrite_conversion(builder: TermBuilder, node: Node, document: Term, result
         converted = format_conversion(f"CAST({text} AS JSON)", sql_type)
         if not re.fullmatch(r"DECIMAL.*|U?(BIG|HUGE)INT", str(sql_type)):
             return converted
-        # Below 2 ** 52, a double is precise enough for an integer. A JSON string is no DOUBLE, given its quotes.
+        # Below 2 ** 52, a double is precise enough for an integer. A JSON string is no DOUBLE.
         minimum = 0 if sql_type.id == "decimal" else 2**52
         exact = f"{cast}({text} AS {sql_type})"
         return f"CASE WHEN abs(TRY_CAST({text} AS DOUBLE)) >= {minimum} THEN {exact} ELSE {converted} END"
@@ -112,7 +115,9 @@ def _unquote_leaf(value: str, sql_type: DuckDBPyType) -> str:
 
 def _build_text_shape(sql_type: DuckDBPyType) -> DuckDBPyType:
     """Return `sql_type` with JSON in place of each leaf but VARCHAR. A map's keys are no leaves."""
-    children = dict(sql_type.children) if sql_type.id in ("list", "array", "map", "struct") else {}
+    children: dict[str, Any] = (
+        dict(sql_type.children) if sql_type.id in ("list", "array", "map", "struct") else {}
+    )
     if sql_type.id == "list":
         return duckdb.list_type(_build_text_shape(children["child"]))
     if sql_type.id == "array":
@@ -125,10 +130,10 @@ def _build_text_shape(sql_type: DuckDBPyType) -> DuckDBPyType:
 
 
 def _map_leaves(value: str, sql_type: DuckDBPyType, convert: Callable[[str, DuckDBPyType], str]) -> str:
-    """Return SQL of the type `sql_type` for `value`, which has its shape, with `convert` applied to each leaf."""
+    """Return SQL that applies `convert` to each leaf of `value`, which has the shape of `sql_type`."""
     if sql_type.id not in ("list", "array", "map", "struct"):
         return convert(value, sql_type)
-    children = dict(sql_type.children)
+    children: dict[str, Any] = dict(sql_type.children)
     if sql_type.id == "struct":
         fields = ", ".join(
             f"{quote_identifier(name)} := "
@@ -141,5 +146,7 @@ def _map_leaves(value: str, sql_type: DuckDBPyType, convert: Callable[[str, Duck
         item = _map_leaves("struct_extract(element, 'value')", children["value"], convert)
         entry = f"struct_pack(key := struct_extract(element, 'key'), value := {item})"
         return f"map_from_entries(list_transform(map_entries({value}), lambda element: {entry}))"
-    elements = f"list_transform({value}, lambda element: {_map_leaves('element', children['child'], convert)})"
+    elements = (
+        f"list_transform({value}, lambda element: {_map_leaves('element', children['child'], convert)})"
+    )
     return elements if sql_type.id == "list" else f"CAST({elements} AS {sql_type})"

@@ -14,6 +14,7 @@ from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope, ScopeColumn
 from crossfeed.planner.source_types import comparisons, json_numbers, numerics
 from crossfeed.planner.source_types.comparisons import BINARY_COLLATION, build_keys, convert_to_common_type
+from crossfeed.planner.source_types.padding import add_padding, resolve_char_type, strip_padding
 from crossfeed.planner.source_types.terms import (
     Term,
     TermBuilder,
@@ -143,7 +144,7 @@ class ExpressionRewriter:
             for name in names[: 2 if function_name.endswith("reduce") else 1]:
                 values[name] = replace(Scalar.from_variable(element), source_type=term.source_type)
         scope = Scope(tuple(ScopeColumn((), *item) for item in values.items()), builder.scope)
-        body = self.rewrite_expression(node["expr"], scope)
+        body = strip_padding(builder, self.rewrite_expression(node["expr"], scope))
         [body] = numerics.convert_numerics(builder, [body], numerics.TO_DECIMAL)
         return Term(node | {"expr": body.node}, reads_json=body.reads_json)
 
@@ -216,7 +217,7 @@ def _rewrite_choice(builder: TermBuilder, node: Node, operands: list[Term]) -> T
     """Rewrite an operator that returns one of its operands without comparing them."""
     indexes = list(range(len(operands)))
     if get_operator_name(node) in ("CASE_EXPR", "if"):
-        indexes = [*indexes[1::2], indexes[-1]]
+        indexes = [indexes[-1], *indexes[1::2]]  # PostgreSQL resolves the type from `ELSE` on.
     results = [operands[index] for index in indexes]
     values, source_type = convert_to_common_type(builder, results)
     converted = dict(enumerate(operands)) | dict(zip(indexes, values, strict=True))
@@ -227,7 +228,15 @@ def _rewrite_choice(builder: TermBuilder, node: Node, operands: list[Term]) -> T
 def _rewrite_selection(builder: TermBuilder, name: str, operands: list[Term]) -> Term:
     """Rewrite `nullif`, `greatest` or `least`. Of equal operands, the last two return the first."""
     values, source_type = convert_to_common_type(builder, operands)
-    keys, count = build_keys(builder, operands, is_ordered=name != "nullif"), len(operands)
+    compared = operands
+    if name == "nullif" and any(term.kind == "char" for term in operands):
+        # The result is the first operand, as the comparison has converted it.
+        is_char = comparisons.resolve_source_type(operands) is not None
+        values[0] = operands[0] if is_char else strip_padding(builder, operands[0])
+        source_type = resolve_char_type(operands[:1]) if is_char else None
+    elif any(term.kind == "char" for term in operands):
+        compared = [replace(term, source_type=source_type) for term in values]
+    keys, count = build_keys(builder, compared, is_ordered=name != "nullif"), len(operands)
     rank_sign = 1 if name == "least" else -1
     candidates = [
         f"CASE WHEN ${number} IS NOT NULL THEN "
@@ -243,13 +252,13 @@ def _rewrite_selection(builder: TermBuilder, name: str, operands: list[Term]) ->
 
 def _rewrite_text_function(builder: TermBuilder, node: Node, operands: list[Term]) -> Term:
     name, first_type = get_operator_name(node), operands[0].source_type
+    first, operands = operands[0], [strip_padding(builder, term) for term in operands]
     unchanged = Term(replace_operands(node, operands))
     if name == "COLLATE":
         text = builder.build_term("CAST($1 AS VARCHAR)", *operands, source_type=BINARY_COLLATION)
         return text if node["collation"].upper() in ("C", "POSIX") else unchanged
-    if first_type and first_type.length and name in (*_LIKE_OPERATORS, "regexp_matches", "regexp_full_match"):
-        padded = builder.build_term(f"$1 || repeat(' ', {first_type.length} - length($1))", operands[0])
-        return Term(replace_operands(node, [padded, *operands[1:]]))
+    if first.kind == "char" and name in (*_LIKE_OPERATORS, "regexp_matches", "regexp_full_match"):
+        return Term(replace_operands(node, [add_padding(builder, first), *operands[1:]]))
     if first_type and first_type.kind == "citext":
         has_citext_pattern = comparisons.resolve_source_type(operands[:2]) is not None
         if name in _LIKE_OPERATORS or (name in _SEARCHES and has_citext_pattern):

@@ -45,6 +45,10 @@ class Term:
         return literal["text"] if literal.get("kind") == "STRING" else None
 
     @property
+    def is_null(self) -> bool:
+        return bool(self.node.get("literal", {}).get("kind") == "NULL_LITERAL")
+
+    @property
     def is_literal(self) -> bool:
         """Whether it is a constant or a list of constants, which take the type of their context."""
         nodes = [self.node]

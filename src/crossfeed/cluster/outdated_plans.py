@@ -1,0 +1,21 @@
+"""Recognizes the stored plans that an earlier release may have planned or maintained wrongly.
+
+Such a build runs until a new one, which copies its mirrors, replaces it. Raise `PLANNER_VERSION` with each
+release that changes what a plan for some SQL means, and add the test for that kind of plan here.
+"""
+
+from crossfeed.storage.records import ViewDefinition
+
+PLANNER_VERSION = 1
+
+
+def has_outdated_plan(definition: ViewDefinition) -> bool:
+    if definition.planner_version >= PLANNER_VERSION:
+        return False
+    plan = definition.plan
+    columns = [column for mirror in plan.mirrors for column in mirror.table.columns]
+    return (
+        " AS JSON)" in repr(plan)  # Conversions changed numbers.
+        or any(item.source_type and item.source_type.kind == "char" for item in columns)  # Wrong padding.
+        or any(join.condition for stage in plan.join_stages for join in stage.joins)  # Repeated rows.
+    )
