@@ -31,10 +31,10 @@ class LiteralTables:
         self.upsert_tables(cluster)
         return cluster
 
-    def upsert_tables(self, cluster):
-        cluster.apply(
-            {(item.name, 0): Changes.from_rows(self.read_rows(item)) for item in cluster.plan.mirrors}
-        )
+    def upsert_tables(self, cluster, *names):
+        """Write all rows of the tables `names`, or of every table."""
+        mirrors = [item for item in cluster.plan.mirrors if item.table.name in names or not names]
+        cluster.apply({(item.name, 0): Changes.from_rows(self.read_rows(item)) for item in mirrors})
 
     def compute_expected_rows(self, sql):
         relation = self.database.sql(sql)

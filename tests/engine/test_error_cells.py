@@ -181,3 +181,24 @@ def test_view_is_blocked_or_has_the_rows_that_the_correct_values_give(seed):
         cluster.apply({(mirror.name, 0): read_table(mirror, 0) for mirror, _ in chosen})
         assert cluster.errors == NO_ERRORS
         view.assert_exact(cluster)
+
+
+def test_error_in_a_key_from_two_tables_leaves_row_keys_unique():
+    def build_changes(mirror):
+        rows = {"id": [1, 1], "ref": [1, 2]} if mirror.table.name == "items" else {"id": [1], "ref": [1]}
+        return Changes.from_rows(
+            pa.table(rows).select([c.name for c in mirror.table.value_columns])
+        ).conform_to(mirror.table)
+
+    items = build_table("db.items", "id BIGINT; ref BIGINT", 100, key_length=2)
+    sql = """SELECT o.id, i.ref FROM db.orders o LEFT JOIN db.shipments s ON s.id = o.id
+        LEFT JOIN db.items i ON i.id = o.id AND i.ref = s.ref"""
+    plan = plan_sql(sql, [*TABLES, items])
+    cluster = RestartableCluster(plan, 1, Random(0))  # It asserts that no two rows have one key.
+    inputs = {(mirror.name, 0): build_changes(mirror) for mirror in plan.mirrors}
+    cluster.apply(
+        inputs | {("db_shipments", 0): set_errors(inputs["db_shipments", 0], "ref", np.array([True]))}
+    )
+    assert cluster.errors.blocking.count
+    cluster.apply(inputs)
+    assert cluster.errors == NO_ERRORS and list_tuples(cluster.read_view(), ["id", "ref"]) == [(1, 1)]

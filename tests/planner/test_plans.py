@@ -86,3 +86,12 @@ def test_two_spellings_of_a_table_share_one_mirror():
 def test_plan_survives_storage():
     plan = plan_sql(FREIGHT_SQL + "WHERE o.amount > 0")
     assert msgspec.json.decode(msgspec.json.encode(plan), type=Plan) == plan
+
+
+def test_filtered_dimension_stays_one_beside_a_fallible_join_condition():
+    plan = plan_sql(
+        """SELECT o.order_id, t.tier FROM erp.orders o LEFT JOIN crm.tiers t USING (customer_id)
+        LEFT JOIN erp.orders p ON p.order_id = o.order_id AND p.amount <= o.amount + 3
+        WHERE t.tier IS DISTINCT FROM 'blocked'"""
+    )
+    assert plan.binding and plan.view.inputs[plan.binding.fact_input_count :] == ("crm_tiers_replicated",)

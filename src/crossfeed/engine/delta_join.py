@@ -17,23 +17,51 @@ and a condition never sees a pair of rows that did not exist together.
 U is not stored. Its tuples are found from the index on the left key's input, extended backward to input 0
 and forward to input k - 1, so the cost of a step follows the rows that it changes.
 
-A join's condition may not give the result that it gave when a tuple was added. So the deleted tuples are
-found as if every condition could be either true or false, and the caller's lineage says which of them exist.
-So u has lost the match r if the condition holds, or if a deleted tuple starts with (u, r). Only all its key
-inputs together identify u: another tuple with the same row of input 0 may have been padded all along.
+A tuple is identified by its rows in all key inputs, and by no fewer: with the same row of input 0, one tuple
+may lose its match r while a sibling, for which the condition rejects r, has been padded all along. Any other
+input has at most one row for the *key* of its join. A condition does not count towards that, because an
+error makes it unknown, and every unknown match is kept.
+
+An expression may not give the result that it gave when a tuple was added. So deleted tuples are found with no
+expression, and the lineage says which candidates exist. For the same reason, u has lost the match r if the
+condition holds, or if the lineage has a tuple that starts with (u, r).
+
+A later join only extends a tuple. So a tuple of the first inputs can be dropped as soon as a conjunct of the
+stage's filter rejects it, or, in the search for deleted tuples, if no tuple of the lineage starts with it.
+Key matches are tested in batches, so memory follows the tuples that remain. Whether a left join pads is
+decided before that, by its own condition alone.
 
 A tuple whose left key is an error is padded, even by an inner join, and so carries the error on.
 """
+
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, Mask, find_distinct_rows, find_members
+from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.engine.expressions import ExpressionEvaluator
+from crossfeed.engine.lineage import Lineage
 from crossfeed.engine.relation import AFTER_STEP, BEFORE_OR_AFTER_STEP, BEFORE_STEP, UNCHANGED
 from crossfeed.engine.tuple_evaluator import TupleEvaluator
-from crossfeed.engine.tuples import TupleReader, Tuples, concatenate_tuples, pad_tuples, take_tuples
+from crossfeed.engine.tuples import (
+    TupleReader,
+    Tuples,
+    concatenate_tuples,
+    iterate_equal_pairs,
+    pad_tuples,
+    take_tuples,
+)
 from crossfeed.model.plan import Stage
+
+# The caller tests the tuples of the last join anyway, so they are tested early only if they multiply by more.
+_MAX_UNFILTERED_FAN_OUT = 4
+
+
+def _concatenate_matches(batches: Sequence[tuple[Indexes, Tuples]]) -> tuple[Indexes, Tuples]:
+    origins, *tuples = concatenate_tuples([[origins, *tuples] for origins, tuples in batches])
+    return origins, tuples
 
 
 def _find_value_only_inputs(stage: Stage) -> set[int]:
@@ -49,15 +77,20 @@ def _find_value_only_inputs(stage: Stage) -> set[int]:
 
 
 class DeltaJoin:
-    """How the current step changes the joined tuples of a stage, before its filter."""
+    """How the current step changes the joined tuples of a stage. Some that fail its filter are left out.
 
-    def __init__(self, reader: TupleReader, evaluator: ExpressionEvaluator) -> None:
+    A stage with a condition or an early filter needs a `lineage`.
+    """
+
+    def __init__(
+        self, reader: TupleReader, evaluator: ExpressionEvaluator, lineage: Lineage | None = None
+    ) -> None:
         self.evaluator = TupleEvaluator(reader, evaluator)
+        self._lineage = lineage
         self._reader = reader
         self._relations = reader.relations
         self._joins = reader.joins
-        self._key_matches: dict[tuple[int, bool, bool], Tuples] = {}
-        self._added_matches: dict[int, Tuples] = {}
+        self._changed_matches: dict[tuple[int, bool, bool], Tuples] = {}
 
     def find_deleted_candidates(self) -> Tuples:
         """Return tuples that the step deletes if they exist. Without conditions, all do and none repeats.
@@ -74,7 +107,9 @@ class DeltaJoin:
             if len(self._relations[right].deleted):
                 parts.append(self._match_changed_rows(right, is_added=False, uses_conditions=False))
             if join.kind == "left" and len(self._relations[right].added):
-                matched = self._match_added_rows(right)[:-1]
+                matched = self._match_changed_rows(
+                    right, is_added=True, uses_conditions=bool(join.condition)
+                )[:-1]
                 if join.condition:
                     parts.append(pad_tuples(matched))
                 else:
@@ -83,69 +118,77 @@ class DeltaJoin:
             tuples = concatenate_tuples(parts)
         return tuples
 
-    def find_added(self, deleted: Tuples | None) -> Tuples:
-        """Return the tuples that the step adds. `deleted` are the candidates that existed."""
+    def find_added(self) -> Tuples:
+        """Return the tuples that the step adds."""
         tuples = [self._relations[0].added]
         for right, join in self._joins.items():
             parts = [self._join_next_input(tuples, AFTER_STEP, uses_conditions=True)[1]]
             if len(self._relations[right].added):
-                parts.append(self._match_added_rows(right))
+                parts.append(self._match_changed_rows(right, is_added=True, uses_conditions=True))
             if join.kind == "left" and len(self._relations[right].deleted):
-                lost = self._match_changed_rows(right, is_added=False, uses_conditions=True)
-                if join.condition:
-                    was_match = self.evaluator.evaluate_join_condition(lost)
-                    if deleted and not was_match.all():
-                        was_match = was_match | self._find_prefixes(lost, deleted)
-                    lost = take_tuples(lost[:-1], was_match)
-                else:
-                    lost = self._drop_matched(lost[:-1], is_added=True, uses_conditions=True)
+                lost = self._match_changed_rows(right, is_added=False, uses_conditions=True)[:-1]
+                if not join.condition:
+                    lost = self._drop_matched(lost, is_added=True, uses_conditions=True)
                 parts.append(self._pad_unmatched(lost, AFTER_STEP))
             tuples = concatenate_tuples(parts)
         return tuples
 
-    def _find_prefixes(self, matches: Tuples, deleted: Tuples) -> Mask:
-        """Return which `matches` are a prefix of one of the `deleted` tuples."""
-        right, match_count = len(matches) - 1, len(matches[0])
-        inputs = [*(index for index in self._reader.stage.key_inputs if index < right), right]
-        slots = np.column_stack([np.concatenate([matches[index], deleted[index]]) for index in inputs])
-        tuple_ids = np.unique(slots, axis=0, return_inverse=True)[1].ravel()
-        return find_members(tuple_ids[:match_count], tuple_ids[match_count:])
-
-    def _match_added_rows(self, right: int) -> Tuples:
-        """Return U ⋈ added(R)."""
-        if right not in self._added_matches:
-            matches = self._match_changed_rows(right, is_added=True, uses_conditions=True)
-            self._added_matches[right] = self._apply_condition(matches[0], matches)[1]
-        return self._added_matches[right]
-
     def _match_changed_rows(self, right: int, *, is_added: bool, uses_conditions: bool) -> Tuples:
-        """Return U joined by key alone to added(R) or deleted(R). `uses_conditions` applies to finding U."""
-        uses_conditions &= any(self._joins[index].condition for index in range(1, right))
-        if (key := (right, is_added, uses_conditions)) not in self._key_matches:
-            slots = self._relations[right].added if is_added else self._relations[right].deleted
-            self._key_matches[key] = self._match_unchanged_left(right, slots, uses_conditions)[1]
-        return self._key_matches[key]
+        """Return U ⋈ added(R) or U ⋈ deleted(R). Without `uses_conditions`, the lineage decides."""
+        is_selective = any(map(self._reader.is_selective, range(1, right + 1)))
+        if (key := (right, is_added, uses_conditions and is_selective)) in self._changed_matches:
+            return self._changed_matches[key]
+        slots = self._relations[right].added if is_added else self._relations[right].deleted
+        join, parts = self._joins[right], []
+        for origins, matches in self._match_unchanged_left(right, slots, uses_conditions):
+            if join.kind == "inner" or not (is_added or uses_conditions):
+                matches = self._select_matches(origins, matches, uses_conditions)[1]
+            elif join.condition:  # These decide about padding, so the stage's filter must not drop any.
+                is_match = self.evaluator.evaluate_join_condition(matches)
+                if not (is_added or is_match.all()):
+                    is_match = is_match | self._find_prefixes(matches)
+                matches = take_tuples(matches, is_match)
+            parts.append(matches)
+        return self._changed_matches.setdefault(key, concatenate_tuples(parts))
 
     def _match_unchanged_left(
         self, right: int, right_slots: Indexes, uses_conditions: bool
-    ) -> tuple[Indexes, Tuples]:
-        """Return U joined by key alone to `right_slots`, and each result's index in `right_slots`."""
+    ) -> Iterable[tuple[Indexes, Tuples]]:
+        """Yield batches of U joined by key alone to `right_slots`, and each result's index in those."""
         reader, left = self._reader, self._joins[right].left_input
         keys = self._relations[right].read_columns(reader.right_names[right], right_slots)
+        key_ids = None
+        if len(right_slots) and any(map(reader.is_selective, range(1, right + 1))):
+            # The validity periods of one key have the same left tuples, which are found only once.
+            key_ids, _ = assign_group_ids_by_hash(keys)
+            first_rows = np.unique(key_ids, return_index=True)[1]
+            keys = [key.take(first_rows) for key in keys]
         origins, left_slots = self._relations[left].probe(reader.left_names[right], keys, UNCHANGED)
-        tuples = [left_slots]
-        if left > 0:
-            indexes, tuples = self._match_unchanged_left(left, left_slots, uses_conditions)
-            origins = origins[indexes]
-            if uses_conditions:
-                origins, tuples = self._apply_condition(origins, tuples)
-        while len(tuples) < right:
+        indexes, tuples = self._find_unchanged_tuples(left, left_slots, right, uses_conditions)
+        origins = origins[indexes]
+        if key_ids is None:
+            yield origins, [*tuples, right_slots[origins]]
+            return
+        for rows, indexes in iterate_equal_pairs(key_ids, origins):
+            yield rows, [*take_tuples(tuples, indexes), right_slots[rows]]
+
+    def _find_unchanged_tuples(
+        self, input_index: int, slots: Indexes, input_count: int, uses_conditions: bool
+    ) -> tuple[Indexes, Tuples]:
+        """Return the tuples of U that have `slots` of one input, and each one's index in `slots`."""
+        origins, tuples = np.arange(len(slots)), [slots]
+        if input_index > 0:
+            batches = self._match_unchanged_left(input_index, slots, uses_conditions)
+            origins, tuples = _concatenate_matches(
+                [self._select_matches(*batch, uses_conditions) for batch in batches]
+            )
+        while len(tuples) < input_count:
             # A padded tuple is unchanged only if it has no match in either state.
             indexes, tuples = self._join_next_input(tuples, BEFORE_OR_AFTER_STEP, uses_conditions)
             states = self._relations[len(tuples) - 1].states
             is_unchanged = (tuples[-1] < 0) | UNCHANGED[states[tuples[-1]]]
             origins, tuples = origins[indexes[is_unchanged]], take_tuples(tuples, is_unchanged)
-        return origins, [*tuples, right_slots[origins]]
+        return origins, tuples
 
     def _join_next_input(self, tuples: Tuples, states: Mask, uses_conditions: bool) -> tuple[Indexes, Tuples]:
         """Join `tuples` to the next input's rows in `states`. Also return each result's index in `tuples`."""
@@ -153,25 +196,61 @@ class DeltaJoin:
         if tuple_count == 0:
             return tuples[0], pad_tuples(tuples)
         join, keys = self._joins[right], self._read_left_keys(tuples)
-        origins, slots = self._relations[right].probe(self._reader.right_names[right], keys, states)
-        if join.condition and uses_conditions:
-            origins, (*_, slots) = self._apply_condition(origins, [*take_tuples(tuples, origins), slots])
-        pads_all = join.kind == "left" and join.condition is not None and not uses_conditions
-        keeps_all = join.kind == "left" or len(origins) == tuple_count
-        if keeps_all and not pads_all and not (origins[1:] == origins[:-1]).any():
-            # Each tuple gives one result, so the arrays of `tuples` need no copy.
-            padded = pad_tuples(tuples)
-            padded[-1][origins] = slots
-            return np.arange(tuple_count), padded
-        matches = [*take_tuples(tuples, origins), slots]
-        is_padded: Mask | None
-        if join.kind == "left":
-            is_padded = np.ones(tuple_count, np.bool_)
-            is_padded[origins] = pads_all
-        elif (is_padded := self._reader.find_unknown_keys(right, tuples)) is None:
-            return origins, matches
-        padded = pad_tuples(take_tuples(tuples, is_padded))
-        return np.concatenate([origins, np.flatnonzero(is_padded)]), concatenate_tuples([matches, padded])
+        relation, key_names = self._relations[right], self._reader.right_names[right]
+        is_unmatched = np.ones(tuple_count, np.bool_)
+        if self._reader.is_selective(right):
+            batches = []
+            for origins, slots in relation.iterate_matches(key_names, keys, states):
+                matches = [*take_tuples(tuples, origins), slots]
+                if uses_conditions:
+                    origins, matches = self._apply_condition(origins, matches)
+                if uses_conditions or not join.condition:
+                    is_unmatched[origins] = False
+                batches.append(self._drop_excluded(origins, matches, uses_conditions))
+        else:
+            origins, slots = relation.probe(key_names, keys, states)
+            keeps_all = join.kind == "left" or len(origins) == tuple_count
+            if keeps_all and not (origins[1:] == origins[:-1]).any():
+                # Each tuple gives one result, so the arrays of `tuples` need no copy.
+                padded = pad_tuples(tuples)
+                padded[-1][origins] = slots
+                return np.arange(tuple_count), padded
+            is_unmatched[origins] = False
+            batches = [(origins, [*take_tuples(tuples, origins), slots])]
+        is_padded = is_unmatched if join.kind == "left" else self._reader.find_unknown_keys(right, tuples)
+        if is_padded is not None:
+            padded = pad_tuples(take_tuples(tuples, is_padded))
+            batches.append(self._drop_excluded(np.flatnonzero(is_padded), padded, uses_conditions))
+        return _concatenate_matches(batches)
+
+    def _select_matches(
+        self, origins: Indexes, matches: Tuples, uses_conditions: bool
+    ) -> tuple[Indexes, Tuples]:
+        """Keep those key `matches` that may be the start of a result, and their `origins`."""
+        if uses_conditions:
+            origins, matches = self._apply_condition(origins, matches)
+        return self._drop_excluded(origins, matches, uses_conditions)
+
+    def _drop_excluded(
+        self, origins: Indexes, tuples: Tuples, uses_conditions: bool
+    ) -> tuple[Indexes, Tuples]:
+        """Apply the early filter of the last input of `tuples`, or without `uses_conditions` the lineage."""
+        right = len(tuples) - 1
+        is_tested = (
+            right in self._reader.early_filters if uses_conditions else self._reader.is_selective(right)
+        )
+        if is_tested and right == len(self._joins):
+            is_tested = len(origins) > _MAX_UNFILTERED_FAN_OUT * (1 + int(np.count_nonzero(np.diff(origins))))
+        if not is_tested or len(origins) == 0:
+            return origins, tuples
+        is_kept = (
+            self.evaluator.evaluate_early_filter(tuples) if uses_conditions else self._find_prefixes(tuples)
+        )
+        return origins[is_kept], take_tuples(tuples, is_kept)
+
+    def _find_prefixes(self, tuples: Tuples) -> Mask:
+        assert self._lineage is not None
+        return self._lineage.find_prefixes(tuples)
 
     def _read_left_keys(self, tuples: Tuples) -> list[pa.Array]:
         left = self._joins[len(tuples)].left_input

@@ -28,7 +28,7 @@ class FlatView:
             view.outputs,
             tuple(range(len(view.relations))),
         )
-        self._reader = TupleReader(stage, self.relations, layouts)
+        self._reader = TupleReader(stage, self.relations, layouts, filtered_input_count=1)
         self._evaluator = ExpressionEvaluator()
         self._names = build_layout(view.columns, view.flat_key_count).schema.names[1:]
 
@@ -55,6 +55,6 @@ class FlatView:
             previous = [] if keeps_rows else [rows]
 
     def _read_added_rows(self, join: DeltaJoin) -> Iterator[pa.Table]:
-        for batch in split_tuples(join.find_added(None)):
+        for batch in split_tuples(join.find_added()):
             tuples, values, *_ = join.evaluator.evaluate_without_errors(batch, self._reader.stage.outputs)
             yield pa.table([*self._reader.read_keys(tuples), *values], self._names)

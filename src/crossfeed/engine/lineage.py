@@ -10,9 +10,9 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from crossfeed.columnar.arrays import Indexes, compare_arrays
+from crossfeed.columnar.arrays import Indexes, Mask, compare_arrays
 from crossfeed.engine.layout import list_conditional_inputs
-from crossfeed.engine.relation import UNCHANGED, Relation
+from crossfeed.engine.relation import BEFORE_STEP, UNCHANGED, Relation
 from crossfeed.engine.tuples import TupleReader, Tuples, take_tuples
 
 
@@ -29,15 +29,27 @@ class Lineage:
         self._key_names, self._id_names = names[:key_end], names[key_end:id_end]
         self._value_names = names[id_end:]
         relation.create_index(relation.key_names)
+        for right in filter(reader.is_selective, reader.joins):
+            relation.create_index(self._get_prefix_key(right + 1)[1])
 
-    def delete_tuples(self, candidates: Tuples) -> Tuples:
-        """Delete those of `candidates` that exist, and return them. A candidate may repeat."""
-        rows, slots = self._find_tuples(candidates)
-        if self._has_join_condition:
-            slots, indexes = np.unique(slots, return_index=True)
-            rows = rows[indexes]
-        self.relation.delete_slots(slots)
-        return take_tuples(candidates, rows)
+    def find_prefixes(self, tuples: Tuples) -> Mask:
+        """Return which `tuples` of the first inputs are the start of a tuple that existed before the step."""
+        key_inputs, key_names = self._get_prefix_key(len(tuples))
+        row_ids = self._reader.read_row_ids([i for i in self._conditional_inputs if i < len(tuples)], tuples)
+
+        def compare_row_ids(rows: Indexes, slots: Indexes) -> Mask:
+            is_equal = np.ones(len(rows), np.bool_)
+            for name, array in zip(self._id_names, row_ids, strict=False):
+                is_equal &= compare_arrays(array, self.relation.read_column(name, slots), rows)
+            return is_equal
+
+        keys = self._reader.read_row_ids(key_inputs, tuples)
+        return self.relation.has_match(key_names, keys, BEFORE_STEP, compare_row_ids)
+
+    def delete_tuples(self, candidates: Tuples) -> None:
+        """Delete those of `candidates` that exist. A candidate may repeat."""
+        _, slots = self._find_tuples(candidates)
+        self.relation.delete_slots(np.unique(slots) if self._has_join_condition else slots)
 
     def select_new_tuples(self, tuples: Tuples) -> Tuples:
         """If a join's condition has changed its result, a tuple that it now pads may be padded already."""
@@ -60,6 +72,13 @@ class Lineage:
         """Return the `keys` and the `values` with which the step's deleted tuples were added."""
         arrays = self.relation.read_columns([*self._key_names, *self._value_names], self.relation.deleted)
         return arrays[: len(self._key_names)], arrays[len(self._key_names) :]
+
+    def _get_prefix_key(self, input_count: int) -> tuple[list[int], tuple[str, ...]]:
+        """Return the key inputs among the first `input_count`, and the stored names of their row ids."""
+        inputs = [index for index in self._reader.stage.key_inputs if index < input_count]
+        return inputs, self.relation.key_names[
+            : sum(self._reader.layouts[index].key_count for index in inputs)
+        ]
 
     def _find_tuples(self, tuples: Tuples) -> tuple[Indexes, Indexes]:
         rows, slots = self.relation.probe(self.relation.key_names, self._reader.read_keys(tuples), UNCHANGED)

@@ -23,6 +23,7 @@ _STATES_AFTER_VERSION = np.where(_STATES & _NEW, _LIVE, _STATES).astype(np.uint8
 _FREE_STATES = np.zeros(8, np.uint8)
 _SLICE_BLOCK_SIZE = 1024
 _STATE_COLUMN = "state"
+_MAX_BATCH_PAIR_COUNT = 1_000_000
 
 BEFORE_STEP = (_STATES & _OLD) != 0
 AFTER_STEP = (_STATES & _NEW) != 0
@@ -162,17 +163,44 @@ class Relation(IndexedTable):
         The search stops at a key's first match, so that a key with millions of rows costs one probe.
         """
         is_matched = np.zeros(len(keys[0]), np.bool_)
-        undecided, limit = np.arange(len(is_matched)), 1
-        while len(undecided):
-            rows, slots = self.find_candidates(key_names, keys, states, limit)
-            has_more = np.bincount(rows, minlength=len(undecided)) == limit
-            is_key_equal = self.verify_candidates(key_names, keys, rows, slots)
-            rows, slots = undecided[rows[is_key_equal]], slots[is_key_equal]
-            is_matched[rows[match_pairs(rows, slots)]] = True
-            if len(remaining := np.flatnonzero(has_more & ~is_matched[undecided])) == 0:
-                break
-            undecided, keys, limit = undecided[remaining], [key.take(remaining) for key in keys], limit * 8
+        is_decided = is_matched.copy()
+        for rows, slots, _ in self._probe_with_limits(key_names, keys, states, 1, is_decided):
+            rows = rows[match_pairs(rows, slots)]
+            is_matched[rows] = is_decided[rows] = True
         return is_matched
+
+    def iterate_matches(
+        self, key_names: tuple[str, ...], keys: Sequence[pa.Array], states: Mask
+    ) -> Iterator[tuple[Indexes, Indexes]]:
+        """Yield the result of `probe` in one or more batches of bounded size. No key's rows are split."""
+        is_decided = np.zeros(len(keys[0]), np.bool_)
+        for rows, slots, is_complete in self._probe_with_limits(key_names, keys, states, 8, is_decided):
+            yield rows[is_complete], slots[is_complete]
+
+    def _probe_with_limits(
+        self, key_names: tuple[str, ...], keys: Sequence[pa.Array], states: Mask, limit: int, is_decided: Mask
+    ) -> Iterator[tuple[Indexes, Indexes, Mask]]:
+        """Yield batches of up to `limit` pairs for each key, and whether those are all of that key's pairs.
+
+        The other keys follow again with a higher limit, unless the caller sets them in `is_decided`.
+        """
+        undecided = np.arange(len(is_decided))
+        while True:
+            batch_size = max(1, _MAX_BATCH_PAIR_COUNT // limit)
+            for start in range(0, max(len(undecided), 1), batch_size):
+                batch, batch_keys = (
+                    undecided[start : start + batch_size],
+                    [k.slice(start, batch_size) for k in keys],
+                )
+                rows, slots = self.find_candidates(key_names, batch_keys, states, limit)
+                is_complete = np.bincount(rows, minlength=len(batch)) < limit
+                is_decided[batch[is_complete]] = True
+                is_key_equal = self.verify_candidates(key_names, batch_keys, rows, slots)
+                rows, slots = rows[is_key_equal], slots[is_key_equal]
+                yield batch[rows], slots, is_complete[rows]
+            if len(remaining := np.flatnonzero(~is_decided[undecided])) == 0:
+                return
+            undecided, keys, limit = undecided[remaining], [key.take(remaining) for key in keys], limit * 8
 
     def read_copies(self, slots: Indexes) -> pa.Table:
         """Return the rows in `slots`, and whether each exists before and after the step."""

@@ -70,6 +70,17 @@ class TupleEvaluator:
         input_causes = [*self._trace_joins(tuples[:-1])[0], _build_null_causes(tuples)]
         return self._evaluate_conjuncts(condition, "ON", tuples, input_causes, is_active)[0]
 
+    def evaluate_early_filter(self, tuples: Tuples) -> Mask:
+        """Return for which `tuples` the early filter of their last input is true or unknown."""
+        condition = self._reader.early_filters[len(tuples) - 1]
+        if not self._may_have_errors(tuples):
+            with suppress(DataError):
+                return self._evaluate_condition(condition, tuples)
+        is_active = np.ones(len(tuples[0]), np.bool_)
+        return self._evaluate_conjuncts(condition, "WHERE", tuples, self._trace_joins(tuples)[0], is_active)[
+            0
+        ]
+
     def evaluate_tuples(self, tuples: Tuples) -> EvaluatedTuples:
         if not self._may_have_errors(tuples):
             with suppress(DataError):

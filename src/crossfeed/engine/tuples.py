@@ -10,7 +10,7 @@ from crossfeed.columnar.arrays import Indexes, Mask
 from crossfeed.engine.error_causes import find_error_cells, sample_cell_errors
 from crossfeed.engine.layout import RelationLayout
 from crossfeed.engine.relation import Relation
-from crossfeed.model.plan import InputColumn, Stage
+from crossfeed.model.plan import Expression, InputColumn, Stage, conjoin_expressions
 from crossfeed.model.row_errors import ErrorSample
 
 Tuples = list[Indexes]
@@ -33,16 +33,54 @@ def split_tuples(tuples: Tuples) -> Iterator[Tuples]:
         yield take_tuples(tuples, slice(start, start + _BATCH_ROW_COUNT))
 
 
+def iterate_equal_pairs(left: Indexes, right: Indexes) -> Iterator[tuple[Indexes, Indexes]]:
+    """Yield one or more batches of all pairs of indexes at which `left` and `right` have the same value."""
+    order = np.argsort(right, kind="stable")
+    starts, ends = (np.searchsorted(right[order], left, side) for side in ("left", "right"))
+    batch_numbers = np.cumsum(ends - starts) // _BATCH_ROW_COUNT
+    for batch in np.split(np.arange(len(left)), np.flatnonzero(np.diff(batch_numbers)) + 1):
+        counts = ends[batch] - starts[batch]
+        offsets = np.repeat(ends[batch] - np.cumsum(counts), counts) + np.arange(counts.sum())
+        yield np.repeat(batch, counts), order[offsets]
+
+
 def pad_tuples(tuples: Tuples) -> Tuples:
     return [*tuples, np.full(len(tuples[0]), -1)]
 
 
+def _find_early_filters(stage: Stage, input_count: int) -> dict[int, Expression]:
+    """Return, by input below `input_count`, the conjuncts of the filter that can follow its join at once.
+
+    Before the first join with several matches, tuples do not multiply, so the filter can wait.
+    """
+    conjuncts = stage.filter.list_conjuncts() if stage.filter else ()
+    last_inputs = [max((item.input_index for item in c.arguments), default=0) for c in conjuncts]
+    return {
+        right: condition
+        for right in range(min(stage.key_inputs[1:], default=input_count), input_count)
+        if right in last_inputs
+        and (
+            condition := conjoin_expressions(
+                [c for c, last in zip(conjuncts, last_inputs, strict=True) if last <= right]
+            )
+        )
+    }
+
+
 class TupleReader:
-    """The inputs of `stage`. `joins`, `left_names` and `right_names` are by the index of the right input."""
+    """The inputs of `stage`. The dictionaries are by the index of the right input.
+
+    `early_filters` cover only the first `filtered_input_count` inputs, if that is given.
+    """
 
     def __init__(
-        self, stage: Stage, relations: Mapping[str, Relation], layouts: Mapping[str, RelationLayout]
+        self,
+        stage: Stage,
+        relations: Mapping[str, Relation],
+        layouts: Mapping[str, RelationLayout],
+        filtered_input_count: int | None = None,
     ) -> None:
+        self.early_filters = _find_early_filters(stage, filtered_input_count or len(stage.inputs))
         self.stage = stage
         self.relations = [relations[name] for name in stage.inputs]
         self.layouts = [layouts[name] for name in stage.inputs]
@@ -55,6 +93,10 @@ class TupleReader:
             right: self.layouts[right].get_stored_names(join.right_columns)
             for right, join in self.joins.items()
         }
+
+    def is_selective(self, right: int) -> bool:
+        """Return whether an expression may reject a tuple that ends with a key match in the input `right`."""
+        return self.joins[right].condition is not None or right in self.early_filters
 
     def create_indexes(self) -> None:
         for right, join in self.joins.items():

@@ -20,7 +20,7 @@ from crossfeed.planner.logical import (
     LogicalNode,
     Scan,
 )
-from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars, guard_scalar
+from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars
 
 SMALL_TABLE_ROW_COUNT = 100_000
 DIMENSION_ROW_COUNT = 2_000_000
@@ -165,11 +165,8 @@ def join_pipelines(
 
     residuals = [pair.condition for index, pair in enumerate(pairs) if index not in probe_pairs]
     conditions = [*right.filters, *residuals, *conditions]
-    # `is_unique` must hold for the join itself, so residual equalities cannot wait for the stage's filter.
     join_conditions, filters = (conditions, []) if kind == "left" or residuals else ([], conditions)
-    join_condition = conjoin_scalars(join_conditions)
-    if join_condition is not None and join_condition.is_fallible:
-        join_condition = guard_scalar(conjoin_scalars(left.filters), join_condition)
+    join_condition = conjoin_scalars([*_find_guards(left, join_conditions), *join_conditions])
     join = PipelineJoin(
         kind,
         tuple(left_keys[index].variables[0] for index in probe_pairs),
@@ -191,6 +188,22 @@ def join_pipelines(
         joins=(*left.joins, join),
         filters=(*left.filters, *filters),
     )
+
+
+def _find_guards(left: Pipeline, conditions: Sequence[Scalar]) -> list[Scalar]:
+    """Return the filters of `left` that keep rows from the join's `conditions`, if those can fail.
+
+    A failure counts only in a row that passes all filters, so guards just save work. One that read a further
+    input would keep that from being a dimension.
+    """
+
+    def find_inputs(scalar: Scalar) -> set[int | None]:
+        return {left.input_indexes.get(variable) for variable in scalar.variables}
+
+    if not any(condition.is_fallible for condition in conditions):
+        return []
+    inputs = {0}.union(*map(find_inputs, conditions))
+    return [item for item in left.filters if find_inputs(item) <= inputs]
 
 
 def _match_partitioning(pipeline: Pipeline, keys: Sequence[Scalar]) -> list[int] | None:
@@ -220,20 +233,15 @@ def _choose_probe_pairs(left: Pipeline, right: Pipeline, pairs: Sequence[KeyPair
     """Return the indexes of the pairs that a `plan.Join` can use as keys with no new stage for `left`.
 
     Their left keys are columns of one input. The other pairs become conditions, so a proper subset is
-    chosen only if it is a primary key of either side: any other could match almost every row.
+    chosen only if it is the right side's primary key. With any other, all left rows of a parent would meet
+    all its right rows, and a condition that an error makes unknown would leave several matches.
     """
     indexes_by_input: dict[int, list[int]] = {}
     for index, pair in enumerate(pairs):
         if pair.left.variable:
             indexes_by_input.setdefault(left.input_indexes[pair.left.variable], []).append(index)
-    for input_index, indexes in indexes_by_input.items():
-        relation = left.inputs[input_index]
-        origin = relation.source if isinstance(relation, Exchange) else Pipeline.from_scan(relation)
-        if (
-            len(indexes) == len(pairs)
-            or right.is_identified_by([pairs[index].right for index in indexes])
-            or origin.is_identified_by([pairs[index].left for index in indexes])
-        ):
+    for indexes in indexes_by_input.values():
+        if len(indexes) == len(pairs) or right.is_identified_by([pairs[index].right for index in indexes]):
             return indexes
     return None
 

@@ -30,7 +30,8 @@ class BindingCheckOperator(Operator):
         self._state = state
         self._first_dimension = binding.fact_input_count
         self._input_names = [fact_operator_name, *stage.inputs]
-        self._reader = TupleReader(stage, state.relations, state.layouts)
+        # Readers evaluate the conjuncts on dimensions in order, so a later one must not hide a failure.
+        self._reader = TupleReader(stage, state.relations, state.layouts, binding.fact_input_count)
         self._reader.create_indexes()
         self._hot_keys = HotKeyJoin(state.plan, stage, state.relations, state.layouts, state.router)
         self._errors = Lineage(state.relations[FLAT_ERRORS_NAME], self._reader)
@@ -52,10 +53,10 @@ class BindingCheckOperator(Operator):
         return OperatorResult(None, ViewErrors(errors + sample_recorded_errors(self._errors.relation)))
 
     def _check_changed_tuples(self) -> None:
-        join, deleted = DeltaJoin(self._reader, self._state.evaluator), None
+        join = DeltaJoin(self._reader, self._state.evaluator, self._errors)
         if len(self._errors.relation.list_error_slots()):
-            deleted = self._errors.delete_tuples(join.find_deleted_candidates())
-        added = self._hot_keys.select_own_tuples(join.find_added(deleted))
+            self._errors.delete_tuples(join.find_deleted_candidates())
+        added = self._hot_keys.select_own_tuples(join.find_added())
         for batch in split_tuples(added):
             tuples, causes = join.evaluator.find_errors(self._errors.select_new_tuples(batch))
             if causes.null_count < len(causes):

@@ -63,18 +63,18 @@ class JoinOperator(Operator):
         return OperatorResult(delta, ViewErrors(errors))
 
     def _compute_delta(self, hot_keys: HotKeys) -> Delta:
-        reader, join = self._reader, DeltaJoin(self._reader, self._state.evaluator)
+        reader, join = self._reader, DeltaJoin(self._reader, self._state.evaluator, self._lineage)
         key_column_count = 1 + self._layout.key_count
         select_own_tuples = self._hot_keys.select_own_tuples
         deleted = select_own_tuples(join.find_deleted_candidates())
         if self._lineage:
-            deleted = self._lineage.delete_tuples(deleted)
-            tuples = self._lineage.select_new_tuples(select_own_tuples(join.find_added(deleted)))
+            self._lineage.delete_tuples(deleted)
+            tuples = self._lineage.select_new_tuples(select_own_tuples(join.find_added()))
             added = join.evaluator.evaluate_tuples(tuples)
             self._lineage.delete_keys(added.tuples)
             deleted_keys, deleted_values = self._lineage.read_deleted()
         else:
-            added = join.evaluator.evaluate_tuples(select_own_tuples(join.find_added(deleted)))
+            added = join.evaluator.evaluate_tuples(select_own_tuples(join.find_added()))
             deleted_keys = self._hot_keys.read_keys(reader, deleted)
             deleted_values = [
                 reader.read_column(self._stage.outputs[index].expression.arguments[0], deleted)
