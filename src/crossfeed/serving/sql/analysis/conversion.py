@@ -8,9 +8,10 @@ from typing import NamedTuple
 from crossfeed.serving.errors import limit_nesting
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Catalog
+from crossfeed.serving.sql.analysis.input_order import InputOrder
 from crossfeed.serving.sql.analysis.node_text import RawNode, decode_name, parse_node_text
 from crossfeed.serving.sql.analysis.scalars import ScalarConverter
-from crossfeed.serving.sql.analysis.tree import Scalar
+from crossfeed.serving.sql.analysis.tree import ALIAS_PREFIX, Scalar
 from crossfeed.serving.sql.values.expression import raise_unsupported
 from crossfeed.serving.wire.pg_types import PgType
 
@@ -51,6 +52,7 @@ class _Scope:
     group_alias: str
     cte_names: dict[str, str] = field(default_factory=dict)
     targets: dict[str, Scalar] = field(default_factory=dict)
+    aggregates: list[tree.Aggregate] = field(default_factory=list)
 
     def get_key_indexes(self, references: Iterable[str]) -> tuple[int, ...]:
         key_references = [clause["tleSortGroupRef"] for clause in self.query["groupClause"]]
@@ -62,7 +64,8 @@ class _QueryConverter(ScalarConverter):
         super().__init__(query_text, catalog)
         self._scopes: list[_Scope] = []
         self._subquery_aliases: list[str] = []
-        self._aliases = (f"t{index}" for index in itertools.count())
+        self._aliases = (f"{ALIAS_PREFIX}t{index}" for index in itertools.count())
+        self._input_order = InputOrder(self._aliases)
 
     def _get_scoped_converters(self) -> Mapping[str, Callable[[RawNode], Scalar]]:
         return {
@@ -101,7 +104,7 @@ class _QueryConverter(ScalarConverter):
             query["hasAggs"] == "true" or query["groupClause"] or query["groupingSets"] or query["havingQual"]
         )
         keys = next((entry["groupexprs"] for entry in query["rtable"] if entry["rtekind"] == _GROUP), ())
-        return tree.Select(
+        select = tree.Select(
             ctes=ctes,
             sources=sources,
             condition=self._convert_optional(query["jointree"]["quals"]),
@@ -122,7 +125,12 @@ class _QueryConverter(ScalarConverter):
             limit=self._convert_optional(query["limitCount"]),
             offset=self._convert_optional(query["limitOffset"]),
             has_ties=query["limitOption"] == "1",
+            set_call_count=_count_set_calls(query["targetList"]) if query["hasTargetSRFs"] == "true" else 0,
         )
+        self._input_order.order_aggregates(select, scope.aggregates)
+        if select.limit or select.offset:
+            self._input_order.order_rows(select)
+        return select
 
     def _convert_ctes(self, scope: _Scope) -> list[tree.Cte]:
         entries = scope.query["cteList"]
@@ -131,11 +139,14 @@ class _QueryConverter(ScalarConverter):
             raise_unsupported("a line break in the name of a WITH query")
         if any(entry["search_clause"] or entry["cycle_clause"] for entry in entries):
             raise_unsupported("SEARCH or CYCLE")
-        return [
-            tree.Cte(name, self.convert_query(entry["ctequery"]), entry["cterecursive"] == "true")
-            for name, entry in zip(scope.cte_names.values(), entries, strict=True)
-            if entry["cterefcount"] != "0"
-        ]
+        ctes = []
+        for name, entry in zip(scope.cte_names.values(), entries, strict=True):
+            if entry["cterefcount"] != "0":
+                ctes.append(
+                    tree.Cte(name, self.convert_query(entry["ctequery"]), entry["cterecursive"] == "true")
+                )
+                self._input_order.add_cte(ctes[-1])
+        return ctes
 
     def _convert_target(self, entry: RawNode) -> Scalar:
         targets = self._scopes[-1].targets
@@ -228,6 +239,7 @@ class _QueryConverter(ScalarConverter):
         test = self._convert_optional(node["testexpr"])
         pg_type = query.types[0] if kind in ("SCALAR", "ARRAY") else self._get_type("16")
         if kind == "ARRAY":
+            self._input_order.order_rows(query)
             pg_type = self._catalog.find_array_type(pg_type) or raise_unsupported("an array of arrays")
         return tree.Subquery(pg_type, kind, query, self._subquery_aliases.pop(), test)
 
@@ -245,17 +257,20 @@ class _QueryConverter(ScalarConverter):
             self._convert_scalars(node["aggdirectargs"] if is_ordered_set else inputs),
             self._catalog.get_function(int(node["aggfnoid"])),
         )
-        return tree.Aggregate(
+        scope = self._get_scope(node["agglevelsup"])
+        aggregate = tree.Aggregate(
             call.type,
             call,
             self._convert_optional(node["aggfilter"]),
-            group_alias=self._get_scope(node["agglevelsup"]).group_alias,
+            group_alias=scope.group_alias,
             is_distinct=bool(node["aggdistinct"]),
             order=_build_sort_keys(
                 node["aggorder"], node["args"], lambda entry: self._convert_scalar(entry["expr"])
             ),
             is_ordered_set=is_ordered_set,
         )
+        scope.aggregates.append(aggregate)
+        return aggregate
 
     def _convert_grouping_mask(self, node: RawNode) -> Scalar:
         scope = self._get_scope(node["agglevelsup"])
@@ -285,6 +300,12 @@ class _QueryConverter(ScalarConverter):
             self._get_type(node["wintype"]), self._convert_scalars(node["args"]), function
         )
         return tree.Aggregate(call.type, call, self._convert_optional(node["aggfilter"]), window)
+
+
+def _count_set_calls(part: object) -> int:
+    if isinstance(part, dict):
+        return ("true" in (part.get("funcretset"), part.get("opretset"))) + _count_set_calls([*part.values()])
+    return sum(map(_count_set_calls, part)) if isinstance(part, list) else 0
 
 
 def _find_flag(options: int, keywords_by_flag: Mapping[int, str]) -> str:

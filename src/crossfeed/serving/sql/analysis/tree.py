@@ -9,6 +9,9 @@ from typing import Literal, NamedTuple
 from crossfeed.serving.sql.analysis.catalog import Function, Operator
 from crossfeed.serving.wire.pg_types import PgType
 
+ALIAS_PREFIX = "crossfeed_"
+"""In a subquery, DuckDB reads `alias.name` as a field if an inner column is named like the outer alias."""
+
 
 @dataclass(eq=False, slots=True)
 class Scalar:
@@ -231,6 +234,7 @@ class Select:
         group_alias: Set if the rows are grouped. All clauses after `group_keys` then read the groups.
         grouping_sets: Indexes into `group_keys`. None for a plain GROUP BY.
         window_keys: The nodes that the windows partition and sort by.
+        set_call_count: Of the set-returning calls in the select list, or 0 without one at this level.
     """
 
     ctes: list[Cte] = field(default_factory=list)
@@ -247,6 +251,7 @@ class Select:
     limit: Scalar | None = None
     offset: Scalar | None = None
     has_ties: bool = False
+    set_call_count: int = 0
 
     @property
     def types(self) -> list[PgType]:

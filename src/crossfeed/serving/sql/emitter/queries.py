@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from functools import partial
 
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.emitter import operations
@@ -42,7 +41,9 @@ class QueryEmitter(ScalarEmitter):
             operands = list(map(self.emit_query, query.operands))
             rows = combine_rows(query.operator, query.keeps_duplicates, operands, self._names)
         else:
-            rows = self._emit_select(query)
+            own_aliases = [*_list_aliases(query.sources), query.group_alias]
+            with self._enter_correlation(self._sources.keys() - own_aliases):
+                rows = self._emit_select(query)
         self._hoisted_unnests, self._unnest_count = hoisted_unnests, unnest_count
         return rows
 
@@ -69,7 +70,8 @@ class QueryEmitter(ScalarEmitter):
 
         clauses_sql = (f"FROM {_join_late(sources)}" if sources else "") + where_sql
         if grouping:
-            clauses_sql = f"FROM {_format_grouping(grouping, select, clauses_sql)}{having_sql}"
+            groups_sql = _format_grouping(grouping, select, clauses_sql)
+            clauses_sql = f"FROM {self._add_text_columns(grouping.alias, groups_sql)}{having_sql}"
         if projection:
             clauses_sql = f"FROM {projection.format_table(Rows([], clauses_sql))}"
         self._projections, self._known_values = projections, known_values
@@ -227,7 +229,8 @@ class QueryEmitter(ScalarEmitter):
                 return lambda: pattern.format(left(), source.kind, right(), condition)
             case tree.QuerySource():
                 rows = self.emit_query(source.query)
-                return partial(self._add_subquery(source.alias, rows).format_table, rows)
+                subquery = self._add_subquery(source.alias, rows)
+                return lambda: self._add_text_columns(source.alias, subquery.format_table(rows))
             case tree.TableSource():
                 if not (table := self._context.tables.get(source.oid)):
                     raise_unsupported(f"the system table {source.name}")
@@ -239,10 +242,12 @@ class QueryEmitter(ScalarEmitter):
                     self._subqueries[source.alias] = DerivedTable(source.alias, cte.names_by_sql)
                 self._sources[source.alias] = values if cte else read_stored_parts(values, source.alias)
             case tree.FunctionSource():
-                sql = self._emit_function_source(source)
+                with self._enter_correlation(self._sources):
+                    sql = self._emit_function_source(source)
             case tree.ValuesSource():
-                sql = self._emit_values(source)
-        return lambda: sql
+                with self._enter_correlation(self._sources):
+                    sql = self._emit_values(source)
+        return lambda: self._add_text_columns(source.alias, sql)
 
     def _add_subquery(self, alias: str, rows: Rows) -> DerivedTable:
         self._sources[alias], self._subqueries[alias] = rows.values, DerivedTable(alias)
@@ -297,7 +302,8 @@ class QueryEmitter(ScalarEmitter):
             return Expression(comparison, BOOL)
         rows = rows.wrap_in_subquery(node.alias)
         self._sources[node.alias] = rows.values
-        tests = f"({rows.format_select([self._emit_scalar(node.test).sql])})"
+        with self._enter_correlation(outer_aliases - {node.alias}):
+            tests = f"({rows.format_select([self._emit_scalar(node.test).sql])})"
         return Expression(tests if node.kind == "ROW" else f"(true = {node.kind} {tests})", BOOL)
 
     def _emit_set_comparison(self, node: tree.Subquery, rows: Rows, is_correlated: bool) -> str | None:

@@ -55,6 +55,25 @@ class Grouping(DerivedTable):
     keys: list[str] = field(default_factory=list)
 
 
+@dataclass
+class TextColumns:
+    """The text of those values of the source `alias` that a correlated subquery reads and `has_equal_variants`.
+
+    DuckDB evaluates such a subquery once for all outer rows whose columns are equal.
+    """
+
+    alias: str
+    names_by_sql: dict[str, str] = field(default_factory=dict)
+
+    def add_text(self, sql: str) -> str:
+        name = self.names_by_sql.setdefault(sql, f'"crossfeed:text{len(self.names_by_sql)}"')
+        return f"{self.alias}.{name}"
+
+    def extend_table(self, table_sql: str) -> str:
+        items = ", ".join(f"CAST({sql} AS VARCHAR) AS {name}" for sql, name in self.names_by_sql.items())
+        return f"(SELECT *, {items} FROM {table_sql}) {self.alias}"
+
+
 def list_stored_parts(values: Iterable[Expression]) -> list[str]:
     """Return the columns in which a subquery outputs `values`. A display scale follows its number."""
     return [sql for value in values for sql in (value.sql, value.scale_sql) if sql]

@@ -2,7 +2,8 @@
 
 import itertools
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
 
@@ -14,12 +15,13 @@ from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.columns import read_column
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.folding import ConstantFolder
-from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, list_stored_parts
+from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, TextColumns, list_stored_parts
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
     convert_to_text_numeric,
+    has_equal_variants,
     unify_representations,
 )
 from crossfeed.serving.sql.values.expression import Choice, Expression, bind_once, raise_unsupported
@@ -41,13 +43,15 @@ class ScalarEmitter(ABC):
     def __init__(self, catalog: Catalog, context: TranslationContext) -> None:
         self._context = context
         self._folder = ConstantFolder(catalog, context)
-        self._names = (f"s{index}" for index in itertools.count())
+        self._names = (f"{tree.ALIAS_PREFIX}s{index}" for index in itertools.count())
         self._sources: dict[str, Table | Sequence[Expression]] = {}
         self._groupings: dict[str, Grouping] = {}
         self._known_values: dict[tree.Scalar, Expression] = {}
         self._subqueries: dict[str, DerivedTable] = {}
         self._projections: dict[str, DerivedTable] = {}
         self._read_aliases: list[str] = []
+        self._outer_aliases: frozenset[str] = frozenset()
+        self._text_columns: dict[str, TextColumns] = {}
         self._volatile_call_count = 0
         self._unnest_count = 0
         self._is_in_repeated_subquery = False
@@ -102,7 +106,26 @@ class ScalarEmitter(ABC):
                 if alias in self._subqueries
                 else source[index]
             )
-        return self._projections[alias].add_value(value) if alias in self._projections else value
+        return self._export_value(alias, value)
+
+    def _export_value(self, alias: str, value: Expression) -> Expression:
+        """Return `value`, which reads the columns of `alias`, as the current clause can read it."""
+        projection = self._projections.get(alias)
+        if alias not in self._outer_aliases or not has_equal_variants(value.type):
+            return projection.add_value(value) if projection else value
+        text = self._text_columns.setdefault(alias, TextColumns(alias)).add_text(value.sql)
+        return value.replace_sql(
+            f"CAST({projection.add_column(text) if projection else text} AS {value.duckdb_type})"
+        )
+
+    @contextmanager
+    def _enter_correlation(self, outer_aliases: Iterable[str]) -> Iterator[None]:
+        previous_aliases, self._outer_aliases = self._outer_aliases, frozenset(outer_aliases)
+        yield
+        self._outer_aliases = previous_aliases
+
+    def _add_text_columns(self, alias: str, table_sql: str) -> str:
+        return self._text_columns[alias].extend_table(table_sql) if alias in self._text_columns else table_sql
 
     def _read_groups(self, node: tree.Aggregate | tree.GroupingMask) -> Expression:
         if isinstance(node, tree.Aggregate):
@@ -111,8 +134,7 @@ class ScalarEmitter(ABC):
             grouping = self._groupings[node.group_alias]
             keys = ", ".join(grouping.keys[index] for index in node.key_indexes)
             value = Expression(f"CAST({grouping.add_column(f'grouping({keys})')} AS INTEGER)", node.type)
-        projection = self._projections.get(node.group_alias)
-        return projection.add_value(value) if projection else value
+        return self._export_value(node.group_alias, value)
 
     def _emit_application(self, node: tree.Application) -> Expression:
         """Templates may repeat an argument, so a volatile one is bound to a variable."""

@@ -58,6 +58,11 @@ def has_key(pg_type: PgType, is_ordered: bool) -> bool:
     return name in _PLAIN_TYPES or name in ("numeric", "bpchar", "citext") or isinstance(pg_type, EnumType)
 
 
+def has_equal_variants(pg_type: PgType) -> bool:
+    """Return whether DuckDB deems values equal that functions tell apart, such as 1 month and 30 days."""
+    return (pg_type.element or pg_type).name in ("interval", "float4", "float8")
+
+
 def build_equality_key(value: Expression) -> str:
     """Return SQL that is NULL where `value` is, and equal for equal values of one representation."""
     if value.type is NUMERIC and not value.precision:

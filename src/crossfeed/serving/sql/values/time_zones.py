@@ -1,0 +1,112 @@
+"""PostgreSQL's rules of a time zone, for the zones in which DuckDB's own database has other rules.
+
+The two are released separately, and DuckDB's also lacks some old and some irregular transitions.
+"""
+
+from typing import NamedTuple
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+
+from crossfeed.model.types import quote_literal
+from crossfeed.serving.sql.analysis.catalog import RunQuery
+
+OFFSET_FUNCTION = "crossfeed_zone_offset"
+"""Takes a zone, whether the time is local, and the time's microseconds. Returns microseconds east of UTC."""
+
+_DAY_SECONDS = 86_400
+_CYCLE_SECONDS = 146_097 * _DAY_SECONDS
+# No zone has a transition before 1840, or an irregular one after 2100. The calendar repeats every 400 years.
+_FIRST_SECOND, _REGULAR_SECOND = -47_482 * _DAY_SECONDS, 47_482 * _DAY_SECONDS
+_END_SECOND = _REGULAR_SECOND + _CYCLE_SECONDS
+
+
+class ZoneRules(NamedTuple):
+    """`offsets[index + 1]` applies from `transitions[index]`. Both are in seconds."""
+
+    transitions: np.ndarray
+    offsets: np.ndarray
+    differs_from_duckdb: bool
+
+    def find_offsets(self, seconds: np.ndarray, is_local: bool) -> np.ndarray:
+        """As in PostgreSQL, a skipped local time has the earlier offset, and a repeated one the later."""
+        repeated = (seconds - _REGULAR_SECOND) % _CYCLE_SECONDS + _REGULAR_SECOND
+        starts = self.transitions + self.offsets[1:] if is_local else self.transitions
+        return self.offsets[np.searchsorted(starts, np.minimum(seconds, repeated), "right")]
+
+
+_rules_by_zone: dict[str, ZoneRules] = {}
+
+
+def is_utc(time_zone: str) -> bool:
+    return time_zone.lower().removeprefix("etc/") in ("utc", "gmt")
+
+
+def has_other_rules(zone: str, run_query: RunQuery) -> bool:
+    """Return whether DuckDB's conversions in `zone` must not be used."""
+    return not is_utc(zone) and load_rules(zone, run_query).differs_from_duckdb
+
+
+def load_rules(zone: str, run_query: RunQuery) -> ZoneRules:
+    if zone not in _rules_by_zone:
+        _rules_by_zone[zone] = _fetch_rules(zone, run_query)
+    return _rules_by_zone[zone]
+
+
+def build_offset(zone: str, moment_sql: str, is_local: bool = False) -> str:
+    return f"{OFFSET_FUNCTION}({quote_literal(zone)}, {is_local}, epoch_us({moment_sql}))"
+
+
+def get_local_time_pattern(zone: str) -> str:
+    """Return a pattern for `format_sql` that converts the `TIMESTAMPTZ` `{0}` to a `TIMESTAMP`."""
+    local_time = f"make_timestamp(epoch_us({{0}}) + {build_offset(zone, '{0}')})"
+    return f"if(isinf({{0}}), CAST({{0}} AS TIMESTAMP), {local_time})"
+
+
+def get_instant_pattern(zone: str) -> str:
+    """Return the inverse of `get_local_time_pattern`, which also takes a `DATE`."""
+    instant = f"make_timestamptz(epoch_us({{0}}) - {build_offset(zone, '{0}', is_local=True)})"
+    return f"if(isinf({{0}}), CAST({{0}} AS TIMESTAMPTZ), {instant})"
+
+
+def get_text_pattern(zone: str) -> str:
+    """Return a pattern for what the cast of the `TIMESTAMPTZ` `{0}` to `VARCHAR` would give in `zone`."""
+    offset = build_offset(zone, "{0}")
+    digits = f"regexp_replace(strftime(make_timestamp(abs({offset})), '%H:%M:%S'), '(:00)+$', '')"
+    suffix = f"if(isinf({{0}}), '', if({offset} < 0, '-', '+') || {digits})"
+    return f"(CAST({get_local_time_pattern(zone)} AS VARCHAR) || {suffix})"
+
+
+def _fetch_rules(zone: str, run_query: RunQuery) -> ZoneRules:
+    """Sample the offset, and bisect each change. No two transitions are less than a sample apart."""
+
+    def fetch_offsets(seconds: np.ndarray) -> np.ndarray:
+        # The colon keeps a name such as CET from being read as an abbreviation.
+        local_time = f"pg_catalog.timezone({quote_literal(':' + zone)}, pg_catalog.to_timestamp(second))"
+        [(text,)] = run_query(
+            f"SELECT ARRAY(SELECT pg_catalog.date_part('epoch', {local_time})::int8 - second "
+            f"FROM pg_catalog.unnest('{{{','.join(map(str, seconds.tolist()))}}}'::int8[]) second)"
+        )
+        return np.array((text or "").strip("{}").replace(",", " ").split(), np.int64)
+
+    samples = np.append(
+        np.arange(_FIRST_SECOND, _REGULAR_SECOND, 3 * _DAY_SECONDS),
+        np.arange(_REGULAR_SECOND, _END_SECOND + 1, 21 * _DAY_SECONDS),
+    )
+    offsets = fetch_offsets(samples)
+    [indexes] = np.diff(offsets).nonzero()
+    lows, highs = samples[indexes], samples[indexes + 1]
+    while (highs - lows > 1).any():
+        middles = (lows + highs) // 2
+        is_earlier = fetch_offsets(middles) == offsets[indexes]
+        lows, highs = np.where(is_earlier, middles, lows), np.where(is_earlier, highs, middles)
+    rules = ZoneRules(highs, np.append(offsets[0], offsets[indexes + 1]), False)
+    seconds = np.concatenate([samples, lows, highs])
+    table = pa.table({"second": seconds, "expected": rules.find_offsets(seconds, is_local=False)})
+    local_time = f"timezone({quote_literal(zone)}, make_timestamptz(second * 1000000))"
+    with duckdb.connect(config={"threads": 1}) as connection:
+        differences = connection.from_arrow(table).filter(
+            f"epoch_us({local_time}) <> (second + expected) * 1000000"
+        )
+        return rules._replace(differs_from_duckdb=bool(differences.limit(1).fetchall()))

@@ -1,0 +1,76 @@
+"""Subqueries see their own outer row, and keep the order that PostgreSQL gives their input."""
+
+import pytest
+
+from tests.serving.dialect.test_query_structures import check_equal_answers
+from tests.serving.gateway import load_view
+
+TERMS_SQL = """
+    SELECT i AS id, ['1 month', '30 days', '720 hours', '-9000000 hours', NULL][i % 5 + 1]::INTERVAL AS term,
+        [term] AS terms, ['0.0', '-0.0', '0.1'][i % 3 + 1]::DOUBLE AS zero
+    FROM range(30) t(i)
+"""
+SCANS_SQL = "SELECT i * 7919 % 400009 AS scan_id, i % 997 AS shipment_id FROM range(400000) t(i)"
+DUE_DATE = "(SELECT min(d + o.term) FROM typed WHERE d > '2024-01-01')"
+
+
+@pytest.fixture(scope="module")
+def check_queries(reference, unsharded_gateway):
+    for name, sql in (("terms", TERMS_SQL), ("scans", SCANS_SQL)):
+        reference.load_view(name, sql)
+        load_view(unsharded_gateway.database, name, sql)
+    return lambda *queries: check_equal_answers(reference, unsharded_gateway, queries)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT id, {DUE_DATE} FROM terms o",
+        f"SELECT id, {DUE_DATE} FROM (SELECT id, -term AS term FROM terms) o",
+        f"WITH o AS (SELECT * FROM terms) SELECT id, {DUE_DATE} FROM o",
+        f"SELECT id, {DUE_DATE} FROM terms o GROUP BY id, term",
+        f"SELECT id, {DUE_DATE}, rank() OVER (ORDER BY id % 2) FROM terms o",
+        f"SELECT {DUE_DATE} FROM (VALUES (interval '1 month'), ('30 days')) o(term)",
+        f"SELECT id, {DUE_DATE} FROM terms t, unnest(t.terms) o(term)",
+        f"SELECT t.id, {DUE_DATE} FROM typed t LEFT JOIN terms o ON o.id = t.id",
+        "SELECT id, (SELECT date '2024-02-01' + max(o.term) FROM typed LIMIT 1) FROM terms o GROUP BY id",
+        "SELECT id, due FROM terms o, LATERAL (SELECT max(d + o.term) AS due FROM typed) s",
+        "SELECT id, x FROM terms, unnest(terms) x",
+        "SELECT id, (SELECT max(i2 * o.zero)::text FROM typed WHERE i2 = 1) FROM terms o",
+        "SELECT id FROM terms o WHERE EXISTS (SELECT FROM typed WHERE d = date '2024-01-31' + o.term)",
+    ],
+)
+def test_subquery_tells_apart_outer_values_that_compare_as_equal(check_queries, sql):
+    check_queries(sql)
+
+
+SORTED = "SELECT shipment_id, scan_id FROM scans ORDER BY scan_id DESC"
+ROUTES = "(SELECT scan_id, ARRAY[scan_id, 0, -1] AS stops FROM scans WHERE scan_id <= 3000) routes"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT shipment_id, (array_agg(scan_id))[1] FROM ({SORTED}) s GROUP BY 1",
+        f"WITH s AS ({SORTED}) SELECT shipment_id, md5(string_agg(scan_id::text, ',')) FROM s GROUP BY 1",
+        f"SELECT (array_agg(x))[1:3] FROM (SELECT scan_id + 1 AS x FROM ({SORTED}) s) t",
+        "SELECT json_agg(id) FROM (SELECT id FROM typed ORDER BY n2 DESC, id) s",
+        f"SELECT scan_id, (SELECT stop FROM unnest(stops) stop LIMIT 1) FROM {ROUTES}",
+        f"SELECT scan_id, (SELECT unnest(stops) OFFSET 2) FROM {ROUTES}",
+        f"SELECT scan_id, ARRAY(SELECT stop + 1 FROM unnest(stops) stop) FROM {ROUTES}",
+        f"SELECT scan_id, array_agg(stop) FROM {ROUTES}, unnest(stops) stop GROUP BY 1",
+        f"SELECT * FROM ({SORTED}) s LIMIT 5",
+        f"SELECT id, (SELECT scan_id FROM ({SORTED}) s WHERE shipment_id = id LIMIT 1) FROM terms",
+    ],
+)
+def test_input_order_reaches_aggregates_and_limits(check_queries, sql):
+    check_queries(sql)
+
+
+def test_column_named_like_a_short_alias_is_not_taken_for_the_outer_table(
+    reference, unsharded_gateway, check_queries
+):
+    sql = f"SELECT 1 AS key, {', '.join(f'''json_object('id', 7) AS t{index}''' for index in range(4))}"
+    reference.load_view("documents", sql)
+    load_view(unsharded_gateway.database, "documents", sql)
+    check_queries("SELECT id, (SELECT concat(t0, t1, t2, t3, key + id) FROM documents) FROM terms")
