@@ -18,6 +18,7 @@ from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.functions import VALUE_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION
+from crossfeed.serving.sql.values.time_zones import OFFSET_FUNCTION
 from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
 
 Node = dict[str, Any]
@@ -30,7 +31,7 @@ _DENIED_FUNCTIONS = {
     *("json_serialize_plan", "get_block_size", "index_key", "pg_get_constraintdef", "pg_get_viewdef"),
     *("write_log", "nextval", "currval", "setval"),
 }
-_EMITTER_FUNCTIONS = {FALLBACK_FUNCTION}
+_EMITTER_FUNCTIONS = {FALLBACK_FUNCTION, OFFSET_FUNCTION}
 _READ_NODE_TYPES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
 
 

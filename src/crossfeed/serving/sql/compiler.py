@@ -26,6 +26,7 @@ from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.front_end import FrontEnd
 from crossfeed.serving.sql.postgres.relations import Relation
 from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.sql.templates.zoned_calls import has_instants
 from crossfeed.serving.store.instance import STATUS_SCHEMA
 from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.wire import pg_types
@@ -51,6 +52,8 @@ class DuckDbQuery(NamedTuple):
     view_columns: Sequence[tuple[str, tuple[Column, ...]]] = ()
     description_sql: str | None = None
     """In DuckDB's dialect, `sql` with NULL for each parameter, if there is one."""
+    text_zone: str | None = None
+    """The session's time zone, if the text of a result needs PostgreSQL's rules for it."""
 
 
 class QueryCompiler:
@@ -189,6 +192,8 @@ class QueryCompiler:
             (name, columns) for schema, name, columns in analysis.relations.values() if schema == VIEW_SCHEMA
         ]
         query = DuckDbQuery(translation.sql, references, analysis.columns, view_columns)
+        if any(map(has_instants, translation.types)) and context.has_other_rules(context.time_zone):
+            query = query._replace(text_zone=context.time_zone)
         if translation.volatility is Volatility.IMMUTABLE:
             texts = [query.sql, analysis.tree_text, *filter(None, parameters)]
             cache.put((analysis, parameters), query, sum(map(len, texts)))

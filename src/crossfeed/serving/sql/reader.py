@@ -297,7 +297,7 @@ class SnapshotReader:
                     [(_, plan), *_] = self._cursor.execute(f"{prefix} {sql}").fetchall()
                     plan = "\n".join([*(runner.explanations if runner else ()), plan.rstrip()])
                     sql = f"SELECT unnest(split({quote_literal(plan)}, chr(10)))"
-                batches = batches or self._run_in_duckdb(sql, columns, flags)
+                batches = batches or self._run_in_duckdb(sql, columns, flags, query.text_zone)
                 encode = partial(encode_values, convert_to_binary=self.front_end.convert_to_binary)
                 column_encoders = [
                     partial(encode, pg_type=column.type, is_binary=flag)
@@ -358,10 +358,10 @@ class SnapshotReader:
         return pa.table(formatted).to_reader()
 
     def _run_in_duckdb(
-        self, sql: str, columns: list[ResultColumn], flags: list[bool]
+        self, sql: str, columns: list[ResultColumn], flags: list[bool], text_zone: str | None
     ) -> pa.RecordBatchReader:
         expressions = [
-            f"{build_value_expression(f'#{index + 1}', column.type, flags[index])} AS c{index}"
+            f"{build_value_expression(f'#{index + 1}', column.type, flags[index], text_zone)} AS c{index}"
             for index, column in enumerate(columns)
         ]
         return self._cursor.sql(f"SELECT {', '.join(expressions)} FROM ({sql})").to_arrow_reader(

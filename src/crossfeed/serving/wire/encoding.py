@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 from crossfeed.model.types import get_arrow_type, normalize_type
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, get_duckdb_type
 from crossfeed.serving.sql.values.text_format import format_text
+from crossfeed.serving.sql.values.time_zones import get_text_pattern
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.pg_types import PgType
 
@@ -89,12 +90,16 @@ class CopyFormat(NamedTuple):
     has_header: bool
 
 
-def build_value_expression(operand: str, pg_type: PgType, is_binary: bool) -> str:
-    """Return the DuckDB expression whose result `encode_values` expects for the column `operand`."""
+def build_value_expression(operand: str, pg_type: PgType, is_binary: bool, text_zone: str | None) -> str:
+    """Return the DuckDB expression whose result `encode_values` expects for the column `operand`.
+
+    With `text_zone`, a `timestamptz` is formatted by PostgreSQL's rules for that zone.
+    """
     if pg_type.element:
-        return (
-            f"list_transform({operand}, lambda x: {build_value_expression('x', pg_type.element, is_binary)})"
-        )
+        element = build_value_expression("x", pg_type.element, is_binary, text_zone)
+        return f"list_transform({operand}, lambda x: {element})"
+    if text_zone and pg_type is pg_types.TIMESTAMPTZ and not is_binary:
+        return get_text_pattern(text_zone).format(operand)
     if is_binary:
         return _BINARY_EXPRESSIONS.get(pg_type, f"{{0}}::{get_duckdb_type(pg_type)}").format(operand)
     return _TEXT_EXPRESSIONS.get(pg_type, "{0}::VARCHAR").format(operand)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from crossfeed.model.schema import Column
 from crossfeed.serving.sql.analysis.catalog import RunQuery
+from crossfeed.serving.sql.values import time_zones
 
 
 class Table(NamedTuple):
@@ -38,3 +39,6 @@ class TranslationContext(NamedTuple):
     @property
     def date_style(self) -> str:
         return self.settings["datestyle"]
+
+    def has_other_rules(self, zone: str) -> bool:
+        return time_zones.has_other_rules(zone, self.run_query)

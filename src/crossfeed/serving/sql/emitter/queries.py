@@ -18,13 +18,19 @@ from crossfeed.serving.sql.emitter.rows import (
     remove_duplicates,
 )
 from crossfeed.serving.sql.emitter.scalars import ScalarEmitter
+from crossfeed.serving.sql.templates.arrays import SERIES_SIGNATURES
 from crossfeed.serving.sql.values.calls import SortItem
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
     convert_to_text_numeric,
     widen_decimal,
 )
-from crossfeed.serving.sql.values.expression import MAX_PRECISION, Expression, raise_unsupported
+from crossfeed.serving.sql.values.expression import (
+    MAX_PRECISION,
+    Expression,
+    get_duckdb_type,
+    raise_unsupported,
+)
 from crossfeed.serving.wire.pg_types import BOOL, INT8
 
 _LateSql = Callable[[], str]
@@ -261,6 +267,9 @@ class QueryEmitter(ScalarEmitter):
         return f"(VALUES {items}) {source.alias}({names})"
 
     def _emit_function_source(self, source: tree.FunctionSource) -> str:
+        match source.calls:
+            case [(tree.FunctionCall() as series, _)] if series.function.signature in SERIES_SIGNATURES:
+                return self._emit_series(source.alias, series)
         table, values, lengths = DerivedTable(source.alias), [], []
         for call, field_types in source.calls:
             value = self._emit_scalar(call)
@@ -276,6 +285,18 @@ class QueryEmitter(ScalarEmitter):
             values.append(table.add_value(Expression(numbers, INT8)))
         self._sources[source.alias] = values
         return table.format_table()
+
+    def _emit_series(self, alias: str, call: tree.FunctionCall) -> str:
+        """Stream the values, with their ordinality. As a list, they would all be in memory."""
+        bounds, table, name = DerivedTable(next(self._names)), DerivedTable(alias), next(self._names)
+        start, stop = (bounds.add_column(self._emit_scalar(item).sql) for item in call.arguments)
+        self._sources[alias] = [
+            table.add_value(Expression(f"CAST({name}.c1 AS {get_duckdb_type(call.type)})", call.type)),
+            table.add_value(Expression(f"({name}.c1 - {start} + 1)", INT8)),
+        ]
+        return table.format_table(
+            Rows([], f"FROM {bounds.format_table()}, generate_series({start}, {stop}) {name}(c1)")
+        )
 
     def _emit_subquery(self, node: tree.Subquery) -> Expression:
         outer_aliases, read_count = set(self._sources), len(self._read_aliases)

@@ -57,7 +57,7 @@ class Grouping(DerivedTable):
 
 @dataclass
 class TextColumns:
-    """The text of those values of the source `alias` that a correlated subquery reads and `has_equal_variants`.
+    """The text of the values of `alias` that a correlated subquery reads, if they have equal variants.
 
     DuckDB evaluates such a subquery once for all outer rows whose columns are equal.
     """

@@ -16,7 +16,9 @@ from crossfeed.serving.sql.emitter.columns import read_column
 from crossfeed.serving.sql.emitter.context import Table, TranslationContext
 from crossfeed.serving.sql.emitter.folding import ConstantFolder
 from crossfeed.serving.sql.emitter.rows import DerivedTable, Grouping, TextColumns, list_stored_parts
+from crossfeed.serving.sql.templates.fallback import build_fallback_cast
 from crossfeed.serving.sql.templates.registry import translate_call, translate_text_cast
+from crossfeed.serving.sql.templates.zoned_calls import has_instants
 from crossfeed.serving.sql.values.calls import AggregateClauses, Call, SortItem
 from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
@@ -205,6 +207,8 @@ class ScalarEmitter(ABC):
             return self._folder.fold_cast(value, target)
         if not is_through_text:
             raise_unsupported(f"a cast from {value.type.sql_name} to {target.sql_name}")
+        if has_instants(value.type) and self._context.has_other_rules(self._context.time_zone):
+            return build_fallback_cast(value, target, self._context.time_zone, self._context.date_style)
         if target.name in _STRING_TYPES:
             return Expression(format_text(value), target)
         return translate_text_cast(value, target, self._context.time_zone, self._context.date_style)
@@ -228,7 +232,7 @@ class ScalarEmitter(ABC):
         is_variadic: bool = False,
     ) -> Expression:
         call = Call(function, tuple(arguments), result_type, self._context.time_zone, operator, is_variadic)
-        call.date_style = self._context.date_style
+        call.date_style, call.has_other_rules = self._context.date_style, self._context.has_other_rules
         self._volatile_call_count += function.volatility is Volatility.VOLATILE
         if function.returns_set:
             return self._build_unnest(translate_call(call))

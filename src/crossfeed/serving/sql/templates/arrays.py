@@ -1,9 +1,16 @@
 """Templates for arrays, and for the set-returning functions, whose SQL is a list of their rows."""
 
-from crossfeed.serving.sql.templates.table import TemplateTable, escape_braces, format_sql, get_constant
+from crossfeed.serving.errors import SqlState
+from crossfeed.serving.sql.templates.table import (
+    TemplateTable,
+    build_error,
+    escape_braces,
+    format_sql,
+    get_constant,
+)
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.comparison import build_equality_key
-from crossfeed.serving.sql.values.expression import Expression
+from crossfeed.serving.sql.values.expression import Expression, get_duckdb_type
 from crossfeed.serving.sql.values.text_format import format_text
 
 TEMPLATES = TemplateTable()
@@ -17,10 +24,25 @@ TEMPLATES.add_patterns(
             "CASE WHEN {0} IS NOT NULL OR {1} IS NOT NULL THEN list_concat({0}, {1}) END"
         ),
         "unnest(anyarray)": "{0}",
-        "generate_series(int4,int4)": "CAST(generate_series({0}, {1}) AS INTEGER[])",
-        "generate_series(int8,int8)": "generate_series({0}, {1})",
     }
 )
+
+SERIES_SIGNATURES = ("generate_series(int4,int4)", "generate_series(int8,int8)")
+# DuckDB builds the lists for 2,048 rows at once, and neither counts their memory nor cancels the work.
+_MAX_CONSTANT_SERIES_LENGTH = 10_000_000
+_MAX_SERIES_LENGTH = 20_000
+
+
+@TEMPLATES.register(*SERIES_SIGNATURES)
+def _translate_series(call: Call, start: Expression, stop: Expression) -> str:
+    limit = _MAX_CONSTANT_SERIES_LENGTH if start.is_constant and stop.is_constant else _MAX_SERIES_LENGTH
+    error = build_error(
+        f"this generate_series is limited to {limit:,} values: call it as an item of FROM by itself",
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+    )
+    checked_stop = f"if(CAST({{1}} AS HUGEINT) - {{0}} >= {limit}, {error}, {{1}})"
+    pattern = f"CAST(generate_series({{0}}, {checked_stop}) AS {get_duckdb_type(call.result_type)}[])"
+    return format_sql(pattern, start.sql, stop.sql)
 
 
 @TEMPLATES.register(*(f"array{name}(anyarray,anyarray)" for name in ("contains", "contained", "overlap")))

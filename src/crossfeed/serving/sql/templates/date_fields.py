@@ -5,13 +5,14 @@ from crossfeed.serving.sql.templates.dates import (
     Duration,
     build_epoch_microseconds,
     find_region_zone,
-    is_utc,
+    get_zone_patterns,
 )
 from crossfeed.serving.sql.templates.intervals import DAY_MICROSECONDS, PART_PATTERNS
 from crossfeed.serving.sql.templates.numerics import scale_integer
 from crossfeed.serving.sql.templates.table import TemplateTable, format_sql, get_constant
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import Expression, build_decimal
+from crossfeed.serving.sql.values.time_zones import is_utc
 
 TEMPLATES = TemplateTable()
 
@@ -94,6 +95,8 @@ def _translate_date_part(_: Call, name: Expression, value: Expression) -> str | 
 @TEMPLATES.register("date_trunc(text,timestamp)", "date_trunc(text,timestamptz)", constants=[0])
 def _translate_truncation(call: Call, name: Expression, value: Expression) -> str | None:
     unit = _get_unit(name)
+    if value.type.name == "timestamptz" and call.has_other_rules(call.time_zone):
+        return _truncate_in_zone(call, unit, value, call.time_zone)
     if unit in _TIME_UNITS and value.type.name == "timestamptz" and not is_utc(call.time_zone):
         return _truncate_time(unit, value, "{0}")
     return f"date_trunc('{unit}', {value.sql})" if unit in (*_DATE_UNITS, *_TIME_UNITS) else None
@@ -101,14 +104,18 @@ def _translate_truncation(call: Call, name: Expression, value: Expression) -> st
 
 @TEMPLATES.register("date_trunc(text,timestamptz,text)", constants=[0, 2])
 def _translate_truncation_in_zone(
-    _: Call, name: Expression, value: Expression, zone: Expression
+    call: Call, name: Expression, value: Expression, zone: Expression
 ) -> str | None:
-    unit, zone_sql = _get_unit(name), find_region_zone(get_constant(zone))
-    if zone_sql and unit in _TIME_UNITS:
-        return _truncate_time(unit, value, f"timezone({zone_sql}, {{0}})")
-    if zone_sql and unit in _DATE_UNITS:
-        return f"timezone({zone_sql}, date_trunc('{unit}', timezone({zone_sql}, {value.sql})))"
-    return None
+    region = find_region_zone(get_constant(zone))
+    return region and _truncate_in_zone(call, _get_unit(name), value, region)
+
+
+def _truncate_in_zone(call: Call, unit: str, value: Expression, zone: str) -> str | None:
+    local_time, instant = get_zone_patterns(call, zone)
+    if unit in _TIME_UNITS:
+        return _truncate_time(unit, value, local_time)
+    truncated = f"date_trunc('{unit}', {format_sql(local_time, value.sql)})"
+    return format_sql(instant, truncated) if unit in _DATE_UNITS else None
 
 
 def _truncate_time(unit: str, value: Expression, local_time_pattern: str) -> str:

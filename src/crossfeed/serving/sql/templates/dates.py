@@ -13,6 +13,7 @@ from crossfeed.serving.sql.templates.intervals import DAY_MICROSECONDS, PART_PAT
 from crossfeed.serving.sql.templates.table import TemplateTable, build_error, format_sql, get_constant
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, get_duckdb_type
+from crossfeed.serving.sql.values.time_zones import get_instant_pattern, get_local_time_pattern, is_utc
 
 TEMPLATES = TemplateTable()
 
@@ -34,14 +35,16 @@ class Duration(NamedTuple):
     microseconds_sql: str
 
 
-def is_utc(time_zone: str) -> bool:
-    return time_zone.lower().removeprefix("etc/") in ("utc", "gmt")
-
-
 def find_region_zone(name: str) -> str | None:
-    """Return the SQL literal of a zone such as `Europe/Oslo`, which means the same in both systems."""
-    zone = "UTC" if is_utc(name) else _get_region_zones().get(name.lower())
-    return zone and quote_literal(zone)
+    """Return the usual spelling of a zone such as `Europe/Oslo`, which is no abbreviation."""
+    return "UTC" if is_utc(name) else _get_region_zones().get(name.lower())
+
+
+def get_zone_patterns(call: Call, zone: str) -> tuple[str, str]:
+    """Return the patterns that convert an instant to the local time in `zone`, and back."""
+    if call.has_other_rules(zone):
+        return get_local_time_pattern(zone), get_instant_pattern(zone)
+    return (f"timezone({quote_literal(zone)}, {{0}})",) * 2
 
 
 @cache
@@ -60,7 +63,7 @@ def build_epoch_microseconds(moment_sql: str) -> str:
 def _translate_shift(call: Call, moment: Expression, offset: Expression) -> str:
     operator = "+" if "_pl" in call.function.name else "-"
     if moment.type.name == "timestamptz":
-        sql = _shift_instant(moment.sql, operator, offset, is_utc(call.time_zone))
+        sql = _shift_instant(call, moment.sql, operator, offset)
     else:
         sql = f"({moment.sql} {operator} {offset.sql})"
     if call.result_type.name == "date":
@@ -70,9 +73,13 @@ def _translate_shift(call: Call, moment: Expression, offset: Expression) -> str:
     return format_sql(f"CASE WHEN {is_outside} AND isfinite({{0}}) THEN {_RANGE_ERROR} ELSE {{0}} END", sql)
 
 
-def _shift_instant(sql: str, operator: str, offset: Expression, is_in_utc: bool) -> str:
+def _shift_instant(call: Call, sql: str, operator: str, offset: Expression) -> str:
     """PostgreSQL adds the months and then the days to the local time, and finds the offset after each."""
     local_shift = f"CAST(CAST({{0}} AS TIMESTAMP) {operator} to_UNIT({{1}}) AS TIMESTAMPTZ)"
+    if call.has_other_rules(call.time_zone):
+        local_time, instant = get_zone_patterns(call, call.time_zone)
+        local_shift = instant.format(f"({local_time} {operator} to_UNIT({{1}}))")
+    is_in_utc = is_utc(call.time_zone)
     parts = [format_sql(pattern, offset.sql) for pattern in PART_PATTERNS.values()]
     if offset.constant:
         months, days, time = parse_interval(offset.constant)
@@ -106,8 +113,9 @@ def _translate_difference(call: Call, left: Expression, right: Expression) -> Ex
 @TEMPLATES.register("timezone(text,timestamp)", "timezone(text,timestamptz)", constants=[0])
 def _translate_time_zone(call: Call, zone: Expression, moment: Expression) -> str | None:
     name = get_constant(zone).lower()
-    if zone_sql := find_region_zone(name):
-        return f"timezone({zone_sql}, {moment.sql})"
+    if region := find_region_zone(name):
+        local_time, instant = get_zone_patterns(call, region)
+        return format_sql(instant if moment.type.name == "timestamp" else local_time, moment.sql)
     if name in _ZONE_ABBREVIATIONS and is_utc(call.time_zone):
         minutes = _ZONE_ABBREVIATIONS[name] * 60
     elif match := _POSIX_OFFSET.fullmatch(name):

@@ -6,12 +6,14 @@ from collections.abc import Sequence
 
 import duckdb
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.serving.errors import SqlError, SqlState, encode_error
 from crossfeed.serving.sql.postgres.connection import list_rows
 from crossfeed.serving.sql.postgres.server import PostgresServer
+from crossfeed.serving.sql.values.time_zones import OFFSET_FUNCTION, load_rules
 
 FALLBACK_FUNCTION = "crossfeed_call_postgres"
 MAX_ROW_COUNT = 1_000_000
@@ -21,6 +23,7 @@ _ROLE_NAME = "crossfeed fallback"
 # DuckDB notices a cancellation only between vectors.
 _VECTOR_TIMEOUT = "20s"
 _MAX_QUERY_COUNT = 4096
+_MAX_HASH_COUNT = 8 * MAX_ROW_COUNT
 _MAX_VECTOR_BYTES = 128 * 2**20
 _MAX_CACHE_BYTES = 64 * 2**20
 _CACHE_ENTRY_OVERHEAD_BYTES = 150
@@ -36,7 +39,24 @@ class FallbackRequest(msgspec.Struct, frozen=True, array_like=True):
 
 
 def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServer) -> None:
-    """Define `FALLBACK_FUNCTION(request, query id, item, number of rows in the item)`."""
+    """Define `FALLBACK_FUNCTION(request, query id, item, row count of the item)` and `OFFSET_FUNCTION`."""
+
+    def run_query(sql: str) -> list[list[str | None]]:
+        with server.borrow_connection(_ROLE_NAME, {}) as connection:
+            return [
+                [None if value is None else value.decode() for value in row]
+                for row in list_rows(connection.run_statement(sql))
+            ]
+
+    def find_offsets(zones: pa.ChunkedArray, flags: pa.ChunkedArray, times: pa.ChunkedArray) -> pa.Array:
+        if not len(times):  # DuckDB has removed the rows with NULL.
+            return pa.array([], pa.int64())
+        rules = load_rules(zones[0].as_py(), run_query)
+        return pa.array(rules.find_offsets(times.to_numpy() // 10**6, flags[0].as_py()) * 10**6)
+
+    instance.create_function(  # type: ignore[call-overload]
+        OFFSET_FUNCTION, find_offsets, ["VARCHAR", "BOOLEAN", "BIGINT"], "BIGINT", type="arrow"
+    )
     instance.create_function(  # type: ignore[call-overload]
         FALLBACK_FUNCTION,
         _FallbackRunner(server).evaluate_vector,
@@ -47,13 +67,21 @@ def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServe
     )
 
 
+class _Usage(msgspec.Struct):
+    """What one query has sent. `hashes` identify the items, which may have left the cache, and ascend."""
+
+    hashes: np.ndarray
+    row_count: int = 0
+
+
 class _FallbackRunner:
     """Sends each distinct item of a query once, while its result stays in a cache of bounded size."""
 
     def __init__(self, server: PostgresServer) -> None:
         self._server = server
         self._lock = threading.Lock()
-        self._row_counts_by_query: OrderedDict[int, int] = OrderedDict()
+        self._usage_by_query: OrderedDict[int, _Usage] = OrderedDict()
+        self._hash_count = 0
         self._caches: dict[tuple[int, str], dict[str, bytes | None]] = {}
         self._cache_bytes = 0
 
@@ -71,9 +99,8 @@ class _FallbackRunner:
         new_items = [item for item in distinct_items if item not in cache]
         request = msgspec.json.decode(request_text, type=FallbackRequest)
         try:
-            self._count_rows(
-                query_id, request, len(new_items) + int((row_counts.to_numpy() - 1).clip(0).sum())
-            )
+            hashes = np.unique(np.array([hash((request_text, item)) for item in new_items], np.int64))
+            self._count_rows(query_id, request, hashes, int((row_counts.to_numpy() - 1).clip(0).sum()))
             results = self._fetch_results(request, new_items) if new_items else []
             cache.update(zip(new_items, results, strict=True))
             self._limit_caches(new_items, results)
@@ -84,13 +111,21 @@ class _FallbackRunner:
             raise ValueError(encode_error(error.state, error.message, error.hint)) from None
         return texts.take(encoded.indices)
 
-    def _count_rows(self, query_id: int, request: FallbackRequest, row_count: int) -> None:
+    def _count_rows(
+        self, query_id: int, request: FallbackRequest, hashes: np.ndarray, extra_count: int
+    ) -> None:
         with self._lock:
-            row_count += self._row_counts_by_query.pop(query_id, 0)
-            self._row_counts_by_query[query_id] = row_count
-            if len(self._row_counts_by_query) > _MAX_QUERY_COUNT:
-                self._row_counts_by_query.popitem(last=False)
-        if row_count > MAX_ROW_COUNT:
+            usage = self._usage_by_query.setdefault(query_id, _Usage(hashes[:0]))
+            self._usage_by_query.move_to_end(query_id)
+            indexes = np.searchsorted(usage.hashes, hashes)
+            is_new = indexes == np.searchsorted(usage.hashes, hashes, "right")
+            if new_count := int(is_new.sum()):
+                usage.hashes = np.insert(usage.hashes, indexes[is_new], hashes[is_new])
+            usage.row_count += new_count + extra_count
+            self._hash_count += new_count
+            while len(self._usage_by_query) > _MAX_QUERY_COUNT or self._hash_count > _MAX_HASH_COUNT:
+                self._hash_count -= len(self._usage_by_query.popitem(last=False)[1].hashes)
+        if usage.row_count > MAX_ROW_COUNT:
             raise SqlError(
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                 f"{request.name} is limited to {MAX_ROW_COUNT:,} distinct rows of arguments in one query",

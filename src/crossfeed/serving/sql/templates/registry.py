@@ -16,6 +16,7 @@ from crossfeed.serving.sql.templates import (
 )
 from crossfeed.serving.sql.templates.fallback import build_fallback_call, build_fallback_cast
 from crossfeed.serving.sql.templates.table import Template
+from crossfeed.serving.sql.templates.zoned_calls import adapt_call
 from crossfeed.serving.sql.values.calls import Call
 from crossfeed.serving.sql.values.expression import Expression, bind_once, get_duckdb_type
 from crossfeed.serving.sql.values.text_format import format_text
@@ -53,7 +54,8 @@ _COMMON_INPUT_PATTERNS = {
 def translate_call(call: Call) -> Expression:
     """For a set-returning function, the result's SQL is a list of values of the result's type."""
     template = TEMPLATES.get(call.function.signature) if call.function.schema == "pg_catalog" else None
-    return (template.translate_call(call) if template else None) or build_fallback_call(call)
+    adapted = template and adapt_call(call)
+    return (template and adapted and template.translate_call(adapted)) or build_fallback_call(call)
 
 
 def translate_text_cast(value: Expression, target: PgType, time_zone: str, date_style: str) -> Expression:

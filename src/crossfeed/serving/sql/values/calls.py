@@ -66,6 +66,7 @@ class Call:
         is_variadic: Whether the last argument is the array of the VARIADIC arguments.
         clauses: Set for an aggregate or a window function.
         date_style: The session's `DateStyle`, which only PostgreSQL applies.
+        has_other_rules: As in `time_zones`, for the name of a zone.
     """
 
     function: Function
@@ -76,3 +77,4 @@ class Call:
     is_variadic: bool = False
     clauses: AggregateClauses | None = None
     date_style: str = "ISO, MDY"
+    has_other_rules: Callable[[str], bool] = lambda _: False

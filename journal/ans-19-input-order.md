@@ -1,0 +1,16 @@
+# ANS-19: the order of a sorted subquery was lost
+
+**Found by:** the independent query tester.
+
+**Symptom:** `(array_agg(id))[1]` over a sorted subquery, and `LIMIT 1` over `unnest`, picked other rows than
+PostgreSQL.
+
+**Cause:** DuckDB aggregates in parallel and turns a correlated LIMIT into a window, so neither keeps its input's order.
+
+**Fix:** analysis/input_order.py makes the order explicit. The inner sort keys, or a function's ordinality, become
+hidden outputs and the ORDER BY of the concatenating aggregate, the LIMIT or the `ARRAY(...)`.
+
+**Cost and limits:** A sort for each such aggregate. Over a join, the keys are those of its ordered sources, and
+PostgreSQL's own order depends on its plan. A window without ORDER BY is unchanged.
+
+**Test:** `test_input_order_reaches_aggregates_and_limits`

@@ -1,0 +1,15 @@
+# SEC-3: a series or a value outside the memory limit
+
+**Found by:** the independent client tester.
+
+**Symptom:** A join with `generate_series(1, 2000000000)` took 4 GB in 2 s, under limits of 1 GB and 1 s.
+
+**Cause:** The series was one list. DuckDB neither counts nor cancels the construction of one value.
+
+**Fix:** A series in FROM is streamed by DuckDB's table function. Elsewhere its length is checked first.
+
+**Cost and limits:** Other ways to build one huge value remain, such as nested `replace` or `repeat` in DuckDB's
+dialect. A limit on the process's address space was rejected: the allocation that fails may belong to any thread,
+including the one that applies versions.
+
+**Test:** tests/serving/dialect/test_limits.py
