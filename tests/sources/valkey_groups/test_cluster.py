@@ -366,3 +366,40 @@ def test_detached_replica_does_not_inherit_the_stored_copy(cluster):
         primary.client.delete(*list_keys(pair))
         replica.catch_up()
         assert (pair,) not in replica.rows["counts"]
+
+
+def test_slot_assignments_in_the_stream_start_no_scan(cluster):
+    source, target = cluster.nodes
+    cluster.add_replica(source)
+    wait_until(lambda: all(read_primary_ids(n) == {source.node_id, target.node_id} for n in cluster.nodes))
+    pair = next(pair for pair, owner in cluster.owners.items() if owner is source)
+    with start_replica(source.url, TABLES) as replica:
+        scan_count = count_calls(source.client, "scan")
+        cluster.migrate_keys(pair, target)
+        assert cluster.try_transfer(pair)
+        follow_until(replica, lambda: get_counts(replica) == cluster.counts)
+        replica.catch_up()
+        assert count_calls(source.client, "scan") == scan_count
+
+
+@pytest.mark.parametrize("source_index", [0, 1])
+def test_key_on_two_nodes_has_the_value_that_clients_see(cluster, source_index):
+    source, target = cluster.nodes[source_index], cluster.nodes[1 - source_index]
+    pair = next(pair for pair, owner in cluster.owners.items() if owner is source)
+    slot, keys = key_slot(b"%d" % pair), " ".join(list_keys(pair))
+    migration = ("MIGRATE", "127.0.0.1", target.port, "", 0, 60000)
+    with start_replica(source.url, TABLES) as replica:
+        run_commands(target.client, f"CLUSTER SETSLOT {slot} IMPORTING {source.node_id}")
+        run_commands(source.client, f"CLUSTER SETSLOT {slot} MIGRATING {target.node_id}")
+        # COPY leaves the keys on both nodes, as a timeout can.
+        source.client.execute_command(*migration, "COPY", "KEYS", *keys.split())
+        for _ in range(2):
+            cluster.counts[pair] = source.client.eval(TRANSFER_SCRIPT, 3, *keys.split())
+            replica.catch_up()
+            assert get_counts(replica) == cluster.counts
+            replica.reopen()
+            replica.backfill()
+            assert get_counts(replica) == cluster.counts
+        source.client.execute_command(*migration, "REPLACE", "KEYS", *keys.split())
+        assert cluster.try_transfer(pair)
+        follow_until(replica, lambda: get_counts(replica) == cluster.counts)

@@ -115,3 +115,36 @@ def test_sentinel_with_a_lower_epoch_does_not_replace_the_primary(service, tmp_p
             sentinel.kill()
             replica.reopen()
             assert_converges(replica, connect(standby))
+
+
+def test_promoted_replica_is_followed_before_the_failover_ends(service, tmp_path):
+    primary, standby, sentinel, url = service
+    with build_server(tmp_path / "c", {"replica-priority": 0}) as slow:
+        # Its synchronization with the new primary never ends, so the failover does not.
+        run_commands(connect(slow), f"REPLICAOF 127.0.0.1 {primary.port}")
+        wait_until(lambda: connect(slow).info("replication")["master_link_status"] == "up")
+        run_commands(connect(slow), "CONFIG SET masterauth wrong")
+
+        def count_linked_replicas():
+            replies = connect(sentinel).execute_command("SENTINEL", "REPLICAS", "main")
+            return sum(reply[reply.index(b"master-link-status") + 1] == b"ok" for reply in replies)
+
+        wait_until(lambda: count_linked_replicas() == 2)
+        run_commands(connect(sentinel), "SENTINEL SET main failover-timeout 600000")
+        wait_until(lambda: start_failover(sentinel))
+        wait_for_promotion(sentinel, standby)
+        wait_until(lambda: connect(standby).hset("tier:2", "points", 2) is not None)
+        with start_replica(url) as replica:
+            assert (2,) in replica.rows["tiers"]
+
+
+def test_head_is_confirmed_without_sentinels_only_while_every_replica_follows(service):
+    _, standby, sentinel, url = service
+    wait_until(lambda: connect(sentinel).info("sentinel")["master0"]["slaves"] == 1)
+    with start_replica(url) as replica:
+        sentinel.kill()
+        for _ in range(10):
+            replica.catch_up()
+        run_commands(connect(standby), "REPLICAOF NO ONE")
+        with pytest.raises(TransientError, match="may have been replaced"):
+            replica.read_until(lambda: not replica.session.fetch_head())

@@ -128,12 +128,17 @@ class CaptureSession:
             state = _read_state(store, value.state)
         backfilling = {item.table.name for item in value.backfills if item.exact_from is None}
         backfilling |= {r.table.name for r in requests if not any(map(r.is_served_by, value.backfills))}
+        stored = [item for item in value.backfills if item.is_stored]
+        repairing = {
+            r.table.name for r in requests if r.repair_number and not any(map(r.is_served_by, stored))
+        }
         request = SessionRequest(
             tables,
             value.checkpoint,
             state,
             frozenset(backfilling),
             first_generation=value.first_generation,
+            repairing_tables=frozenset(repairing),
             database_id=database_id,
         )
         with self._waits.track("the source to open its log"):

@@ -11,13 +11,15 @@ import hiredis
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.sources.base import ShardContext
-from crossfeed.sources.valkey.connection import Connection, Request
+from crossfeed.sources.valkey.connection import TIMEOUT_SECONDS, Connection, Request
 from crossfeed.sources.valkey.packed_values import pack_fields
 from crossfeed.sources.valkey.scan_script import ScanPage, build_scan_request, decode_scan_reply
 from crossfeed.sources.valkey.table_copy import UNKNOWN, Value
 from crossfeed.sources.valkey.table_layout import TableLayout
 from crossfeed.sources.valkey.urls import Login
 
+# A module can open any key. These implement data types of their own, and write no other hash or string.
+_DATA_TYPE_MODULE_PREFIXES = (b"JSON.", b"BF.", b"CF.", b"CMS.", b"TOPK.", b"TDIGEST.", b"TS.")
 _REPLICATION_INFO_REQUEST = ("INFO", "replication")
 # A cluster node refuses a transaction over several slots, but not a script that declares no keys.
 _KEY_SCRIPT = """
@@ -52,8 +54,10 @@ class KeyRead:
 class Client:
     """Read-only queries on one connection. Thread-safe."""
 
-    def __init__(self, context: ShardContext, address: Address, login: Login) -> None:
-        self.connection = Connection(context, address, login)
+    def __init__(
+        self, context: ShardContext, address: Address, login: Login, timeout: float = TIMEOUT_SECONDS
+    ) -> None:
+        self.connection = Connection(context, address, login, timeout)
         self._lock = threading.Lock()
         self._prefetched_requests: Sequence[Request] = ()
         # Both are optional. NO-TOUCH keeps scans out of the server's LRU and LFU statistics.
@@ -84,10 +88,16 @@ class Client:
         return _parse_info(self.execute("INFO", section))
 
     def declares_keys(self, command_name: bytes) -> bool:
-        """Return whether the server knows key arguments of the command."""
+        """Return whether every hash or string that the command changes is known to be among its arguments."""
         (description,) = self.execute("COMMAND", "INFO", command_name)
-        first_key_index, key_specifications = 3, 8
-        return bool(description and (description[first_key_index] or description[key_specifications]))
+        flags, first_key_index, key_specifications = 2, 3, 8
+        if not description:
+            return False
+        if b"module" in description[flags] and not command_name.upper().startswith(
+            _DATA_TYPE_MODULE_PREFIXES
+        ):
+            return False
+        return bool(description[first_key_index] or description[key_specifications])
 
     def read_scan_page(self, layout: TableLayout, cursor: bytes) -> tuple[ScanPage, KeyRead]:
         """Read the page at the SCAN `cursor` atomically.

@@ -4,11 +4,12 @@ Each primary has its own stream and copies. A transaction stays within one slot,
 exact offset for each node, holds whole transactions. Only a migration involves two nodes: the target gains a
 key, and then the source deletes it. So a cut is used only if it passes two tests.
 
-1. No key is in transit. If a node has deleted a key that no node has, every stream is received up to its
-   node's current head. That includes the key's arrival if the delete was a migration, and the target is then
-   advanced past it.
+1. No key is in transit. If a node has deleted a key, every stream is received up to its node's current
+   head. That includes the key's arrival if the delete was a migration, and the target is then advanced past
+   it.
 2. Nodes that have the same key agree on its value. Otherwise the source is behind, and is advanced past its
-   delete.
+   delete. If its stream has none, as after a MIGRATE that timed out, the key's *owner* is the node that
+   serves its slot to clients. Only that value counts.
 
 A table is then the union of the copies, and a migration changes no row. A primary continues the stored copy
 whose replication ID it has inherited, so a failover costs no scan.
@@ -32,11 +33,11 @@ from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.follower import Follower
 from crossfeed.sources.valkey.server_group import ServerGroup
-from crossfeed.sources.valkey.slot_imports import is_being_imported, is_import_end
+from crossfeed.sources.valkey.slot_imports import is_being_imported, is_import_end, is_in_ranges
 from crossfeed.sources.valkey.state import NodeToken, ResumeToken
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
-from crossfeed.sources.valkey.topology import list_primaries
+from crossfeed.sources.valkey.topology import fetch_slot_claim, list_primaries
 
 _HEAD_NUMBER_SHIFT = 24
 _MAX_PENDING_HEAD_COUNT = 10_000
@@ -100,6 +101,7 @@ class Cluster(ServerGroup):
                 self._nodes.append(node := create_node(NodeToken(next(numbers), primary.address)))
             node.client = own_client
         self._next_node_number = next(numbers)
+        self._committed_owners = self._owners = token.key_owners if token else {}
         self._live_nodes = [node for node in self._nodes if node.client]
         self.copies = {
             f"{node.token.number}/{name}": copy for node in self._nodes for name, copy in node.copies.items()
@@ -166,19 +168,25 @@ class Cluster(ServerGroup):
 
     def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
         merged = {}
-        for key in set().union(*(node.list_written_keys(table_name) for node in self._nodes)):
-            value = _find_value(node.get_value(table_name, key) for node in self._live_nodes)
-            if value != _find_value(node.get_committed_value(table_name, key) for node in self._nodes):
+        written_keys = (node.list_written_keys(table_name) for node in self._nodes)
+        for key in set(self._committed_owners).union(*written_keys):
+            nodes = _sort_nodes(self._live_nodes, self._owners.get(key))
+            value = _find_value(node.get_value(table_name, key) for node in nodes)
+            if value != self._get_committed_value(table_name, key):
                 merged[key] = value
         return merged
 
     def get_committed_values(self, table_name: str) -> dict[bytes, bytes]:
-        return {
+        values = {
             key: value
             for node in self._nodes
             for key, value in node.copies[table_name].committed.items()
             if not is_being_imported(node.token.imports, key)
         }
+        for key in self._committed_owners:
+            if (value := self._get_committed_value(table_name, key)) is not None:
+                values[key] = value
+        return values
 
     def commit_position(self) -> Checkpoint:
         old_tokens = [node.token for node in self._live_nodes]
@@ -190,14 +198,21 @@ class Cluster(ServerGroup):
                 *identity, stream.offset, interpreter.selected_database, interpreter.imports
             )
         tokens = [node.token for node in self._live_nodes]
-        self._offset += tokens != old_tokens
+        self._offset += tokens != old_tokens or self._owners != self._committed_owners
         while self._heads and all(
             t.offset >= head for t, head in zip(tokens, self._heads[0][1], strict=True)
         ):
             self._offset = max(self._offset, self._heads.popleft()[0] << _HEAD_NUMBER_SHIFT)
         text = ",".join(f"{token.replication_id}:{token.offset}" for token in tokens)
-        token = ResumeToken(None, None, tokens, self._next_node_number, self._url.addresses)
+        self._committed_owners = self._owners
+        token = ResumeToken(
+            None, None, tokens, self._next_node_number, self._url.addresses, key_owners=self._owners
+        )
         return Checkpoint(Position(self._generation, self._offset, text), msgspec.msgpack.encode(token))
+
+    def _get_committed_value(self, table_name: str, key: bytes) -> bytes | None:
+        nodes = _sort_nodes(self._nodes, self._committed_owners.get(key))
+        return _find_value(node.get_committed_value(table_name, key) for node in nodes)
 
     def _check_primaries(self, client: Client | None) -> None:
         assert client
@@ -209,13 +224,14 @@ class Cluster(ServerGroup):
         absent_keys, conflicting_keys, deleting_nodes = set(), set(), set()
         for node in self._live_nodes:
             for name in node.copies:
-                for key in node.list_written_keys(name):
-                    values = {other.get_value(name, key) for other in self._live_nodes} - {None}
-                    if not values:
+                written_keys = node.list_written_keys(name)
+                for key in itertools.chain(written_keys, self._committed_owners):
+                    if key in written_keys and node.get_value(name, key) is None:
                         absent_keys.add(key)
                         deleting_nodes.add(node)
-                    elif len(values) > 1:
+                    if len({other.get_value(name, key) for other in self._live_nodes} - {None}) > 1:
                         conflicting_keys.add(key)
+        self._owners = {}
         if not absent_keys and not conflicting_keys:
             return None
         for node in deleting_nodes:  # A node knows the target of its migration, which may be a new primary.
@@ -232,7 +248,21 @@ class Cluster(ServerGroup):
                     or (command_name in (b"DEL", b"UNLINK") and not conflicting_keys.isdisjoint(command))
                 ):
                     offsets[node] = end_offset
-        return offsets if offsets or conflicting_keys else None
+        if offsets:
+            return offsets
+        self._owners = self._find_owners(conflicting_keys)
+        return None if self._owners.keys() == conflicting_keys else {}
+
+    def _find_owners(self, keys: Set[bytes]) -> dict[bytes, int]:
+        """Return the owner's number for each of `keys` that has one. The highest epoch wins a slot."""
+        claims = [(fetch_slot_claim(n.client), n) for n in self._live_nodes if keys and n.client]
+        return {
+            key: node.token.number
+            for claim, node in sorted(claims, key=lambda item: item[0].epoch)
+            for key in keys
+            if is_in_ranges(claim.ranges, key)
+            and any(node.get_value(name, key) is not None for name in node.copies)
+        }
 
     def _receive_heads(self) -> None:
         heads = {node.follower.stream: node.follower.fetch_head_offset() for node in self._live_nodes}
@@ -240,6 +270,13 @@ class Cluster(ServerGroup):
             while any(stream.received_offset < head for stream, head in heads.items()):
                 for stream in heads:
                     stream.receive(0)
+
+
+def _sort_nodes(nodes: list[_Node], owner_number: int | None) -> list[_Node]:
+    """Return `nodes` with a key's owner first, if it has one."""
+    return (
+        nodes if owner_number is None else sorted(nodes, key=lambda node: node.token.number != owner_number)
+    )
 
 
 def _find_value(values: Iterator[bytes | None]) -> bytes | None:

@@ -16,7 +16,7 @@ from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.urls import URL_HINT, Login
 
-_TIMEOUT_SECONDS = 10.0
+TIMEOUT_SECONDS = 10.0
 _ACL_COMMANDS = (
     "+psync +replconf +info +select +dbsize +scan +type +multi +exec +hget +hmget +hlen +mget +eval_ro "
     "+command|info +cluster|nodes +asking"
@@ -34,7 +34,7 @@ class Connection:
     """An authenticated connection to the URL's database. Only `close` may be called concurrently."""
 
     def __init__(
-        self, context: ShardContext, address: Address, login: Login, timeout: float = _TIMEOUT_SECONDS
+        self, context: ShardContext, address: Address, login: Login, timeout: float = TIMEOUT_SECONDS
     ) -> None:
         self.address = address
         self.login = login

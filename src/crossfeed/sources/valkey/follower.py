@@ -27,6 +27,7 @@ from dataclasses import dataclass
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.valkey.client import Client, KeyRead
 from crossfeed.sources.valkey.interpreter import Interpreter
+from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.stream import StreamStart
 from crossfeed.sources.valkey.table_copy import Scan, TableCopy, Value
 
@@ -60,6 +61,7 @@ class Follower:
 
     def __init__(self, client: Client, start: StreamStart, tables: Sequence[TableCopy]) -> None:
         self._client = client
+        self._quorum = WriteQuorum(client)
         self.stream = start.stream
         self._probe = start.probe
         self._tables = tables
@@ -123,6 +125,15 @@ class Follower:
         """Return the server's current offset. Thread-safe."""
         return self._get_offset(self._client.fetch_info("replication"))
 
+    def check_server(self, info: Mapping[str, str]) -> None:
+        """Raise `TransientError` unless the stream of the server with this `info` may be followed further."""
+        label = self._client.connection.label
+        if info["master_replid"] != self.stream.replication_id:
+            raise TransientError(f"{label} has changed its replication ID, as in a failover.")
+        if info.get("master_link_status", "up") != "up":
+            raise TransientError(f"{label} is a replica that has lost the connection to its primary.")
+        self._quorum.check_replicas(info)
+
     def _resolve_database(self) -> None:
         if self._probe is None:
             return
@@ -137,11 +148,7 @@ class Follower:
             self.interpreter.selected_database = selection.database
 
     def _get_offset(self, info: Mapping[str, str]) -> int:
-        label = self._client.connection.label
-        if info["master_replid"] != self.stream.replication_id:
-            raise TransientError(f"{label} has changed its replication ID, as in a failover.")
-        if info.get("master_link_status", "up") != "up":
-            raise TransientError(f"{label} is a replica that has lost the connection to its primary.")
+        self.check_server(info)
         return int(info["master_repl_offset"])
 
     def _is_exact(self) -> bool:

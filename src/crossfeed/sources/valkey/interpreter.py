@@ -5,8 +5,8 @@ command for one type wrote either had that type or did not exist. Scripts arrive
 and eviction as deletes.
 
 A handler computes the new value where it can, and otherwise marks the key unknown. A command without a
-handler marks every argument that matches a key pattern. If the server declares no key arguments for such a
-command, it may have changed any key, so every table is scanned again.
+handler marks every argument that matches a key pattern. If such a command declares no key arguments, or is
+an unknown module's, it may have changed any key, so every table is scanned again.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
@@ -135,6 +135,8 @@ class Interpreter:
         self.is_in_transaction = command[0].upper() == b"MULTI"
 
     def _track_import(self, command: Command) -> None:
+        if command[1].upper() == b"SETSLOT":  # The stream has any deletes that follow from it.
+            return
         is_migration_step = command[1:2] == [b"SYNCSLOTS"] and len(command) > 2
         if is_migration_step:
             self.imports = update_imports(self.imports, command)

@@ -13,12 +13,15 @@ from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
 from crossfeed.sources.valkey.follower import Follower
+from crossfeed.sources.valkey.replication_info import Upstream, WriteQuorum, count_replicas
 from crossfeed.sources.valkey.state import ResumeToken, SentinelPrimary
 from crossfeed.sources.valkey.stream import StreamStart, open_stream
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
 from crossfeed.sources.valkey.topology import find_sentinel_primary
 from crossfeed.sources.valkey.urls import SourceUrl
+
+_MAX_REPLICA_LAG_SECONDS = 5
 
 
 class ServerGroup(ABC):
@@ -89,6 +92,7 @@ class ServerGroup(ABC):
             connection = Connection(self._context, client.connection.address, self._url.login)
             return self._resources.enter_context(contextlib.closing(connection))
 
+        WriteQuorum(client).check_replicas(client.fetch_info("replication"))
         return open_stream(connect, client, replication_id, offset, selected_database)
 
 
@@ -101,6 +105,8 @@ class SingleServer(ServerGroup):
         self.copies = {layout.schema.name: TableCopy(layout) for layout in layouts}
         self._client = client
         self._token = token or ResumeToken(None, None)
+        self._upstream = Upstream(self._context, client, self._resources)
+        self._has_sentinel_answered = True
         self._sentinel_executor = ThreadPoolExecutor(1, "sentinel")
         self._sentinel_answer: Future[SentinelPrimary] | None = None
         self._resources.callback(self._sentinel_executor.shutdown, wait=False)
@@ -122,10 +128,12 @@ class SingleServer(ServerGroup):
         self._follower.require_head()
 
     def fetch_head(self) -> LogOffset:
-        offset = self._follower.fetch_head_offset()
+        info = self._client.fetch_info("replication")
+        self._follower.check_server(info)
         if self._url.sentinel_service:
             self._check_primary()
-        return (self._generation, offset)
+            self._check_replicas(info)
+        return (self._generation, self._upstream.fetch_head_offset(info))
 
     def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
         return differences[self.copies[table_name]]
@@ -145,13 +153,24 @@ class SingleServer(ServerGroup):
         return Checkpoint(position, msgspec.msgpack.encode(token))
 
     def _check_primary(self) -> None:
-        """A replaced primary may not know it. Sentinels that do not answer stop or delay nothing."""
+        """A replaced primary may not know it. Sentinels that do not answer delay nothing."""
         if (answer := self._sentinel_answer) and not answer.done():
             return
-        if answer and not answer.exception():
+        self._has_sentinel_answered = not (answer and answer.exception())
+        if answer and self._has_sentinel_answered:
             if (address := answer.result().address) != self._client.connection.address:
                 raise TransientError(f"{self._client.connection.label}: Sentinel has promoted {address}.")
             self._sentinel_primary = answer.result()
         self._sentinel_answer = self._sentinel_executor.submit(
             find_sentinel_primary, self._context, self._url, self._sentinel_primary
         )
+
+    def _check_replicas(self, info: Mapping[str, str]) -> None:
+        """Without a Sentinel, only replicas that still follow the primary show that none has replaced it."""
+        assert self._sentinel_primary
+        count = count_replicas(info, _MAX_REPLICA_LAG_SECONDS)
+        if not self._has_sentinel_answered and count < self._sentinel_primary.replica_count:
+            raise TransientError(
+                f"{self._client.connection.label} may have been replaced: no Sentinel answers, and only "
+                f"{count} of its {self._sentinel_primary.replica_count} replicas follow it."
+            )

@@ -80,6 +80,9 @@ class ValkeySession(SourceSession):
             self._servers = group_type(context, url, position, self._connections, primary)
             self._servers.create_copies(client, list(self._layouts.values()), token)
             self._restore_copies(request.state, url.login.database)
+            for copy in self._servers.copies.values():
+                if copy.layout.schema.name in request.repairing_tables:
+                    copy.start_scan()
             self._servers.open_streams()
             on_error.pop_all()
 

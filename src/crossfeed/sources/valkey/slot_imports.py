@@ -5,6 +5,7 @@ Its stream has the imported keys from the start, but their owner is the exportin
 
 import binascii
 import itertools
+from collections.abc import Iterable
 
 ImportedRanges = dict[bytes, list[tuple[int, int]]]
 """By the name of a migration, the first and last slot of each of its ranges. Never changed in place."""
@@ -28,8 +29,11 @@ def is_import_end(command: list[bytes]) -> bool:
 
 
 def is_being_imported(imports: ImportedRanges, key: bytes) -> bool:
-    if not imports:
-        return False
+    return bool(imports) and is_in_ranges(itertools.chain.from_iterable(imports.values()), key)
+
+
+def is_in_ranges(ranges: Iterable[tuple[int, int]], key: bytes) -> bool:
+    """`ranges` have their first and last slots."""
     hash_tag, closing_brace, _ = key.partition(b"{")[2].partition(b"}")
     slot = binascii.crc_hqx(hash_tag if hash_tag and closing_brace else key, 0) % _SLOT_COUNT
-    return any(first <= slot <= last for ranges in imports.values() for first, last in ranges)
+    return any(first <= slot <= last for first, last in ranges)

@@ -16,6 +16,7 @@ from crossfeed.sources.base import SessionRequest, Source, SourceSession
 from crossfeed.sources.identity import SourceIdentity
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_columns
+from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.session import ValkeySession
 from crossfeed.sources.valkey.state import ResumeToken, decode_record
 from crossfeed.sources.valkey.stream import HANDSHAKE_REQUEST
@@ -127,6 +128,7 @@ def _sample_keys(client: Client) -> list[bytes]:
 
 
 def _check_replication(client: Client) -> None:
+    WriteQuorum(client).check_replicas(client.fetch_info("replication"))
     client.execute(*HANDSHAKE_REQUEST)
     # The server checks that PSYNC exists and is permitted, then rejects the offset and starts nothing.
     (reply,) = client.connection.execute_pipeline([("PSYNC", "?", "invalid")])

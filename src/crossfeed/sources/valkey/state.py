@@ -37,11 +37,12 @@ class NodeToken(msgspec.Struct, frozen=True, array_like=True):
 
 
 class SentinelPrimary(msgspec.Struct, frozen=True, order=True):
-    """The primary of `service` in a configuration `epoch`."""
+    """The primary of `service` in a configuration `epoch`, and how many replicas could replace it."""
 
     epoch: int
     address: Address
     service: str
+    replica_count: int = 0
 
 
 class ResumeToken(Record):
@@ -49,6 +50,7 @@ class ResumeToken(Record):
 
     Attributes:
         url_addresses: `nodes` and `sentinel_primary` are tried only while the URL still has these.
+        key_owners: For each key that has different values on several nodes, the number of its owner.
     """
 
     replication_id: str | None
@@ -57,6 +59,7 @@ class ResumeToken(Record):
     next_node_number: int = 0
     url_addresses: list[Address] = []
     sentinel_primary: SentinelPrimary | None = None
+    key_owners: dict[bytes, int] = {}
 
 
 class ChunkDescriptor(Record):

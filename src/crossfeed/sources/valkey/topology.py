@@ -27,6 +27,13 @@ class Primary(NamedTuple):
     has_slots: bool
 
 
+class SlotClaim(NamedTuple):
+    """The first and last slot of each range that a node serves, and its configuration epoch."""
+
+    epoch: int
+    ranges: list[tuple[int, int]]
+
+
 def connect_client(
     context: ShardContext, url: SourceUrl, fallback_addresses: Sequence[Address] = ()
 ) -> Client:
@@ -86,11 +93,12 @@ def find_sentinel_primary(
     service = url.sentinel_service
     assert service
     request = ("SENTINEL", "MASTER", service)
+    address_request = ("SENTINEL", "GET-MASTER-ADDR-BY-NAME", service)
 
     def ask_sentinel(address: Address) -> SentinelPrimary | CrossfeedError:
         try:
             with closing(Connection(context, address, url.sentinel_login, _SENTINEL_TIMEOUT_SECONDS)) as link:
-                (reply,) = link.execute_pipeline([request])
+                reply, announced = link.execute_pipeline([request, address_request])
         except CrossfeedError as error:
             return error
         if isinstance(reply, hiredis.ReplyError):
@@ -99,8 +107,13 @@ def find_sentinel_primary(
                 "Check that the URL's hosts are Sentinels, and its sentinel_service and sentinel_password.",
             )
         fields = dict(zip(reply[::2], reply[1::2], strict=True))
-        primary_address = Address(fields[b"ip"].decode(), int(fields[b"port"]))
-        return SentinelPrimary(int(fields[b"config-epoch"]), primary_address, service)
+        # Until a failover ends, its leader has the new epoch in `fields`, but the old primary's address.
+        epoch, host, port = int(fields[b"config-epoch"]), fields[b"ip"], fields[b"port"]
+        if isinstance(announced, list):
+            host, port = announced
+        elif b"failover_in_progress" in fields[b"flags"]:  # The user may not ask, so other Sentinels decide.
+            epoch -= 1
+        return SentinelPrimary(epoch, Address(host.decode(), int(port)), service, int(fields[b"num-slaves"]))
 
     results = list(map_in_threads(ask_sentinel, url.addresses, len(url.addresses)))
     if answers := [result for result in results if isinstance(result, SentinelPrimary)]:
@@ -126,8 +139,8 @@ def list_primaries(client: Client) -> list[Primary]:
             continue
         if flags.isdisjoint({"fail", "noaddr", "handshake"}):
             host = hostname or ip or client.connection.address.host
-            ranges = [text.split("-") for text in slots if not text.startswith("[")]
-            slot_count += sum(int(bounds[-1]) - int(bounds[0]) + 1 for bounds in ranges)
+            ranges = _parse_slot_ranges(slots)
+            slot_count += sum(last - first + 1 for first, last in ranges)
             primaries.append(Primary(node_id, Address(host, int(port)), bool(ranges)))
         elif slots:
             raise TransientError(
@@ -145,3 +158,16 @@ def list_primaries(client: Client) -> list[Primary]:
             "Check that the node is a member of the cluster, and that every slot is assigned.",
         )
     return sorted(primaries)
+
+
+def fetch_slot_claim(client: Client) -> SlotClaim:
+    """Return what `client`'s node says of itself."""
+    rows = map(str.split, client.execute("CLUSTER", "NODES").decode().splitlines())
+    _, _, _, _, _, _, epoch, _, *slots = next(row for row in rows if "myself" in row[2].split(","))
+    return SlotClaim(int(epoch), _parse_slot_ranges(slots))
+
+
+def _parse_slot_ranges(slots: Sequence[str]) -> list[tuple[int, int]]:
+    """An entry in brackets is a migration."""
+    ranges = (text.split("-") for text in slots if not text.startswith("["))
+    return [(int(bounds[0]), int(bounds[-1])) for bounds in ranges]

@@ -1,0 +1,13 @@
+# ANS-26: a replaced primary or a late replica looked `fresh`
+
+The author of the list of promises found it in the manual. The head of the log was the offset of whichever server capture followed.
+
+While no Sentinel answers, the head now counts only if every replica that they knew still follows the primary, since only such
+a replica can have been promoted. For a replica's URL, the head is its primary's offset. Where that primary cannot be asked, 11 s
+without the primary's PING makes the source unreachable.
+
+Open: a replica whose primary capture cannot reach, and whose stream flows but is late. The stream has no timestamps, so that
+replica looks like a current one. Cost: one more connection, and 2 s at the start of a session if the primary does not answer.
+
+Tests: `test_head_is_confirmed_without_sentinels_only_while_every_replica_follows`, `test_head_of_a_late_replica_is_its_primarys`,
+`test_replica_with_a_silent_link_has_no_head`.

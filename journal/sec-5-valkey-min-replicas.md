@@ -1,0 +1,13 @@
+# SEC-5: capture counted for `min-replicas-to-write`
+
+The independent tester of failovers found that a primary without replicas accepted writes while capture ran.
+
+The server counts every online consumer whose last acknowledgement is recent, and drops one that sends none, so there is no way to
+receive the stream without counting. Refusing the setting would exclude most Sentinel and cluster deployments. Capture now counts the
+real replicas in each `INFO`, twice a second, and disconnects or stays away unless they suffice.
+
+The tester's script first waits for a `fresh` view of a primary that has the setting and no replica. That state needs the stream, which
+is the bug, so the script cannot pass as written: the view now stays `stale` with the cause, and the write gets `NOREPLICAS`.
+
+Cost: the user needs `+config|get` where the setting is on. Writes can still be accepted for about half a second after a replica
+disconnects. Tests: `test_capture_does_not_stand_in_for_a_lost_replica`, `test_check_names_the_permission_that_a_write_quorum_needs`.

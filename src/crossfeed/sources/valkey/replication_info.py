@@ -1,0 +1,99 @@
+"""What `INFO replication` shows of a server's replicas and of its own primary."""
+
+import re
+import time
+from collections.abc import Mapping
+from contextlib import ExitStack, closing, suppress
+
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
+from crossfeed.sources.base import ShardContext
+from crossfeed.sources.valkey.client import Client
+
+# Capture announces the port 0.
+_REPLICA_LAG_PATTERN = re.compile(r",port=[1-9]\d*,state=online,offset=\d+,lag=(\d+)")
+_SETTINGS_LIFETIME_SECONDS = 1.0
+_UPSTREAM_TIMEOUT_SECONDS = 2.0
+_MAX_CHAIN_LENGTH = 8
+# A primary sends a PING every `repl-ping-replica-period`, which is 10 seconds by default.
+_MAX_SILENT_SECONDS = 11
+
+
+def count_replicas(info: Mapping[str, str], max_lag_seconds: int) -> int:
+    """Return the real replicas that have acknowledged the stream within `max_lag_seconds`."""
+    return sum(int(lag) <= max_lag_seconds for lag in _REPLICA_LAG_PATTERN.findall("\n".join(info.values())))
+
+
+class WriteQuorum:
+    """Keeps capture from standing in for a replica under `min-replicas-to-write`.
+
+    The server counts every consumer of its stream. So capture consumes it only while the real replicas
+    suffice. The primary refuses writes at other times, so there is nothing to capture then but expiry.
+    """
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._settings = (0, 0)
+        self._expires_at = 0.0
+
+    def check_replicas(self, info: Mapping[str, str]) -> None:
+        """Raise `TransientError` if the server with this `info` needs more replicas than it has."""
+        if info["role"] != "master" or "min_slaves_good_slaves" not in info:
+            return
+        if time.monotonic() >= self._expires_at:
+            self._settings = self._fetch_settings()
+            self._expires_at = time.monotonic() + _SETTINGS_LIFETIME_SECONDS
+        min_count, max_lag_seconds = self._settings
+        if (count := count_replicas(info, max_lag_seconds)) < min_count:
+            raise TransientError(
+                f"{self._client.connection.label} has {count} current replicas and min-replicas-to-write "
+                f"{min_count}. Capture stays disconnected, because it would count as a replica.",
+                "Restore the replicas, or lower min-replicas-to-write.",
+            )
+
+    def _fetch_settings(self) -> tuple[int, int]:
+        names = (b"min-replicas-to-write", b"min-replicas-max-lag")
+        try:
+            reply = self._client.execute("CONFIG", "GET", *names)
+        except ConfigError:
+            raise ConfigError(
+                f"{self._client.connection.label} has min-replicas-to-write set, and does not let capture "
+                "read its value. Capture needs that in order not to stand in for a replica.",
+                f"Run: ACL SETUSER {self._client.connection.login.username or 'default'} +config|get. "
+                "Or use the URL of a replica.",
+            ) from None
+        settings = dict(zip(reply[::2], reply[1::2], strict=True))
+        return int(settings[names[0]]), int(settings[names[1]])
+
+
+class Upstream:
+    """Finds the head of the log for a server that may be a replica, whose own offset can be late."""
+
+    def __init__(self, context: ShardContext, client: Client, resources: ExitStack) -> None:
+        self._client = self._top = client
+        info = client.fetch_info("replication")
+        # A replica's primary may be in another network, or lack the user.
+        with suppress(CrossfeedError):
+            for _ in range(_MAX_CHAIN_LENGTH):
+                if info["role"] == "master":
+                    break
+                address = Address(info["master_host"], int(info["master_port"]))
+                parent = Client(context, address, client.connection.login, _UPSTREAM_TIMEOUT_SECONDS)
+                parent_info = resources.enter_context(closing(parent)).fetch_info("replication")
+                if parent_info["master_replid"] != info["master_replid"]:
+                    break
+                self._top, info = parent, parent_info
+
+    def fetch_head_offset(self, info: Mapping[str, str]) -> int:
+        """Return the offset of the furthest reachable server upstream of the one that has this `info`."""
+        label = self._top.connection.label
+        top_info = info if self._top is self._client else self._top.fetch_info("replication")
+        if top_info["master_replid"] != info["master_replid"]:
+            raise TransientError(f"{label} has changed its replication ID, as in a failover.")
+        is_silent = not 0 <= int(top_info.get("master_last_io_seconds_ago", 0)) <= _MAX_SILENT_SECONDS
+        if is_silent:
+            raise TransientError(
+                f"{label} is a replica that has not heard from its primary for {_MAX_SILENT_SECONDS} s.",
+                "Check its link, and that repl-ping-replica-period is at most 10.",
+            )
+        return int(top_info["master_repl_offset"])

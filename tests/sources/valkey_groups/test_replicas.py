@@ -1,0 +1,86 @@
+"""A primary with one replica, and no Sentinel."""
+
+from contextlib import ExitStack
+
+import pytest
+import valkey
+
+from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.testbed.proxy import Proxy
+from tests.sources.valkey.support import (
+    build_replica,
+    build_server,
+    build_source,
+    connect,
+    run_commands,
+    start_replica,
+)
+from tests.waiting import wait_until
+
+
+@pytest.fixture
+def servers(tmp_path):
+    """The primary, its replica, and the proxy through which that replicates."""
+    with ExitStack() as stack:
+        primary, standby = (stack.enter_context(build_server(tmp_path / name)) for name in "ab")
+        proxy = stack.enter_context(Proxy(primary.port))
+        run_commands(connect(primary), "CONFIG SET repl-diskless-sync-delay 0; HSET tier:1 points 1")
+        run_commands(connect(standby), f"REPLICAOF 127.0.0.1 {proxy.port}")
+        wait_until(lambda: connect(primary).execute_command("WAIT", 1, 100))
+        wait_until(lambda: connect(standby).info("replication")["master_link_status"] == "up")
+        yield primary, standby, proxy
+
+
+def test_capture_does_not_stand_in_for_a_lost_replica(servers):
+    primary, standby, _ = servers
+    client = connect(primary)
+    with start_replica(primary.url) as replica:
+        run_commands(client, "CONFIG SET min-replicas-to-write 1; HSET tier:2 points 2")
+        replica.catch_up()
+        assert (2,) in replica.rows["tiers"]
+        standby.kill()
+        with pytest.raises(TransientError, match="min-replicas-to-write 1"):
+            replica.read_until(lambda: not replica.session.fetch_head(), timeout=20)
+        with pytest.raises(TransientError, match="min-replicas-to-write 1"):
+            replica.reopen()
+        wait_until(lambda: client.info("replication")["min_slaves_good_slaves"] == 0)
+        with pytest.raises(valkey.ResponseError, match="NOREPLICAS"):
+            client.hset("tier:3", "points", 3)
+
+
+def test_check_names_the_permission_that_a_write_quorum_needs(servers):
+    primary, _, _ = servers
+    run_commands(connect(primary), "CONFIG SET min-replicas-to-write 1; ACL SETUSER default -config")
+    with pytest.raises(ConfigError, match=r"\+config\|get"):
+        build_source(primary.url).check_prerequisites([])
+
+
+def test_head_of_a_late_replica_is_its_primarys(servers):
+    primary, standby, proxy = servers
+    with start_replica(standby.url) as replica:
+        proxy.set_delay(3, log_only=True)
+        run_commands(connect(primary), "HSET tier:2 points 2")
+        replica.catch_up()
+        assert (2,) in replica.rows["tiers"]
+
+
+def test_replica_with_a_silent_link_has_no_head(servers):
+    _, standby, proxy = servers
+    proxy.cut("blackhole")
+    with start_replica(standby.url) as replica, pytest.raises(TransientError, match="has not heard"):
+        replica.read_until(lambda: not replica.session.fetch_head(), timeout=30)
+
+
+@pytest.mark.xfail(strict=True, reason="a version equals the source, which has lost the write")
+def test_published_write_survives_a_failover_that_loses_it(servers):
+    primary, standby, proxy = servers
+    with start_replica(primary.url) as replica:
+        proxy.cut("reset")
+        run_commands(connect(primary), "HSET tier:2 points 2")
+        replica.catch_up()
+        primary.kill()
+        run_commands(connect(standby), "REPLICAOF NO ONE")
+        replica.source = build_replica(standby.url).source
+        replica.reopen()
+        replica.catch_up()
+        assert (2,) in replica.rows["tiers"]

@@ -1,0 +1,53 @@
+"""Changes that the replication stream does not describe."""
+
+import pytest
+
+from crossfeed.sources.valkey.client import Client
+from tests.rebuild.support import ObservedPipeline
+from tests.sources.valkey.support import (
+    build_server,
+    build_server_with_renamed_command,
+    connect,
+    count_calls,
+    start_replica,
+)
+from tests.sources.valkey_groups.test_sentinel import CONFIG
+
+UNLOGGED_WRITE = "redis.set_repl(redis.REPL_NONE); redis.call('HSET', 'tier:1', 'points', 2)"
+
+
+def test_repair_reads_the_server_and_not_captures_copy(tmp_path):
+    with build_server(tmp_path / "server") as server, connect(server) as client:
+        client.hset("tier:1", "points", 1)
+        (tmp_path / "crossfeed.toml").write_text(CONFIG.format(url=server.url))
+        with ObservedPipeline(tmp_path / "crossfeed.toml", worker_count=1) as pipeline:
+            pipeline.wait_for_status("tiers", "fresh")
+            client.eval(UNLOGGED_WRITE, 0)
+            pipeline.run_command("verify", "--repair")
+            pipeline.wait_for(lambda: pipeline.query("SELECT * FROM tiers") == [(1, 2)])
+            client.hincrby("tier:1", "points", 1)
+            pipeline.wait_for(lambda: pipeline.query("SELECT * FROM tiers") == [(1, 3)])
+
+
+@pytest.mark.parametrize(("name", "is_scanned"), [("LOYALTY.AWARD", True), ("JSON.SET", False)])
+def test_unknown_modules_command_may_change_any_key(tmp_path, monkeypatch, name, is_scanned):
+    """A renamed command that has the flag `module` and an unlogged write stand for a module's command."""
+    execute = Client.execute
+
+    def add_module_flag(client, *request):
+        reply = execute(client, *request)
+        if request == ("COMMAND", "INFO", name.encode()):
+            reply[0][2].append(b"module")
+        return reply
+
+    monkeypatch.setattr(Client, "execute", add_module_flag)
+    with (
+        build_server_with_renamed_command(tmp_path, "SETBIT", name) as server,
+        connect(server) as client,
+        start_replica(server.url) as replica,
+    ):
+        scan_count = count_calls(client, "scan")
+        client.eval(UNLOGGED_WRITE, 0)
+        client.execute_command(name, "other", 0, 1)
+        replica.catch_up()
+        assert (count_calls(client, "scan") > scan_count, (1,) in replica.rows["tiers"]) == (is_scanned,) * 2
