@@ -6,10 +6,12 @@ import asyncpg
 import pytest
 from psycopg import errors
 
+from crossfeed.model.schema import Column
+from crossfeed.model.types import SourceType
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.wire.results import RowStream
-from tests.serving.gateway import load_view
+from tests.serving.gateway import build_status, compute_view_rows, load_view, replace_view
 
 
 @pytest.mark.parametrize("dialect", ["postgres", "duckdb"])
@@ -81,3 +83,29 @@ def test_cursor_is_unusable_after_a_fetch_that_was_canceled_between_chunks(conne
     with pytest.raises(errors.ObjectNotInPrerequisiteState):
         connection.execute("FETCH ALL held")
     connection.execute("CLOSE held")
+
+
+def test_statements_survive_a_new_enum_value(postgres_gateway):
+    def load_labels(view_name, *labels):
+        column = Column("status", "VARCHAR", source_type=SourceType("enum", "order_status", labels))
+        _, rows = compute_view_rows("SELECT 'open'")
+        replace_view(postgres_gateway.database, build_status(view_name), [column], 2, [rows])
+
+    async def check_statements():
+        for name in ("first", "second"):
+            load_labels(name, "open")
+        connection = await asyncpg.connect(postgres_gateway.url)
+        await connection.execute("PREPARE counted AS SELECT count(*) FROM first WHERE status = $1")
+        scalar, array = [
+            await connection.prepare(f"SELECT status FROM first WHERE status = {operand}")
+            for operand in ("$1", "ANY($1)")
+        ]
+        load_labels("first", "open", "returned")
+        await connection.execute("EXECUTE counted('returned')")
+        load_labels("second", "open", "returned")
+        await connection.execute("EXECUTE counted('returned')")
+        values = [await scalar.fetchval("open"), await array.fetchval(["open", "returned"])]
+        await connection.close()
+        return values
+
+    assert asyncio.run(check_statements()) == ["open", "open"]

@@ -2,10 +2,13 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import psycopg
@@ -15,6 +18,7 @@ from psycopg import errors
 from crossfeed.installation import binaries
 from crossfeed.model.errors import ConfigError, CrossfeedError
 from crossfeed.serving.sql.postgres import programs
+from crossfeed.serving.sql.postgres.connection import ConnectionLostError
 from crossfeed.serving.sql.postgres.server import PostgresServer
 from tests.serving.gateway import fetch_count
 from tests.waiting import wait_until
@@ -141,3 +145,54 @@ def test_description_that_waits_for_a_lock_lets_other_threads_run(tmp_path, monk
 
         monkeypatch.setattr(connection, "_check_result", lock_after_parsing)
         assert connection.describe_statement("TABLE items").fname(0) == b"id"
+
+
+@pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])
+def test_damaged_catalog_changes_no_answer(postgres_gateway, damage, caplog, monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.sql.postgres.server._FILE_CHECK_INTERVAL_SECONDS", 0)
+    postgres_gateway.connect().close()  # The server has started.
+    directory = postgres_gateway.database.cache_directory / "postgres"
+    [path] = directory.glob("base/*/2617")  # pg_operator, of which no page has been read yet.
+    data = path.read_bytes()
+    if damage == "delete":
+        shutil.rmtree(directory / "base")
+    else:
+        path.write_bytes(
+            data.replace(b">" + bytes(63), b"<" + bytes(63)) if damage == "flip" else data[:8192]
+        )
+    with postgres_gateway.connect() as connection:
+        assert connection.execute("SELECT count(*) FROM freight WHERE order_id > 899").fetchone() == (100,)
+    assert "discarding the data directory" in caplog.text
+
+
+def test_server_runs_in_memory_while_the_disk_is_full(tmp_path, monkeypatch):
+    server = PostgresServer(tmp_path / "postgres")
+    try:
+        with pytest.raises(ConnectionLostError), server.connect_as_owner() as owner:
+            monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+            owner.run_script("DO $$ BEGIN RAISE disk_full; END $$")
+        with server.connect_as_owner() as owner:
+            [(process_id,)] = owner.fetch_rows("SELECT backend_pid()")
+            memory_directory = Path(psutil.Process(int(process_id)).cwd())
+        assert memory_directory.parent == Path("/dev/shm")
+    finally:
+        server.stop()
+    assert not memory_directory.exists()
+
+
+def test_cancellation_interrupts_a_function_of_a_view(postgres_gateway):
+    def list_backends(condition="true"):
+        with postgres_gateway.database._fallback_server.connect_as_owner() as owner:
+            return owner.fetch_rows(
+                f"SELECT pid FROM pg_stat_activity WHERE usename ~ 'fallback' AND {condition}"
+            )
+
+    with postgres_gateway.connect() as connection, ThreadPoolExecutor() as pool:
+        query = pool.submit(
+            connection.execute, "SELECT sum(length(factorial(25000 + order_id)::text)) FROM freight"
+        )
+        wait_until(lambda: list_backends("backend_xmin IS NOT NULL"))
+        connection.cancel_safe()
+        assert isinstance(query.exception(), errors.QueryCanceled)
+        # An interrupted connection is closed, while one that has finished its vector returns to the pool.
+        wait_until(lambda: not list_backends())

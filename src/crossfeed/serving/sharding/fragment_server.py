@@ -18,6 +18,7 @@ from crossfeed.serving.scan.evaluation import CursorPool
 from crossfeed.serving.sharding.snapshots import SnapshotMissingError, SnapshotPool
 from crossfeed.serving.sql.access import check_query
 from crossfeed.serving.sql.sized_cache import SizedCache
+from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import QUERY_NICENESS
 from crossfeed.serving.watchdog import watch_queries
@@ -78,6 +79,8 @@ class FragmentServer:
                 cancellation.allow_interrupt(cursor.interrupt),
                 self._database.create_local_query(cursor, versions, request.time_zone, cancellation) as query,
             ):
+                if FALLBACK_FUNCTION in request.sql:
+                    self._database.fallback_runner.attach_cancellation(cursor, cancellation)
                 key = (split_literals(request.sql)[0], request.view_name)
                 if not self._checked_shapes.get(key):
                     check_query(cursor, request.sql, [request.view_name], self._database.system_catalog)

@@ -32,6 +32,7 @@ from crossfeed.serving.scan.requests import Call
 from crossfeed.serving.scan.summaries import count_distinct_bits, merge_windows
 from crossfeed.serving.sharding.spool import ByteBudget, Spool
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, get_duckdb_type
+from crossfeed.serving.store.instance import create_spill_directory
 from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.serving.wire.pg_types import ResultColumn
 
@@ -182,6 +183,7 @@ class ShardedQuery(PlanRunner):
     def _gather_rows(self, view_name: str, sql: str, kind: str) -> Spool:
         query_nodes, snapshot_id = self._context.query_nodes, self._views[view_name].status.snapshot_id
         assert query_nodes is not None and snapshot_id is not None
+        create_spill_directory(self._context.database.cache_directory)
         spool = Spool(self._context.database.cache_directory, self._budget)
         self._spools.append(spool)
         fragment = RunFragment(

@@ -33,7 +33,7 @@ from crossfeed.serving.sql.settings import REPORTED_NAMES, SessionSettings, Sett
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.chunks import RowFormat, expand_format_flags
 from crossfeed.serving.wire.encoding import encode_copy_rows, encode_data_rows, get_contiguous_bytes
-from crossfeed.serving.wire.pg_types import ResultColumn
+from crossfeed.serving.wire.pg_types import PgType, ResultColumn
 from crossfeed.serving.wire.protocol import ClientSocket, encode_string
 from crossfeed.serving.wire.results import RowStream
 
@@ -64,6 +64,13 @@ class PreparedStatement:
     type_oids: tuple[int, ...]
     columns: list[ResultColumn] | None = None
     portal_columns: list[ResultColumn] | None = None
+
+    def fix_parameter_types(self, types: Sequence[PgType]) -> None:
+        """An inferred enum stays open. While views differ in its labels, each has a type of its own."""
+        self.type_oids = tuple(
+            oid if (pg_type.element or pg_type).category == "E" else pg_type.oid
+            for oid, pg_type in zip(self.type_oids, types, strict=False)
+        )
 
 
 @dataclass
@@ -287,7 +294,8 @@ class Executor:
         type_oids, tokens = tuple(column.type.oid for column in columns), command.query.tokens
         type_oids += (0,) * (count_parameters(tokens) - len(type_oids))
         types = self.reader.infer_parameter_types(Query(tokens, parameters=Parameters(type_oids)))
-        self.add_statement(command.name, tokens, tuple(pg_type.oid for pg_type in types))
+        self.add_statement(command.name, tokens, type_oids)
+        self.statements[command.name].fix_parameter_types(types)
         return "PREPARE"
 
     def _declare_cursor(self, command: DeclareCursor) -> str:

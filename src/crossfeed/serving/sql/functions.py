@@ -21,7 +21,7 @@ CLOCK_FUNCTIONS = frozenset(
 # DuckDB gives these the same stability as the functions that depend on the time zone alone.
 _SESSION_FUNCTIONS = {"age", "current_setting", "getvariable", "in_search_path", "txid_current"}
 # These are volatile only so that DuckDB does not fold them. The fallback counts its rows by the query's id.
-_REPEATABLE_FUNCTIONS = {"crossfeed_call_postgres", "current_query_id", "error"}
+_REPEATABLE_FUNCTIONS = {"crossfeed_call_postgres", "current_connection_id", "current_query_id", "error"}
 
 
 @dataclass(frozen=True)

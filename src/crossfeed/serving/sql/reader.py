@@ -92,6 +92,7 @@ class SnapshotReader:
         self._cancellation = cancellation
         self._write_warning = write_warning
         self._cursor = self._database.open_query_cursor()
+        self._database.fallback_runner.attach_cancellation(self._cursor, cancellation)
         analyzer = context.analyzers.get_analyzer(login.view_names)
         self.front_end = FrontEnd(analyzer, login.user_name, settings, cancellation, self._handle_request)
         self._compiler = QueryCompiler(
@@ -524,8 +525,8 @@ def _describe_relation(relation: duckdb.DuckDBPyRelation, references: QueryRefer
 
 def _check_result_types(columns: list[ResultColumn], expected_columns: list[ResultColumn] | None) -> None:
     """As in PostgreSQL, the names are part of a result's type."""
-    if expected_columns and [(column.name, column.type) for column in columns] != [
-        (column.name, column.type) for column in expected_columns
+    if expected_columns and [(column.name, column.type.oid) for column in columns] != [
+        (column.name, column.type.oid) for column in expected_columns
     ]:
         raise ResultChangedError
 

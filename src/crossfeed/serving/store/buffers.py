@@ -37,7 +37,8 @@ class BufferPool:
     """
 
     def __init__(self, directory: Path, max_bytes: int) -> None:
-        directory.mkdir(parents=True, exist_ok=True)
+        with suppress(OSError):  # A full disk is reported when a buffer is written.
+            directory.mkdir(parents=True, exist_ok=True)
         self.directory = directory
         self.max_bytes = max_bytes
         self._decayed_at = time.monotonic()
@@ -159,6 +160,7 @@ class Buffer:
                 assert self.resident is not None
                 data, name = serialize_table(pa.table({"values": self.resident[0]})), secrets.token_hex(12)
                 try:
+                    self.directory.mkdir(parents=True, exist_ok=True)  # The cache may have been deleted.
                     (self.directory / name).write_bytes(data)
                 except OSError as error:
                     (self.directory / name).unlink(missing_ok=True)

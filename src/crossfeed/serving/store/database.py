@@ -25,6 +25,7 @@ from crossfeed.serving.sql.templates.fallback_runner import register_fallback
 from crossfeed.serving.store.buffers import BufferPool
 from crossfeed.serving.store.instance import (
     QUERY_NICENESS,
+    create_spill_directory,
     get_query_limits,
     open_cursor,
     open_expression_database,
@@ -60,7 +61,7 @@ class QueryDatabase:
         self.cache_directory = cache_directory
         self._instance = open_instance(config, cache_directory)
         self._fallback_server = PostgresServer(cache_directory / "fallback", config.postgres_directory)
-        register_fallback(self._instance, self._fallback_server)
+        self.fallback_runner = register_fallback(self._instance, self._fallback_server)
         self.system_catalog = read_system_catalog(self._instance)
         self.query_limits = limits = get_query_limits(self._instance, config)
         self.query_queue = AdmissionQueue(limits.slot_count)
@@ -135,6 +136,7 @@ class QueryDatabase:
         cancellation: Cancellation,
     ) -> LocalQuery:
         functions = self.system_catalog.functions
+        create_spill_directory(self.cache_directory)
         return LocalQuery(
             self.scan_context, cursor, versions, functions, time_zone, cancellation.raise_if_canceled
         )

@@ -10,6 +10,7 @@ Analysts' SQL runs inside gateways and query nodes, behind four layers:
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from importlib import resources
 from pathlib import Path
@@ -30,6 +31,7 @@ STATUS_SCHEMA = "crossfeed"
 QUERY_NICENESS = 5
 # One query can occupy DuckDB's whole pool, which must then yield the cores to other sessions and their scans.
 _POOL_NICENESS = 10
+_SPILL_DIRECTORY_NAME = "spill"
 
 
 @dataclass(frozen=True)
@@ -64,7 +66,7 @@ class QueryLimits:
 
 def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
     """Create a database in `cache_directory` that holds the system catalog and no view."""
-    cache_directory.mkdir(parents=True, exist_ok=True)
+    create_spill_directory(cache_directory)
     # DuckDB's pool inherits the niceness of the thread that creates it.
     with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_POOL_NICENESS,)) as executor:
         instance = executor.submit(_create_instance, config, cache_directory).result()
@@ -88,12 +90,18 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
     return instance
 
 
+def create_spill_directory(cache_directory: Path) -> None:
+    """Call before each query: the cache may be deleted at any time, and DuckDB creates this only once."""
+    with suppress(OSError):  # On a full disk, only a query that spills fails.
+        (cache_directory / _SPILL_DIRECTORY_NAME).mkdir(parents=True, exist_ok=True)
+
+
 def _create_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDBPyConnection:
     instance = open_database(
         Optimizer.SAFE,
         ":memory:",
         allow_community_extensions=False,
-        temp_directory=str(cache_directory / "spill"),
+        temp_directory=str(cache_directory / _SPILL_DIRECTORY_NAME),
         **({"threads": config.threads} if config.threads else {}),
     )
     register_quotient_function(instance)

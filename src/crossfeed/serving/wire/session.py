@@ -182,10 +182,11 @@ class Session:
         command = self._bind_tokens(statement.tokens, Parameters(statement.type_oids))
         statement.columns = self._executor.describe_command(command)
         query = command.query if isinstance(command, CopyOut | DeclareCursor) else command
-        if isinstance(query, Query) and statement.type_oids:
-            statement.type_oids = tuple(pg_type.oid for pg_type in self._reader.infer_parameter_types(query))
-        oids = b"".join(oid.to_bytes(4) for oid in statement.type_oids)
-        self._client.write_message(b"t", len(statement.type_oids).to_bytes(2) + oids)
+        oids = statement.type_oids
+        if isinstance(query, Query) and oids:
+            statement.fix_parameter_types(types := self._reader.infer_parameter_types(query))
+            oids = tuple(pg_type.oid for pg_type in types)
+        self._client.write_message(b"t", len(oids).to_bytes(2) + b"".join(oid.to_bytes(4) for oid in oids))
         self._client.write_row_description(statement.columns, [False] * len(statement.columns or ()))
 
     def _handle_execute(self, body: MessageBody) -> None:

@@ -20,6 +20,8 @@ from crossfeed.serving.sql.lexer import fold_case
 
 _MAX_NOTICE_COUNT = 10_000
 _SHUTDOWN_STATES = ("57P01", "57P02")  # These can arrive before the socket closes.
+# A failed checksum, a damaged index, a missing file and an I/O error.
+_DAMAGE_STATES = ("XX001", "XX002", "58P01", "58030")
 
 
 class ConnectionLostError(SqlError):
@@ -29,6 +31,14 @@ class ConnectionLostError(SqlError):
         super().__init__(
             SqlState.CANNOT_CONNECT_NOW, "the gateway's PostgreSQL process has ended", "repeat the statement"
         )
+
+
+class DataDirectoryError(ConnectionLostError):
+    """The server's files are damaged or cannot be written, so it must start from a new data directory."""
+
+    def __init__(self, cause: str) -> None:
+        super().__init__()
+        self.detail = cause
 
 
 class Notice(NamedTuple):
@@ -151,6 +161,8 @@ class Connection:
         if result.status != ExecStatus.FATAL_ERROR:
             return result
         state, message, detail = _read_notice(result)
+        if state in _DAMAGE_STATES:
+            raise DataDirectoryError(message)
         if not state or state in _SHUTDOWN_STATES or self._libpq.status == ConnStatus.BAD:
             raise ConnectionLostError
         error = SqlError(state, message, _get_field(result, DiagnosticField.MESSAGE_HINT) or None)

@@ -1,9 +1,12 @@
 """Creates the server's data directory. `initdb` runs once per process, and later directories are copies."""
 
+import hashlib
 import os
 import shutil
 import subprocess
+import tempfile
 import threading
+from contextlib import suppress
 from importlib import resources
 from pathlib import Path
 
@@ -13,16 +16,40 @@ from crossfeed.serving.sql.postgres.programs import INSTALLATION_HINT, get_owner
 OWNER_ROLE = "crossfeed_owner"
 # A program enters its directory before it drops privileges, and this link needs no access to the ancestors.
 WORKING_DIRECTORY = "/proc/self/cwd"
+_MEMORY_DIRECTORY = Path("/dev/shm")
+_MIN_FREE_BYTES = 16 * 2**20
 
 _lock = threading.Lock()
 # By program directory: each file's content, or None for a directory. Parents come first.
 _images: dict[Path, dict[Path, bytes | None]] = {}
 
 
+def has_free_space(directory: Path) -> bool:
+    """Return whether the file system of `directory`, which need not exist, has room for a data directory."""
+    with suppress(OSError):
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        return shutil.disk_usage(directory.parent).free >= _MIN_FREE_BYTES
+    return False
+
+
+def remove_data_directories(directory: Path) -> None:
+    """Remove `directory`, and any that `create_memory_directory` has made in its place."""
+    for path in (directory, *_MEMORY_DIRECTORY.glob(f"{_get_memory_prefix(directory)}*")):
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def create_memory_directory(directory: Path) -> Path:
+    """Return an empty directory in shared memory, which replaces `directory` while its disk is full."""
+    return Path(tempfile.mkdtemp(prefix=_get_memory_prefix(directory), dir=_MEMORY_DIRECTORY))
+
+
+def _get_memory_prefix(directory: Path) -> str:
+    return f"crossfeed-{hashlib.sha256(bytes(directory.absolute())).hexdigest()[:16]}-"
+
+
 def create_data_directory(directory: Path, programs: Path) -> None:
-    """Replace `directory` with a database that has the objects of setup.sql, and no views."""
-    shutil.rmtree(directory, ignore_errors=True)
-    directory.mkdir(0o700, parents=True)
+    """Fill the new or empty `directory` with a database that has the objects of setup.sql, and no views."""
+    directory.mkdir(0o700, parents=True, exist_ok=True)
     owner = get_owner()
     os.chown(directory, *owner)
     with _lock:
@@ -47,7 +74,7 @@ def _initialize_database(directory: Path, programs: Path) -> None:
         [
             *(programs / "initdb", "-D", WORKING_DIRECTORY, f"--username={OWNER_ROLE}", "--auth=trust"),
             *("--encoding=UTF8", "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"),
-            *("--no-sync", "--no-data-checksums", "--wal-segsize=1", "--text-search-config=english"),
+            *("--no-sync", "--data-checksums", "--wal-segsize=1", "--text-search-config=english"),
             *("--set=wal_recycle=off", "--set=fsync=off", "--set=dynamic_shared_memory_type=mmap"),
         ],
         directory,
@@ -68,3 +95,15 @@ def _run_program(command: list[str | Path], directory: Path, input_data: bytes =
             f"{command[0]} failed in {directory}: {error_output.decode(errors='replace').strip()[-500:]}",
             f"The user with id {get_owner()[0]} must be able to run it. {INSTALLATION_HINT}",
         )
+
+
+def find_truncated_file(directory: Path, programs: Path) -> Path | None:
+    """Return a table or index that has lost pages. No checksum shows that, and a scan just ends early."""
+    for path, content in _images[programs].items():
+        if content and path.parts[0] in ("base", "global") and path.name.isdigit():
+            try:
+                if (directory / path).stat().st_size < len(content):
+                    return path
+            except OSError:
+                return path
+    return None

@@ -1,7 +1,8 @@
 """Declares views to PostgreSQL as empty tables."""
 
 import itertools
-from collections.abc import Collection, Iterator, Mapping
+import zlib
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import cache
 from typing import NamedTuple
 
@@ -12,6 +13,17 @@ from crossfeed.serving.wire.pg_types import TYPES_BY_OID, describe_column
 
 _SOURCE_TYPE_NAMES = {"citext": "citext", "char": "bpchar", "numeric": "numeric"}
 _SYSTEM_COLUMN_NAMES = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"}
+_FIRST_ENUM_OID = 2**30
+# Only pg_upgrade can choose the OID of a new type. Nothing refers to this one yet but its own catalog rows.
+_CHANGE_OID_SQL = """
+    WITH old AS (SELECT oid, typarray FROM pg_type WHERE oid = {name}::regtype),
+    labels AS (UPDATE pg_enum SET enumtypid = {oid} FROM old WHERE enumtypid = old.oid),
+    element AS (UPDATE pg_type t SET oid = {oid}, typarray = {oid} + 1 FROM old WHERE t.oid = old.oid),
+    arrays AS (UPDATE pg_type t SET oid = {oid} + 1, typelem = {oid} FROM old WHERE t.oid = old.typarray)
+    UPDATE pg_depend SET objid = {oid} + (objid = old.typarray)::int,
+        refobjid = CASE WHEN refobjid = old.oid THEN {oid} ELSE refobjid END
+    FROM old WHERE classid = 'pg_type'::regclass AND objid IN (old.oid, old.typarray)
+"""
 
 
 class Relation(NamedTuple):
@@ -44,10 +56,11 @@ class Definition(NamedTuple):
 def build_definitions(relations: Collection[Relation]) -> Iterator[Definition]:
     """Yield the enums that `relations` use, and then the relations, which every role may read."""
     enum_names = _assign_enum_names(relations)
-    for enum, name in enum_names.items():
+    for (enum, name), oid in zip(enum_names.items(), _assign_enum_oids(enum_names.values()), strict=True):
         statements = [
             f"CREATE TYPE {name} AS ENUM ({', '.join(map(quote_literal, enum.labels))})",
-            f"SELECT {quote_literal(name)}::regtype::oid",
+            _CHANGE_OID_SQL.format(name=quote_literal(name), oid=oid),
+            f"SELECT {oid}",
         ]
         yield Definition(name, "; ".join(statements), f"DROP TYPE {name}")
     for relation in relations:
@@ -71,6 +84,18 @@ def _assign_enum_names(relations: Collection[Relation]) -> dict[SourceType, str]
         taken.add(name := next(name for name in candidates if name not in taken))
         names[enum] = f"public.{quote_identifier(name)}"
     return names
+
+
+def _assign_enum_oids(names: Iterable[str]) -> list[int]:
+    """Return an even OID for each enum, which leaves the next one to its array type.
+
+    Clients keep OIDs in prepared statements, so these follow from the names, whatever the labels are.
+    """
+    oids: dict[int, None] = {}
+    for name in names:
+        candidates = itertools.count(_FIRST_ENUM_OID + 2 * (zlib.crc32(name.encode()) >> 4), 2)
+        oids[next(oid for oid in candidates if oid not in oids)] = None
+    return list(oids)
 
 
 def _get_relation_kind(relation: Relation) -> str:

@@ -1,12 +1,13 @@
 """Runs a private PostgreSQL server, and pools connections to it.
 
 The server listens only on a socket inside its data directory, which no other user can enter. It holds nothing
-that must survive, so after a crash it starts again from a new data directory.
+that must survive, so it starts again from a new data directory after a crash, a failed page checksum or a
+failed write. It cannot run without writing, so on a full disk that directory is in shared memory.
 """
 
+import errno
 import logging
 import os
-import shutil
 import signal
 import subprocess
 import threading
@@ -18,15 +19,24 @@ from pathlib import Path
 
 import psycopg
 
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, LocalDiskError
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlError, SqlState
-from crossfeed.serving.sql.postgres.connection import Connection, ConnectionLostError
-from crossfeed.serving.sql.postgres.data_directory import OWNER_ROLE, WORKING_DIRECTORY, create_data_directory
+from crossfeed.serving.sql.postgres.connection import Connection, ConnectionLostError, DataDirectoryError
+from crossfeed.serving.sql.postgres.data_directory import (
+    OWNER_ROLE,
+    WORKING_DIRECTORY,
+    create_data_directory,
+    create_memory_directory,
+    find_truncated_file,
+    has_free_space,
+    remove_data_directories,
+)
 from crossfeed.serving.sql.postgres.programs import locate_programs, read_version, spawn_program
 
 _MAX_IDLE_CONNECTION_COUNT = 16
 _POLL_INTERVAL_SECONDS = 0.005
+_FILE_CHECK_INTERVAL_SECONDS, _FILE_CHECK_SECONDS = 1.0, 0.02
 _SETTINGS = {
     "listen_addresses": "",
     "unix_socket_directories": WORKING_DIRECTORY,
@@ -71,6 +81,8 @@ class PostgresServer:
         self._process: subprocess.Popen[bytes] | None = None
         self.start_count = 0
         self._directory_descriptor = -1
+        self._next_file_check_at = 0.0
+        self._data_directory = directory
         self._role_names: set[str] = set()
         self._idle_connections: deque[Connection] = deque()
 
@@ -79,11 +91,13 @@ class PostgresServer:
         return read_version(locate_programs(self.program_directory))
 
     def ensure_running(self) -> int:
-        """Return how many times the server has started. Raises ConfigError if it cannot start."""
+        """Return how many times the server has started. Raises ConfigError or LocalDiskError."""
         with self._lock:
             if self._process and self._process.poll() is not None:
                 _logger.warning("restarting the PostgreSQL server in %s, which has ended", self.directory)
                 self.stop()
+            if self._process and time.monotonic() >= self._next_file_check_at:
+                self._check_files()
             if self._process is None:
                 self._start_process()
             return self.start_count
@@ -97,7 +111,7 @@ class PostgresServer:
                 process.send_signal(signal.SIGQUIT)
                 process.wait()
                 os.close(self._directory_descriptor)
-                shutil.rmtree(self.directory, ignore_errors=True)
+                remove_data_directories(self.directory)
 
     def connect(self, user_name: str) -> psycopg.Connection:
         """Return a new connection of an unprivileged role, which is created if necessary."""
@@ -116,17 +130,20 @@ class PostgresServer:
     @contextmanager
     def connect_as_owner(self) -> Iterator[Connection]:
         """Yield a superuser's connection, which must never get a client's SQL."""
-        with _translate_server_errors():
-            self.ensure_running()
+        with self._use_server():
             options = "-c default_transaction_read_only=off"
             with self._open_connection(OWNER_ROLE, options) as connection:
-                yield Connection(connection, OWNER_ROLE)
+                try:
+                    yield Connection(connection, OWNER_ROLE)
+                except SqlError as error:
+                    if error.state == SqlState.DISK_FULL:
+                        raise DataDirectoryError(error.message) from None
+                    raise
 
     @contextmanager
     def borrow_connection(self, user_name: str, settings: Mapping[str, str]) -> Iterator[Connection]:
         """Yield a pooled connection of the unprivileged role `user_name`, with `settings` applied."""
-        with _translate_server_errors():
-            start_count = self.ensure_running()
+        with self._use_server() as start_count:
             connection = self._take_idle_connection(user_name, settings)
             connection = connection or Connection(self.connect(user_name), user_name)
             try:
@@ -134,6 +151,31 @@ class PostgresServer:
                 yield connection
             finally:
                 self._return_connection(connection, start_count)
+
+    def _check_files(self) -> None:
+        """Each system call gives up the GIL, so a busy process checks less often."""
+        started_at = time.monotonic()
+        if path := find_truncated_file(self._data_directory, locate_programs(self.program_directory)):
+            self._discard_directory(f"{path} is truncated or missing")
+        slowdown = max((time.monotonic() - started_at) / _FILE_CHECK_SECONDS, 1)
+        self._next_file_check_at = started_at + slowdown * _FILE_CHECK_INTERVAL_SECONDS
+
+    def _discard_directory(self, cause: str) -> None:
+        _logger.error("discarding the data directory %s: %s", self._data_directory, cause)
+        self.stop()
+
+    @contextmanager
+    def _use_server(self) -> Iterator[int]:
+        """Yield the result of `ensure_running`, and stop that server if the body finds its files unusable."""
+        with _translate_server_errors():
+            start_count = self.ensure_running()
+            try:
+                yield start_count
+            except DataDirectoryError as error:
+                with self._lock:
+                    if self._process and start_count == self.start_count:
+                        self._discard_directory(error.detail)
+                raise
 
     def _take_idle_connection(self, user_name: str, settings: Mapping[str, str]) -> Connection | None:
         while True:
@@ -175,22 +217,49 @@ class PostgresServer:
         )
 
     def _open_connection(self, user_name: str, options: str = "") -> psycopg.Connection:
-        return psycopg.connect(self._build_connection_string(user_name, options), autocommit=True)
+        try:
+            return psycopg.connect(self._build_connection_string(user_name, options), autocommit=True)
+        except psycopg.OperationalError as error:  # It has no SQLSTATE.
+            if "too many " in str(error) or "connection slots" in str(error):
+                message = "too many statements are running in the gateway's PostgreSQL"
+                raise SqlError(SqlState.TOO_MANY_CONNECTIONS, message, "close half-read cursors") from None
+            raise DataDirectoryError(str(error)) from None
 
     def _start_process(self) -> None:
         programs = locate_programs(self.program_directory)
-        create_data_directory(self.directory, programs)
+        remove_data_directories(self.directory)
+        if has_free_space(self.directory):
+            try:
+                return self._start_in_directory(self.directory, programs)
+            except (ConfigError, OSError) as error:
+                # PostgreSQL's programs remove their files when they fail, which frees some space again.
+                if os.strerror(errno.ENOSPC) not in str(error) and has_free_space(self.directory):
+                    raise
+                remove_data_directories(self.directory)
+        _logger.warning("the disk of %s is full, so that directory is kept in memory", self.directory)
+        try:
+            self._start_in_directory(create_memory_directory(self.directory), programs)
+        except (ConfigError, OSError) as error:
+            remove_data_directories(self.directory)
+            raise LocalDiskError(
+                f"the disk of {self.directory} is full, and PostgreSQL cannot run in memory: {error}",
+                "Free space in storage.local_directory.",
+            ) from None
+
+    def _start_in_directory(self, directory: Path, programs: Path) -> None:
+        create_data_directory(directory, programs)
+        self._data_directory = directory
         options = [f"--{name}={value}" for name, value in _SETTINGS.items()]
-        log_path = self.directory / "server.log"
+        log_path = directory / "server.log"
         with log_path.open("wb") as log:
             self._process = spawn_program(
                 [programs / "postgres", "-D", WORKING_DIRECTORY, *options],
-                self.directory,
+                directory,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
             )
-        self._directory_descriptor = os.open(self.directory, os.O_PATH)
+        self._directory_descriptor = os.open(directory, os.O_PATH)
         self.start_count += 1
         self._role_names.clear()
         while (
@@ -208,9 +277,6 @@ def _translate_server_errors() -> Iterator[None]:
     try:
         yield
     except psycopg.OperationalError as error:
-        if "too many clients" in str(error) or "connection slots" in str(error):
-            message = "too many statements are running in the gateway's PostgreSQL"
-            raise SqlError(SqlState.TOO_MANY_CONNECTIONS, message, "close half-read cursors") from None
         raise ConnectionLostError from error
-    except ConfigError as error:
+    except (ConfigError, LocalDiskError) as error:
         raise SqlError(SqlState.CANNOT_CONNECT_NOW, error.message, error.hint) from None

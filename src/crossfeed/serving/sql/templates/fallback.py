@@ -175,7 +175,8 @@ def _build_argument_list(call: Call, arguments: _Arguments) -> str:
 def _build_request(request: FallbackRequest, item_sql: str, row_count_sql: str = "1") -> str:
     encoded_request = quote_literal(msgspec.json.encode(request).decode())
     item = f"CAST(to_json({item_sql}) AS VARCHAR)"
-    return f"{FALLBACK_FUNCTION}({encoded_request}, current_query_id(), {item}, {row_count_sql})"
+    ids = "current_connection_id(), current_query_id()"
+    return f"{FALLBACK_FUNCTION}({encoded_request}, {ids}, {item}, {row_count_sql})"
 
 
 def _build_output_text(expression: str) -> str:

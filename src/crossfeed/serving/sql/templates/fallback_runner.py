@@ -3,6 +3,7 @@
 import threading
 from collections import OrderedDict
 from collections.abc import Sequence
+from weakref import WeakValueDictionary
 
 import duckdb
 import msgspec
@@ -10,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState, encode_error
 from crossfeed.serving.sql.postgres.connection import list_rows
 from crossfeed.serving.sql.postgres.server import PostgresServer
@@ -20,8 +22,6 @@ MAX_ROW_COUNT = 1_000_000
 """How many rows of arguments one query may send to PostgreSQL from one process."""
 
 _ROLE_NAME = "crossfeed fallback"
-# DuckDB notices a cancellation only between vectors.
-_VECTOR_TIMEOUT = "20s"
 _MAX_QUERY_COUNT = 4096
 _MAX_HASH_COUNT = 8 * MAX_ROW_COUNT
 _MAX_VECTOR_BYTES = 128 * 2**20
@@ -38,8 +38,9 @@ class FallbackRequest(msgspec.Struct, frozen=True, array_like=True):
     date_style: str
 
 
-def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServer) -> None:
-    """Define `FALLBACK_FUNCTION(request, query id, item, row count of the item)` and `OFFSET_FUNCTION`."""
+def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServer) -> "FallbackRunner":
+    """Define `OFFSET_FUNCTION` and `FALLBACK_FUNCTION(request, connection id, query id, item, row count)`."""
+    runner = FallbackRunner(server)
 
     def run_query(sql: str) -> list[list[str | None]]:
         with server.borrow_connection(_ROLE_NAME, {}) as connection:
@@ -59,12 +60,13 @@ def register_fallback(instance: duckdb.DuckDBPyConnection, server: PostgresServe
     )
     instance.create_function(  # type: ignore[call-overload]
         FALLBACK_FUNCTION,
-        _FallbackRunner(server).evaluate_vector,
-        ["VARCHAR", "UBIGINT", "VARCHAR", "BIGINT"],
+        runner.evaluate_vector,
+        ["VARCHAR", "UBIGINT", "UBIGINT", "VARCHAR", "BIGINT"],
         "VARCHAR",
         type="arrow",
         null_handling="special",
     )
+    return runner
 
 
 class _Usage(msgspec.Struct):
@@ -74,7 +76,7 @@ class _Usage(msgspec.Struct):
     row_count: int = 0
 
 
-class _FallbackRunner:
+class FallbackRunner:
     """Sends each distinct item of a query once, while its result stays in a cache of bounded size."""
 
     def __init__(self, server: PostgresServer) -> None:
@@ -84,10 +86,17 @@ class _FallbackRunner:
         self._hash_count = 0
         self._caches: dict[tuple[int, str], dict[str, bytes | None]] = {}
         self._cache_bytes = 0
+        self._cancellations: WeakValueDictionary[int, Cancellation] = WeakValueDictionary()
+
+    def attach_cancellation(self, cursor: duckdb.DuckDBPyConnection, cancellation: Cancellation) -> None:
+        """Let `cancellation` interrupt the calls of `cursor`. DuckDB itself stops only between vectors."""
+        [(connection_id,)] = cursor.execute("SELECT current_connection_id()").fetchall()
+        self._cancellations[connection_id] = cancellation
 
     def evaluate_vector(
         self,
         requests: pa.ChunkedArray,
+        connection_ids: pa.ChunkedArray,
         query_ids: pa.ChunkedArray,
         items: pa.ChunkedArray,
         row_counts: pa.ChunkedArray,
@@ -101,7 +110,8 @@ class _FallbackRunner:
         try:
             hashes = np.unique(np.array([hash((request_text, item)) for item in new_items], np.int64))
             self._count_rows(query_id, request, hashes, int((row_counts.to_numpy() - 1).clip(0).sum()))
-            results = self._fetch_results(request, new_items) if new_items else []
+            cancellation = self._cancellations.get(connection_ids[0].as_py()) or Cancellation()
+            results = self._fetch_results(request, new_items, cancellation) if new_items else []
             cache.update(zip(new_items, results, strict=True))
             self._limit_caches(new_items, results)
             texts = pa.array([cache[item] for item in distinct_items], pa.large_string())
@@ -132,13 +142,14 @@ class _FallbackRunner:
                 "filter or aggregate the rows first, or SET crossfeed.dialect = 'duckdb'",
             )
 
-    def _fetch_results(self, request: FallbackRequest, items: Sequence[str]) -> list[bytes | None]:
-        settings = {
-            "timezone": request.time_zone,
-            "datestyle": request.date_style,
-            "statement_timeout": _VECTOR_TIMEOUT,
-        }
-        with self._server.borrow_connection(_ROLE_NAME, settings) as connection:
+    def _fetch_results(
+        self, request: FallbackRequest, items: Sequence[str], cancellation: Cancellation
+    ) -> list[bytes | None]:
+        settings = {"timezone": request.time_zone, "datestyle": request.date_style}
+        with (
+            self._server.borrow_connection(_ROLE_NAME, settings) as connection,
+            cancellation.allow_interrupt(connection.interrupt),
+        ):
             results_sql = f"SELECT {request.expression} FROM jsonb_array_elements($1) items(item)"
             sql = f"""
                 SELECT result FROM (
