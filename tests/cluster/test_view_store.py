@@ -2,6 +2,8 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.coordinator.view_store import ViewStore, open_view_record
 from crossfeed.cluster.messages import LayersMerged
@@ -11,13 +13,15 @@ from crossfeed.config.pipeline import ClusterConfig, Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
+from crossfeed.model.positions import Position
+from crossfeed.model.row_errors import ErrorSample, ViewErrors
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Piece, PieceKind
 from crossfeed.storage.manifest import read_manifest
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ViewDefinition, read_view_snapshot
+from crossfeed.storage.records import Cursor, ShardId, ViewDefinition, read_view_snapshot
 from tests.planner.catalog import plan_sql
 
 CONFIG = Config.model_construct(views={})
@@ -80,3 +84,20 @@ def test_later_layers_are_merged_during_a_long_merge_and_only_live_objects_remai
     pieces = [piece for [piece] in read_committed().layers]
     assert len(pieces) < 100
     assert [p.extent.offset + index for p in pieces for index in range(p.row_count)] == [*range(commit_count)]
+
+
+def test_version_that_an_error_holds_keeps_its_reported_time(tmp_path):
+    storage = PipelineStorage("id", SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path))
+    record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
+    store = ViewStore(storage, record, DEFINITION.plan, Membership(1, 0, 0))
+
+    def build_record(version, complete_at, **fields):
+        cursor = Cursor(ShardId("erp", 0), version, Position(1, version), "", complete_at)
+        return replace(store.record, version=version, cursors=(cursor,), **fields)
+
+    asyncio.run(store.commit_record(build_record(1, 100.0)))
+    store.get_published_record(build_record(1, 200.0))
+    asyncio.run(store.commit_record(build_record(2, 300.0, errors=ViewErrors(ErrorSample(count=1)))))
+    stored = read_view_snapshot(storage.metadata).records[1]
+    for item in (stored, store.get_published_record(store.record)):
+        assert (item.version, item.cursors[0].complete_at) == (1, 200.0)

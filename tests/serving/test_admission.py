@@ -4,13 +4,19 @@ import contextlib
 import math
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pyarrow as pa
 import pytest
 
 from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql import compiler
+from crossfeed.serving.sql.result_cache import ResultCache
+from crossfeed.serving.store.instance import QUERY_NICENESS
+from crossfeed.serving.wire.results import QueryResult
 from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count, load_view
 from tests.serving.shards import ShardedGateway
 from tests.waiting import wait_until
@@ -86,20 +92,58 @@ def test_eight_endless_queries_do_not_hold_up_others(gateway):
             assert other.execute("SELECT count(random()) FROM freight").fetchone()[0] == 1000
 
 
-def test_only_the_long_query_has_a_low_priority(gateway):
-    def count_low_priority_threads():
-        thread_ids = [thread.native_id for thread in threading.enumerate() if thread.name == "query"]
-        with contextlib.suppress(ProcessLookupError):
-            return sum(
-                os.getpriority(os.PRIO_PROCESS, item) > os.nice(0) for item in filter(None, thread_ids)
-            )
+def test_long_query_gets_no_priority_at_which_it_would_hold_the_gil_for_long(gateway):
+    with gateway.connect() as connection:
+        nicenesses = []
+        connection.pgconn.send_query(b"SELECT pg_sleep(3), count(*) FROM freight")
+        while connection.pgconn.is_busy():
+            connection.pgconn.consume_input()
+            for thread in threading.enumerate():
+                with contextlib.suppress(ProcessLookupError):
+                    nicenesses.append(os.getpriority(os.PRIO_PROCESS, thread.native_id or 0))
+            time.sleep(0.05)
+        connection.close()
+    assert max(nicenesses) <= os.nice(0) + QUERY_NICENESS
 
-    with gateway.connect() as connection, ThreadPoolExecutor() as pool:
-        query = pool.submit(connection.execute, ENDLESS_SQL)
-        wait_until(lambda: count_low_priority_threads() == 1)
-        wait_until(lambda: connection.cancel_safe() or query.done())
-        assert fetch_count(connection) == 1000
-        wait_until(lambda: count_low_priority_threads() == 0)
+
+def test_queued_query_of_another_user_is_not_waited_for():
+    cache, is_queued, is_admitted = ResultCache(), threading.Event(), threading.Event()
+    result, waiter = QueryResult([], pa.array([b"row"]), None), Cancellation("mo")
+
+    def wait_for_slot():
+        is_queued.set()
+        is_admitted.wait()
+        return result
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(cache.get_or_compute, ("sql", 1), wait_for_slot, Cancellation("batch"))
+        is_queued.wait()
+        waiter.start_statement(30)
+        try:
+            assert cache.get_or_compute(("sql", 1), lambda: result, waiter) is result
+        finally:
+            is_admitted.set()
+
+
+def test_large_queries_of_one_user_are_translated_one_at_a_time(postgres_gateway, monkeypatch):
+    translate_query, running, running_counts = compiler.translate_query, [], []
+
+    def translate_slowly(*arguments):
+        running.append(1)
+        time.sleep(1.2)
+        running_counts.append(len(running))
+        running.pop()
+        return translate_query(*arguments)
+
+    def count_orders(first_id):
+        with postgres_gateway.connect() as connection:
+            ids = ",".join(map(str, range(first_id, 1500)))
+            return connection.execute(f"SELECT count(*) FROM freight WHERE order_id IN ({ids})").fetchone()[0]
+
+    monkeypatch.setattr(compiler, "translate_query", translate_slowly)
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(count_orders, range(3))) == [1000, 999, 998]
+    assert running_counts == [1, 1, 1]
 
 
 def test_repeated_query_is_computed_once_per_version(sharded, connect):

@@ -272,3 +272,9 @@ def test_listening_off_loopback_needs_users(host):
 
 def test_config_does_not_show_passwords():
     assert "other" not in repr(GatewayConfig(users=USERS))
+
+
+def test_cancel_request_over_tls_succeeds(secured_gateway):
+    with secured_gateway.connect(user="intern", password="other", sslmode="require") as connection:
+        connection.cancel_safe()
+        assert connection.execute("SELECT 1").fetchone() == (1,)

@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState, translate_transient_errors
-from crossfeed.serving.priority import QueryThread
 
 POLL_INTERVAL_SECONDS = 0.05
 LONG_QUERY_SECONDS = 1.0
@@ -31,7 +30,6 @@ class Cancellation:
 
     def __init__(self, user_name: str = "") -> None:
         self.user_name = user_name
-        self.thread = QueryThread()
         self.admitted_at = math.inf
         self._lock = threading.Lock()
         self._error: SqlError | None = None
@@ -138,10 +136,10 @@ class AdmissionQueue:
     that. The user with the fewest running queries goes first, and otherwise the order is that of arrival.
     """
 
-    def __init__(self, slot_count: int) -> None:
+    def __init__(self, slot_count: int, max_user_query_count: int | None = None) -> None:
         self._lock = threading.Lock()
         self._slot_count = slot_count
-        self._max_user_query_count = max(2 * slot_count, MIN_USER_QUERY_COUNT)
+        self._max_user_query_count = max_user_query_count or max(2 * slot_count, MIN_USER_QUERY_COUNT)
         self._waiting: deque[_Request] = deque()
         self._running: list[_Request] = []
         self._time_slices = _TimeSlices()

@@ -11,6 +11,7 @@ from crossfeed.cluster.messages import HeadRead
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.model.errors import TransientError
 from crossfeed.serving.admission import AdmissionQueue
+from crossfeed.serving.idle_streams import IdleStreams
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sql.egress import EgressRow
 from crossfeed.serving.sql.postgres.analyzer import Analyzers
@@ -39,6 +40,7 @@ class ReaderContext:
         read_head: Asks capture for the head of a shard's log. It may raise TransientError.
         get_time: The clock of `ShardStatus.complete_at`.
         metadata_queue: Admits queries that read no view, so that health checks do not wait behind scans.
+        translation_queue: Admits the analysis and translation of large queries, which hold the GIL.
     """
 
     config: GatewayConfig
@@ -52,9 +54,13 @@ class ReaderContext:
     translation_cache: SizedCache[Any] = field(default_factory=lambda: SizedCache(_TRANSLATION_CACHE_BYTES))
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
     metadata_queue: AdmissionQueue = field(default_factory=lambda: AdmissionQueue(_METADATA_SLOT_COUNT))
+    translation_queue: AdmissionQueue = field(
+        default_factory=lambda: AdmissionQueue(1, max_user_query_count=1)
+    )
 
     def __post_init__(self) -> None:
         self.analyzers = Analyzers(self.config, self.database.cache_directory)
+        self.idle_streams = IdleStreams(self.database.query_limits)
 
     async def read_heads(self, shard_ids: Iterable[ShardId]) -> dict[ShardId, HeadRead]:
         """Return the heads of those shards whose capture can be reached."""

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable, Sequence
 
-from crossfeed.serving.admission import LONG_QUERY_SECONDS, POLL_INTERVAL_SECONDS, Cancellation
+from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
 from crossfeed.serving.errors import build_sql_error
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.instance import has_exceeded_memory
@@ -21,8 +21,6 @@ async def watch_queries(
             cancellations = list_cancellations()
             for cancellation in cancellations:
                 cancellation.interrupt_if_canceled()
-                if time.monotonic() - cancellation.admitted_at > LONG_QUERY_SECONDS:
-                    cancellation.thread.lower_priority()
             oldest = min(cancellations, key=lambda item: item.admitted_at, default=None)
             if (
                 oldest

@@ -26,7 +26,14 @@ from crossfeed.storage.layers import Layer
 from crossfeed.storage.manifest import Manifest, ManifestRef, choose_part_count, read_manifest
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import PartialMirror, ViewDefinition, ViewRecord, ViewSnapshot, get_view_key
+from crossfeed.storage.records import (
+    Cursor,
+    PartialMirror,
+    ViewDefinition,
+    ViewRecord,
+    ViewSnapshot,
+    get_view_key,
+)
 
 _GARBAGE_COLLECTION_INTERVAL = 3.0
 _LISTING_DELAYS = (2.0, 600.0)
@@ -105,6 +112,7 @@ class ViewStore:
         self._garbage = GarbageTracker(record.value.epoch)
         self._listing_backoff = Backoff(*_LISTING_DELAYS)
         self._pins: list[int] = []
+        self._published_cursors = record.value.cursors
 
     @property
     def record(self) -> ViewRecord:
@@ -123,8 +131,16 @@ class ViewStore:
             self.load_error = None
 
     def get_published_record(self, latest: ViewRecord) -> ViewRecord:
-        """Return `latest` as it is stored and reported to readers."""
-        return self._record.value.advance(replace(latest, stored_view=self._stored_view))
+        """Return `latest` as it is stored and reported to readers.
+
+        If they stay at the stored version, it keeps the `complete_at` times that they were last told.
+        """
+        stored, cursors = self._record.value, self._published_cursors
+        if _list_positions(cursors) == _list_positions(stored.cursors):
+            stored = replace(stored, cursors=cursors)
+        record = stored.advance(replace(latest, stored_view=self._stored_view))
+        self._published_cursors = record.cursors
+        return record
 
     def update_plan(self, plan: Plan) -> None:
         """Publish the columns of `plan` with the next version. An enum can gain values while a build runs."""
@@ -268,3 +284,7 @@ class ViewStore:
             _logger.warning("compaction of view %r failed: %s", self.record.name, error)
             await asyncio.sleep(_MERGE_RETRY_DELAY)
             self._merges.remove(merge)
+
+
+def _list_positions(cursors: Sequence[Cursor]) -> list[Cursor]:
+    return [replace(cursor, complete_at=0.0) for cursor in cursors]

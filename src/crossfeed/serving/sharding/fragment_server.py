@@ -3,7 +3,6 @@
 import asyncio
 import os
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
 import duckdb
 import pyarrow as pa
@@ -50,8 +49,7 @@ class FragmentServer:
     ) -> FragmentDone:
         key = (connection, request.attempt_id)
         self._running[key] = cancellation = Cancellation(request.user_name)
-        execute = partial(self._execute_request, connection, request, snapshots, cancellation)
-        future = self._executor.submit(cancellation.thread.run_function, execute)
+        future = self._executor.submit(self._execute_request, connection, request, snapshots, cancellation)
         future.add_done_callback(lambda _: self._running.pop(key))
         try:
             return await asyncio.wrap_future(future)

@@ -51,11 +51,15 @@ NO_PARAMETERS = Parameters()
 
 @dataclass(frozen=True)
 class Query:
-    """`prefix` is `EXPLAIN`, `EXPLAIN ANALYZE` or empty."""
+    """`prefix` is `EXPLAIN`, `EXPLAIN ANALYZE` or empty.
+
+    `literal_settings` are those under which its literals were read, if it was prepared or declared earlier.
+    """
 
     tokens: list[Token]
     prefix: str = ""
     parameters: Parameters = NO_PARAMETERS
+    literal_settings: dict[str, str] | None = None
 
 
 @dataclass(frozen=True)

@@ -7,10 +7,11 @@ queries of drivers and tools go to PostgreSQL, and `access` checks all others.
 
 import re
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import NamedTuple
 
 from crossfeed.model.schema import Column
+from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
@@ -34,6 +35,7 @@ from crossfeed.serving.wire.pg_types import PgType, ResultColumn
 from crossfeed.serving.wire.startup import Login
 
 _DIALECT_HINT = "Queries are in PostgreSQL's dialect. For DuckDB's, SET crossfeed.dialect = 'duckdb'."
+_LARGE_QUERY_TOKEN_COUNT = 2000
 _MISSING_VIEW_PATTERN = re.compile(rf'relation "(?:{VIEW_SCHEMA}\.)?(.*)" does not exist', re.DOTALL)
 _FUNCTION_OID_PATTERN = re.compile(r":funcid\s+(\d{5,})")  # Built-in functions have shorter OIDs.
 
@@ -70,6 +72,7 @@ class QueryCompiler:
         login: Login,
         settings: SessionSettings,
         front_end: FrontEnd,
+        cancellation: Cancellation,
         get_views: Callable[[], ViewStates],
         load_published_views: Callable[[], object],
     ) -> None:
@@ -77,6 +80,7 @@ class QueryCompiler:
         self._login = login
         self._settings = settings
         self._front_end = front_end
+        self._cancellation = cancellation
         self._get_views = get_views
         self._load_published_views = load_published_views
         self._catalog = context.database.system_catalog
@@ -109,8 +113,12 @@ class QueryCompiler:
     def build_duckdb_query(self, query: Query, analysis: Analysis | None) -> DuckDbQuery:
         types = analysis.parameter_types if analysis else self.infer_parameter_types(query)
         texts = self._front_end.format_parameters(query.parameters, types)
-        if analysis:
-            return self._translate_query(analysis, texts)
+        with self._hold_slot(query):
+            return (
+                self._translate_query(analysis, texts) if analysis else self._check_query(query, texts, types)
+            )
+
+    def _check_query(self, query: Query, texts: Sequence[str | None], types: Sequence[PgType]) -> DuckDbQuery:
         sql = duckdb_dialect.build_query_text(
             query.tokens, list(map(duckdb_dialect.build_literal, texts, types))
         )
@@ -124,6 +132,10 @@ class QueryCompiler:
     def close(self) -> None:
         self._parser.close()
 
+    def _hold_slot(self, query: Query) -> AbstractContextManager[None]:
+        is_large = len(query.tokens) > _LARGE_QUERY_TOKEN_COUNT
+        return self._context.translation_queue.hold_slot(self._cancellation) if is_large else nullcontext()
+
     def _run_analysis(self, query: Query) -> Analysis:
         relations = [Relation(STATUS_SCHEMA, *table) for table in self._catalog.status_columns.items()]
         # Views that are newer than a pinned snapshot stay declared, so that their OIDs do not change.
@@ -134,7 +146,9 @@ class QueryCompiler:
             if state.table and self._login.can_read(name)
         }
         relations += [Relation(VIEW_SCHEMA, name, columns[name]) for name in sorted(columns)]
-        return self._front_end.analyze_query(relations, join_tokens(query.tokens), query.parameters.type_oids)
+        with self._hold_slot(query):
+            sql, type_oids = join_tokens(query.tokens), query.parameters.type_oids
+            return self._front_end.analyze_query(relations, sql, type_oids, query.literal_settings)
 
     def _analyze_with_views(self, query: Query) -> Analysis:
         """Analyze `query`, and give the reason why a view is not declared."""
@@ -178,6 +192,7 @@ class QueryCompiler:
             _refuse_session_functions(analysis)
             tree = convert_tree(analysis.tree_text, analysis.sql, analysis.catalog)
             cache.put(analysis, tree, 2 * len(analysis.tree_text))
+        self._cancellation.raise_if_canceled()
         context = TranslationContext(
             {oid: Table(relation.sql_name, relation.columns) for oid, relation in analysis.relations.items()},
             self._front_end.fetch_rows,

@@ -1,7 +1,7 @@
 """Executes one session's commands: transactions, portals, cursors and COPY."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import Enum
 from functools import partial
 
@@ -62,8 +62,17 @@ class PreparedStatement:
 
     tokens: list[Token]
     type_oids: tuple[int, ...]
+    literal_settings: dict[str, str]
     columns: list[ResultColumn] | None = None
     portal_columns: list[ResultColumn] | None = None
+
+    def parse_command(self) -> Command | None:
+        command = parse_command(self.tokens) if self.tokens else None
+        return (
+            replace(command, literal_settings=self.literal_settings)
+            if isinstance(command, Query)
+            else command
+        )
 
     def fix_parameter_types(self, types: Sequence[PgType]) -> None:
         """An inferred enum stays open. While views differ in its labels, each has a type of its own."""
@@ -87,6 +96,7 @@ class Portal:
     cursor: DeclareCursor | None = None
     is_held: bool = False
     statement: PreparedStatement | None = None
+    number: int = 0
 
 
 @dataclass
@@ -98,7 +108,8 @@ class Executor:
     status: TransactionStatus = TransactionStatus.IDLE
     statements: dict[str, PreparedStatement] = field(default_factory=dict)
     portals: dict[str, Portal] = field(default_factory=dict)
-    _savepoints: list[tuple[str | None, SettingsState]] = field(default_factory=list)
+    _savepoints: list[tuple[str | None, SettingsState, int]] = field(default_factory=list)
+    _portal_count: int = 0
 
     def check_command_allowed(self, command: Command | None) -> None:
         ends_failure = isinstance(command, EndTransaction) or (
@@ -125,7 +136,10 @@ class Executor:
                 "DEALLOCATE some",
             )
         type_oids += (0,) * (min(count_parameters(tokens), _MAX_PARAMETER_COUNT) - len(type_oids))
-        self.statements[name] = PreparedStatement(tokens, type_oids)
+        self.statements[name] = PreparedStatement(tokens, type_oids, self.settings.get_analysis_values())
+
+    def bind_statement(self, statement: PreparedStatement, parameters: Parameters) -> Command | None:
+        return self.bind_command(statement.parse_command(), parameters)
 
     def bind_command(self, command: Command | None, parameters: Parameters) -> Command | None:
         """Return `command` with `parameters`. EXECUTE becomes its statement's query."""
@@ -133,9 +147,8 @@ class Executor:
         if not isinstance(command, Execute):
             return command and bind_parameters(command, parameters)
         statement = self.get_statement(command.name)
-        query = statement.tokens and bind_parameters(
-            parse_command(statement.tokens), Parameters(statement.type_oids)
-        )
+        query = statement.parse_command()
+        query = query and bind_parameters(query, Parameters(statement.type_oids))
         if not isinstance(query, Query):
             raise SqlError(
                 SqlState.FEATURE_NOT_SUPPORTED, f'prepared statement "{command.name}" is not a query'
@@ -161,15 +174,21 @@ class Executor:
         if name and name in self.portals:
             raise SqlError(SqlState.DUPLICATE_CURSOR, f'cursor "{name}" already exists')
         self.close_portal(name)
-        if name and len(self.portals) >= MAX_PORTAL_COUNT:
+        if name and len(self.portals.keys() - {""}) >= MAX_PORTAL_COUNT:
             raise SqlError(
                 SqlState.PROGRAM_LIMIT_EXCEEDED, f"the session has {MAX_PORTAL_COUNT} open cursors"
             )
-        self.portals[name] = portal
+        self._portal_count += 1
+        self.portals[name], portal.number = portal, self._portal_count
 
     def close_portal(self, name: str) -> None:
         if (portal := self.portals.pop(name, None)) and portal.stream:
             portal.stream.close()
+
+    def close_portals(self, kept_count: int = 0) -> None:
+        """Close all but those among the session's first `kept_count`."""
+        for name in [name for name, portal in self.portals.items() if portal.number > kept_count]:
+            self.close_portal(name)
 
     def describe_command(self, command: Command | None) -> list[ResultColumn] | None:
         """Return the result columns of `command` without running it, or None if it returns no rows."""
@@ -224,7 +243,8 @@ class Executor:
             case EndTransaction():
                 is_committed = command.is_commit and self.status is not TransactionStatus.FAILED
                 self.end_transaction(is_committed)
-                self.status = TransactionStatus.ACTIVE if command.is_chained else TransactionStatus.IDLE
+                if command.is_chained:
+                    self._execute_control(Control("BEGIN"))
                 tag = "COMMIT" if is_committed else "ROLLBACK"
             case Control():
                 tag = self._execute_control(command)
@@ -302,7 +322,8 @@ class Executor:
         if not command.is_holdable:
             self._require_transaction("DECLARE CURSOR")
         columns = self.reader.describe_query(command.query, reads_rows=True)
-        self.add_portal(command.name, Portal(command.query, columns=columns, cursor=command))
+        query = replace(command.query, literal_settings=self.settings.get_analysis_values())
+        self.add_portal(command.name, Portal(query, columns=columns, cursor=command))
         return "DECLARE CURSOR"
 
     def _open_cursor(self, name: str, binary_flags: Sequence[bool] | None) -> Portal:
@@ -356,12 +377,14 @@ class Executor:
                     raise SqlError(
                         SqlState.PROGRAM_LIMIT_EXCEEDED, f"more than {MAX_SAVEPOINT_COUNT} savepoints"
                     )
-                self._savepoints.append((name, self.settings.save_state()))
+                self._savepoints.append((name, self.settings.save_state(), self._portal_count))
             case "RELEASE":
                 del self._savepoints[self._find_savepoint(command) :]
             case "ROLLBACK TO":
                 del self._savepoints[self._find_savepoint(command) + 1 :]
-                self.settings.restore_state(self._savepoints[-1][1])
+                _, settings, portal_count = self._savepoints[-1]
+                self.settings.restore_state(settings)
+                self.close_portals(portal_count)
                 if self.status is TransactionStatus.FAILED:
                     self.reader.recover_from_error()
                 self.status = TransactionStatus.ACTIVE
@@ -374,8 +397,7 @@ class Executor:
                 del self.statements[name]
             case _:
                 if action in ("CLOSE CURSOR", "DISCARD ALL"):
-                    for portal_name in list(self.portals):
-                        self.close_portal(portal_name)
+                    self.close_portals()
                 if action in ("DEALLOCATE", "DISCARD ALL"):
                     self.statements.clear()
                 if action in ("RESET", "DISCARD ALL"):

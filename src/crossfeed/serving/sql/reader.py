@@ -96,7 +96,7 @@ class SnapshotReader:
         analyzer = context.analyzers.get_analyzer(login.view_names)
         self.front_end = FrontEnd(analyzer, login.user_name, settings, cancellation, self._handle_request)
         self._compiler = QueryCompiler(
-            context, login, settings, self.front_end, self._get_views, self._confirm_version
+            context, login, settings, self.front_end, cancellation, self._get_views, self._confirm_version
         )
         self._variables: dict[str, str] = {}
         self._time_zone = "UTC"
@@ -106,6 +106,10 @@ class SnapshotReader:
         self._snapshot_error: SqlError | None = None
         self._running_stream: RowStream | None = None
         self.snapshot_deadline: float | None = None
+
+    @property
+    def has_running_stream(self) -> bool:
+        return self._running_stream is not None
 
     def describe_query(self, query: Query, reads_rows: bool = False) -> list[ResultColumn]:
         """Return the result columns of `query` without running it. `reads_rows` is set for a cursor."""

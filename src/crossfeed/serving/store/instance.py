@@ -29,8 +29,8 @@ from crossfeed.serving.sql.functions import FunctionClasses, read_function_class
 CATALOG_SCHEMA = "postgres_catalog"
 STATUS_SCHEMA = "crossfeed"
 QUERY_NICENESS = 5
-# One query can occupy DuckDB's whole pool, which must then yield the cores to other sessions and their scans.
-_POOL_NICENESS = 10
+"""That of the pools, which one query can occupy. Their threads take the GIL, so with a higher value one that
+waits for a core would stall the process."""
 _SPILL_DIRECTORY_NAME = "spill"
 
 
@@ -68,7 +68,7 @@ def open_instance(config: GatewayConfig, cache_directory: Path) -> duckdb.DuckDB
     """Create a database in `cache_directory` that holds the system catalog and no view."""
     create_spill_directory(cache_directory)
     # DuckDB's pool inherits the niceness of the thread that creates it.
-    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_POOL_NICENESS,)) as executor:
+    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(QUERY_NICENESS,)) as executor:
         instance = executor.submit(_create_instance, config, cache_directory).result()
     instance.execute(f"""
         SET GLOBAL python_enable_replacements = false;

@@ -5,6 +5,7 @@ import ssl
 import struct
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
 from crossfeed.serving.wire.pg_types import ResultColumn
@@ -78,6 +79,14 @@ class ClientSocket:
         )
         self._set_timeout()
         tls_socket.do_handshake()
+
+    def close(self) -> None:
+        """Send TLS's close_notify, without which libpq takes a cancel request for failed."""
+        if isinstance(self.socket, ssl.SSLSocket):
+            with suppress(OSError, ValueError):
+                self.socket.setblocking(False)
+                self.socket.unwrap()
+        self.socket.close()
 
     def read_startup_message(self) -> MessageBody:
         return self._read_frame(0, MAX_STARTUP_MESSAGE_BYTES)[1]

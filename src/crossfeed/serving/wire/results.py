@@ -1,6 +1,7 @@
 """A query's encoded rows, consumed in pieces of any size."""
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -54,7 +55,10 @@ class RowStream:
             return
         file = open_temporary_file(directory)
         try:
-            with pa.ipc.new_stream(file, pa.schema([("message", self._chunk.type)])) as writer:
+            with (
+                _translate_disk_errors(),
+                pa.ipc.new_stream(file, pa.schema([("message", self._chunk.type)])) as writer,
+            ):
                 for chunk in self._later_chunks:
                     writer.write_batch(pa.record_batch([chunk], ["message"]))
                     if file.tell() > MAX_SPOOL_BYTES:
@@ -64,7 +68,8 @@ class RowStream:
                             "read or close the cursor before running another query",
                         )
         except SqlError as error:
-            file.close()
+            with suppress(OSError):  # It flushes.
+                file.close()
             self.close(error)
             raise
         self._later_chunks = _read_spool(file)
@@ -77,8 +82,19 @@ class RowStream:
             self._later_chunks = None
 
 
+@contextmanager
+def _translate_disk_errors() -> Iterator[None]:
+    """The session would take an OSError for its client's disconnection."""
+    try:
+        yield
+    except OSError as error:
+        raise SqlError(
+            SqlState.DISK_FULL, f"the gateway cannot store an open cursor's rows: {error}"
+        ) from None
+
+
 def _read_spool(file: IO[bytes]) -> MessageChunks:
-    with file, translate_transient_errors():
+    with _translate_disk_errors(), file, translate_transient_errors():
         file.seek(0)
         for batch in pa.ipc.open_stream(file):
             yield batch.column(0)

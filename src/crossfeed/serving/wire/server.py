@@ -146,7 +146,7 @@ class _Server:
                     client.write_error(FatalSqlError(error.state, error.message, error.hint))
                     client.flush()
         finally:
-            client.socket.close()
+            client.close()
             del self._connections[key]
 
     def _run_session(self, key: bytes) -> None:

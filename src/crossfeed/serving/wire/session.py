@@ -1,7 +1,10 @@
 """The message loop of one authenticated connection: the simple and the extended query protocol."""
 
 import logging
+import math
+import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
@@ -16,13 +19,14 @@ from crossfeed.serving.sql.commands import (
     parse_command,
 )
 from crossfeed.serving.sql.executor import Executor, Portal, TransactionStatus
-from crossfeed.serving.sql.lexer import Token, split_statements
+from crossfeed.serving.sql.lexer import split_statements
 from crossfeed.serving.sql.reader import SnapshotReader
 from crossfeed.serving.sql.settings import REPORTED_NAMES, SessionSettings
 from crossfeed.serving.wire.chunks import expand_format_flags
 from crossfeed.serving.wire.protocol import ClientSocket, MessageBody, encode_string
 from crossfeed.serving.wire.startup import Login
 
+_IDLE_CHECK_INTERVAL = 0.25
 _logger = logging.getLogger(__name__)
 
 
@@ -40,6 +44,7 @@ class Session:
         self._client = client
         self._cancellation = cancellation
         self._key = key
+        self._idle_streams = context.idle_streams
         self._settings = SessionSettings(
             context.config, login, int.from_bytes(key[:4]), context.analyzers.version
         )
@@ -64,17 +69,16 @@ class Session:
         try:
             self._client.write_message(b"K", self._key)
             self._write_ready()
-            while self._cancellation.thread.run_function(self._handle_messages):
-                pass
+            self._handle_messages()
         finally:
+            self._executor.close_portals()
             self._reader.close()
 
-    def _handle_messages(self) -> bool:
-        """Return False when the client terminates, and True when the session needs a new thread."""
-        while not self._cancellation.thread.has_low_priority:
+    def _handle_messages(self) -> None:
+        while True:
             message_type, body = self._read_message()
             if message_type == b"X":
-                return False
+                return
             if message_type not in self._handlers:
                 raise FatalSqlError(SqlState.PROTOCOL_VIOLATION, f"unsupported message type {message_type!r}")
             # After an error, the extended protocol ignores messages until Sync.
@@ -84,17 +88,25 @@ class Session:
             if message_type in b"QS":
                 self._is_skipping = False
                 self._write_ready()
-        return True
 
     def _read_message(self) -> tuple[bytes, MessageBody]:
-        while True:
-            self._client.deadline = self._reader.snapshot_deadline
-            try:
-                return self._client.read_message()
-            except TimeoutError as error:
-                if error.errno:
-                    raise
+        with self._idle_streams.track_reader(self._reader):
+            while True:
+                self._client.deadline = self._reader.snapshot_deadline
+                if self._reader.has_running_stream:
+                    check_at = time.monotonic() + _IDLE_CHECK_INTERVAL
+                    self._client.deadline = min(self._client.deadline or math.inf, check_at)
+                try:
+                    return self._client.read_message()
+                except TimeoutError as error:
+                    if error.errno:
+                        raise
                 self._reader.expire_snapshot()
+                if self._idle_streams.is_over_limit(self._reader):
+                    self._is_statement_running = False
+                    self._cancellation.start_statement(self._settings.statement_timeout_seconds)
+                    with suppress(SqlError):  # The next fetch raises it.
+                        self._reader.spool_running_stream()
 
     def _handle_message(self, message_type: bytes, body: MessageBody) -> bool:
         """Return whether the message succeeded. One timeout covers a statement's Parse through Execute."""
@@ -165,7 +177,7 @@ class Session:
                 f"Bind has {len(values)} parameters, and the statement has {len(statement.type_oids)}",
             )
         flags = tuple(expand_format_flags(parameter_flags, len(values)))
-        command = self._bind_tokens(statement.tokens, Parameters(statement.type_oids, values, flags))
+        command = self._executor.bind_statement(statement, Parameters(statement.type_oids, values, flags))
         self._executor.add_portal(
             portal_name, Portal(command, result_flags, statement.columns, statement=statement)
         )
@@ -179,7 +191,7 @@ class Session:
             )
             return
         statement = self._executor.get_statement(name)
-        command = self._bind_tokens(statement.tokens, Parameters(statement.type_oids))
+        command = self._executor.bind_statement(statement, Parameters(statement.type_oids))
         statement.columns = self._executor.describe_command(command)
         query = command.query if isinstance(command, CopyOut | DeclareCursor) else command
         oids = statement.type_oids
@@ -200,9 +212,6 @@ class Session:
         else:
             self._executor.statements.pop(name, None)
         self._client.write_message(b"3")
-
-    def _bind_tokens(self, tokens: list[Token], parameters: Parameters) -> Command | None:
-        return self._executor.bind_command(parse_command(tokens) if tokens else None, parameters)
 
 
 def _read_format_flags(body: MessageBody) -> list[bool]:

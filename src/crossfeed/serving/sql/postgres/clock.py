@@ -7,6 +7,7 @@ would the words such as `today` that the input functions of dates and times acce
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
+from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
 from crossfeed.serving.sql.analysis.catalog import RunQuery
 from crossfeed.serving.sql.analysis.datums import find_string_literal
@@ -15,6 +16,7 @@ from crossfeed.serving.sql.commands import Parameters
 from crossfeed.serving.sql.lexer import Token, TokenKind, join_tokens
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.values.clock_words import CLOCK_WORD, COMPUTED_WORD_MESSAGE, accepts_clock_words
+from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.wire.pg_types import PgType
 from crossfeed.serving.wire.protocol import decode_text
 
@@ -36,11 +38,12 @@ def replace_clock_functions(tokens: list[Token]) -> str:
         tokens[index] = tokens[index]._replace(text=text)
 
     for index, keyword in enumerate(keywords):
-        if keyword in ("now", "transaction_timestamp") and keywords[index + 1 : index + 3] == ["(", ")"]:
+        name = tokens[index].value if keywords[index + 1 : index + 2] == ["("] else ""
+        if name in ("now", "transaction_timestamp") and keywords[index + 1 : index + 3] == ["(", ")"]:
             if keywords[index - 1] == ".":
                 replace_token(index - 2, " information_schema")
             else:
-                replace_token(index, f"information_schema.{keyword}")
+                replace_token(index, f" information_schema.{name}")
         elif keyword in _KEYWORD_TYPES and keywords[index - 1] not in ("as", "."):
             cast = (
                 f"::{_KEYWORD_TYPES[keyword]}" if keywords[index + 1] == "(" else ""
@@ -60,13 +63,7 @@ class ClockWordReplacer:
         """Return the query's text, with the values in the literals that are read as dates or times."""
         if not CLOCK_WORD.search(analysis.sql):
             return analysis.sql
-        text = analysis.sql.encode()
-        offsets = {int(node["location"]) for node in _list_inputs(analysis) if node["node"] == "CONST"}
-        for offset in sorted(offsets, reverse=True):
-            if literal := find_string_literal(text, offset):
-                end = offset + len(literal.encode())
-                text = text[:offset] + self._replace_words(literal).encode() + text[end:]
-        return text.decode()
+        return _replace_literals(analysis, lambda literal, _: self._replace_words(literal))
 
     def replace_in_parameters(self, parameters: Parameters, types: Sequence[PgType]) -> Parameters:
         values = list(parameters.values)
@@ -88,6 +85,32 @@ class ClockWordReplacer:
         )
         values = dict(zip(("now", "yesterday", "today", "tomorrow"), row, strict=True))
         return CLOCK_WORD.sub(lambda match: values[match[0].lower()] or "", text)
+
+
+def normalize_time_literals(analysis: Analysis, run_query: RunQuery) -> str:
+    """Return the query's text, with dates and times that mean the same under every TimeZone and DateStyle."""
+
+    def normalize_literal(literal: str, pg_type: PgType) -> str:
+        if CLOCK_WORD.search(literal):
+            return literal
+        [(text,)] = run_query(f"SELECT CAST({literal} AS {get_cast_name(pg_type)})")
+        return quote_literal(text or "")
+
+    return _replace_literals(analysis, normalize_literal)
+
+
+def _replace_literals(analysis: Analysis, replace_literal: Callable[[str, PgType], str]) -> str:
+    text = analysis.sql.encode()
+    type_oids = {
+        int(node["location"]): int(node["consttype"])
+        for node in _list_inputs(analysis)
+        if node["node"] == "CONST"
+    }
+    for offset in sorted(type_oids, reverse=True):
+        if literal := find_string_literal(text, offset):
+            replacement = replace_literal(literal, analysis.catalog.get_type(type_oids[offset]))
+            text = text[:offset] + replacement.encode() + text[offset + len(literal.encode()) :]
+    return text.decode()
 
 
 def refuse_computed_words(analysis: Analysis, tokens: Sequence[Token], parameters: Parameters) -> None:

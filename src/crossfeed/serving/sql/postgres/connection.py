@@ -19,6 +19,7 @@ from crossfeed.serving.sql.commands import Parameters
 from crossfeed.serving.sql.lexer import fold_case
 
 _MAX_NOTICE_COUNT = 10_000
+_GATEWAY_SETTING_NAMES = {"crossfeed.backend_pid", "crossfeed.dialect"}
 _SHUTDOWN_STATES = ("57P01", "57P02")  # These can arrive before the socket closes.
 # A failed checksum, a damaged index, a missing file and an I/O error.
 _DAMAGE_STATES = ("XX001", "XX002", "58P01", "58030")
@@ -51,12 +52,14 @@ class Connection:
     """Used by one thread at a time, except for `interrupt`.
 
     Attributes:
+        custom_names: The clients' own settings that it has had. After RESET they are empty, and not NULL.
         notices: The messages that the latest statement has sent.
     """
 
     def __init__(self, connection: psycopg.Connection, user_name: str) -> None:
         self.user_name = user_name
         self.settings: Mapping[str, str] | None = {}
+        self.custom_names: set[str] = set()
         self.notices: deque[Notice] = deque(maxlen=_MAX_NOTICE_COUNT)
         self._connection = connection
         self._libpq = connection.pgconn
@@ -84,6 +87,7 @@ class Connection:
                 for name, value in settings.items()
             ]
             self.settings = None
+            self.custom_names |= {name for name in settings if "." in name} - _GATEWAY_SETTING_NAMES
             self.run_script("; ".join(["RESET ALL", *statements]))
             self.settings = settings
 

@@ -1,7 +1,8 @@
 """One session's use of the private PostgreSQL."""
 
 import json
-from collections.abc import Callable, Generator, Iterator, Sequence
+import re
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
 from datetime import UTC, datetime
 from typing import Any
@@ -16,6 +17,7 @@ from crossfeed.serving.sql.lexer import tokenize_sql
 from crossfeed.serving.sql.postgres.analyzer import Analysis, Analyzer, Caller
 from crossfeed.serving.sql.postgres.clock import (
     ClockWordReplacer,
+    normalize_time_literals,
     refuse_computed_words,
     replace_clock_functions,
 )
@@ -30,6 +32,7 @@ from crossfeed.serving.wire.protocol import decode_text
 # The SQLSTATEs with which the functions of setup.sql send their arguments.
 SET_CONFIG_REQUEST = "CF001"
 WAIT_FOR_REQUEST = "CF002"
+_SETTINGS_READ_PATTERN = re.compile("current_setting|pg_settings|pg_show_all_settings", re.IGNORECASE)
 _MAX_COLUMN_COUNT = 1600
 _ROW_OVERHEAD_BYTES = 100
 _ROW_WITHOUT_COLUMNS = b"D\0\0\0\6\0\0"
@@ -64,7 +67,21 @@ class FrontEnd:
     def end_transaction(self) -> None:
         self._transaction_time = None
 
-    def analyze_query(self, relations: Sequence[Relation], sql: str, type_oids: tuple[int, ...]) -> Analysis:
+    def analyze_query(
+        self,
+        relations: Sequence[Relation],
+        sql: str,
+        type_oids: tuple[int, ...],
+        literal_settings: Mapping[str, str] | None = None,
+    ) -> Analysis:
+        caller = self._get_caller()
+        if literal_settings and literal_settings != caller.settings:
+            # PostgreSQL resolves the names of a prepared statement again, and keeps its literals.
+            settings = {**literal_settings, "search_path": caller.settings["search_path"]}
+            earlier = Caller(self._user_name, settings, self._cancellation)
+            analysis = self._analyzer.analyze_query(earlier, relations, sql, type_oids)
+            with self._analyzer.borrow_connection(earlier) as connection:
+                sql = normalize_time_literals(analysis, connection.fetch_rows)
         analysis = self._analyzer.analyze_query(self._get_caller(), relations, sql, type_oids)
         if (replaced_sql := self._clock_words.replace_in_literals(analysis)) == sql:
             return analysis
@@ -124,6 +141,8 @@ class FrontEnd:
         refuse_computed_words(analysis, tokens, parameters)
         flags = expand_format_flags(row_format.binary_flags, len(columns))
         settings = self._settings.get_execution_values()
+        if not _SETTINGS_READ_PATTERN.search(analysis.sql):
+            del settings["statement_timeout"]  # The backend's timer would run on between fetches.
         with self._analyzer.server.borrow_connection(self._user_name, settings) as connection:
             stream = connection.stream_rows(
                 f"{query.prefix} {replace_clock_functions(tokens)}",

@@ -180,7 +180,11 @@ class PostgresServer:
     def _take_idle_connection(self, user_name: str, settings: Mapping[str, str]) -> Connection | None:
         while True:
             with self._lock:
-                candidates = [item for item in self._idle_connections if item.user_name == user_name]
+                candidates = [
+                    item
+                    for item in self._idle_connections
+                    if item.user_name == user_name and item.custom_names <= settings.keys()
+                ]
                 if not candidates:
                     return None
                 connection = max(candidates, key=lambda item: item.settings == settings)

@@ -1,0 +1,97 @@
+"""State that outlives a statement behaves as in PostgreSQL, and is released with its session."""
+
+import gc
+import time
+from pathlib import Path
+
+import pytest
+
+from crossfeed.serving.sql.executor import MAX_PORTAL_COUNT
+from tests.serving.gateway import FREIGHT_SQL, Gateway, load_view
+from tests.waiting import wait_until
+
+LARGE_RESULT_SQL = "SELECT a.order_id * 1000 + b.order_id FROM freight a, freight b"
+
+
+@pytest.mark.parametrize("table", ["freight", "(VALUES (1)) t"])
+@pytest.mark.parametrize(
+    ("definition", "use"), [("DECLARE c CURSOR FOR", "FETCH c"), ("PREPARE p AS", "EXECUTE p")]
+)
+def test_literals_keep_their_value_after_set(connection, table, definition, use):
+    outputs = (
+        "(timestamptz '2024-01-02')::text, '01/02/2024'::date::text, ('{2024-01-02}'::timestamptz[])[1]::text"
+    )
+    connection.execute(f"BEGIN; {definition} SELECT {outputs} FROM {table} LIMIT 1")
+    connection.execute("SET TimeZone = 'Asia/Tokyo'; SET DateStyle = DMY")
+    assert connection.execute(use).fetchone() == (
+        "2024-01-02 09:00:00+09",
+        "2024-01-02",
+        "2024-01-02 09:00:00+09",
+    )
+
+
+def test_setting_of_another_connection_is_null(shared_gateway, connection):
+    with shared_gateway.connect() as other:
+        other.execute("SET app.customer = '7'; SELECT 1")
+    assert connection.execute("SELECT current_setting('app.customer', true)").fetchone() == (None,)
+
+
+def test_now_is_the_start_of_a_chained_transaction(connection):
+    connection.execute("BEGIN; COMMIT AND CHAIN")
+    chained_at = time.time()
+    now, quoted_now = connection.execute('SELECT now(), "now"()').fetchone()
+    assert now.timestamp() <= chained_at
+    assert quoted_now == now
+
+
+def test_rollback_to_closes_only_later_cursors(connection):
+    connection.execute("BEGIN; DECLARE a CURSOR FOR SELECT 1; SAVEPOINT s; DECLARE b CURSOR FOR SELECT 2")
+    connection.execute("ROLLBACK TO s; DECLARE b CURSOR FOR SELECT 3")
+    assert [connection.execute(f"FETCH {name}").fetchone() for name in "ab"] == [(1,), (3,)]
+
+
+def test_time_between_fetches_does_not_count_for_the_timeout(connection):
+    connection.execute("SET statement_timeout = '3s'; BEGIN")
+    connection.execute(
+        "DECLARE c CURSOR FOR SELECT repeat('x', 10000) FROM generate_series(1, 1000); FETCH c"
+    )
+    time.sleep(3.2)
+    assert connection.execute("MOVE ALL c").statusmessage == "MOVE 999"
+    assert connection.execute("SELECT current_setting('statement_timeout')").fetchone() == ("3s",)
+
+
+def test_session_can_have_the_documented_number_of_cursors(connection):
+    connection.execute("BEGIN")
+    for index in range(MAX_PORTAL_COUNT):
+        connection.execute(f"DECLARE c{index} CURSOR FOR SELECT {index}")
+    assert connection.execute(f"FETCH c{index}").fetchone() == (index,)
+
+
+def count_spool_files(gateway):
+    directory = str(gateway.database.cache_directory)
+    paths = map(str, (path.resolve() for path in Path("/proc/self/fd").iterdir()))
+    return sum(path.startswith(directory) and path.endswith("(deleted)") for path in paths)
+
+
+def test_cursor_file_is_removed_with_its_session(postgres_gateway):
+    gc.disable()
+    try:
+        with postgres_gateway.connect() as connection:
+            connection.execute(f"BEGIN; DECLARE c CURSOR FOR {LARGE_RESULT_SQL}; FETCH c; SELECT 1")
+            assert count_spool_files(postgres_gateway) == 1
+            connection.close()
+        wait_until(lambda: not count_spool_files(postgres_gateway))
+    finally:
+        gc.enable()
+
+
+def test_longest_idle_cursor_moves_to_disk(tmp_path):
+    with Gateway(tmp_path, max_concurrent_queries=1) as gateway:
+        load_view(gateway.database, "freight", FREIGHT_SQL)
+        with gateway.connect() as first, gateway.connect() as second:
+            for connection in (first, second):
+                connection.execute(f"BEGIN; DECLARE c CURSOR FOR {LARGE_RESULT_SQL} ORDER BY 1; FETCH c")
+            wait_until(lambda: count_spool_files(gateway) == 1)
+            for connection in (first, second):
+                assert connection.execute("FETCH c").fetchone() == (1,)
+                assert connection.execute("MOVE ALL c").statusmessage == "MOVE 999998"
