@@ -9,6 +9,9 @@ ones.
 query. The longest idle ones finish it into a temporary file. Doing so for every idle cursor was rejected, because a
 slow reader of more than 4 GiB would fail.
 
+That alone failed the script, which opens cursors faster than they are written. So a user's next large result waits
+for them.
+
 **Cost and limits:** Such a cursor fails with 54000 if it has more than 4 GiB left. A client that stops reading in the
 middle of a statement is not counted. The watchdog still cancels the longest-running query, as the manual says: DuckDB
 reports no memory by query.

@@ -268,6 +268,8 @@ class SnapshotReader:
                 result = compute_result()
             stream = RowStream(result.first_chunk, result.later_chunks)
             self._running_stream = stream if result.later_chunks else None
+            if result.later_chunks:
+                self._context.idle_streams.wait_for_capacity(self._cancellation)
         for name in sorted(references.view_names):
             for warning in status.build_staleness_warnings(views[name].status, self._context.get_time()):
                 self._write_warning(warning)

@@ -90,7 +90,7 @@ class Session:
                 self._write_ready()
 
     def _read_message(self) -> tuple[bytes, MessageBody]:
-        with self._idle_streams.track_reader(self._reader):
+        with self._idle_streams.track_reader(self._reader, self._cancellation.user_name):
             while True:
                 self._client.deadline = self._reader.snapshot_deadline
                 if self._reader.has_running_stream:
