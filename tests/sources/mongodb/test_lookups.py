@@ -340,3 +340,11 @@ def test_overload_is_retried_and_a_hidden_history_setting_has_its_default(tmp_pa
         assert throttled["query_count"] == usual["query_count"] + 3
         fail_command("getParameter", errorCode=13)
         assert source.profile_table(table).history_seconds == 300
+
+
+def test_predicate_does_not_replace_the_condition_on_decimal_keys(database, open_replica):
+    insert_values(database, range(100))
+    replica, table = open_replica(database, {"value": {"path": "a.b", "type": "DECIMAL(9,2)"}})
+    keys = pa.table({"value": ["7"]}).cast(pa.schema([table.arrow_schema.field("value")]))
+    table = with_predicate(table, Comparison("value", ">", ("1",)))
+    assert replica.session.look_up_rows(table, keys, replica.checkpoint.position).num_rows == 1

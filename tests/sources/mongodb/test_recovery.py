@@ -19,6 +19,7 @@ from tests.sources.mongodb.helpers import (
     read_snapshot,
     start_replica_set,
 )
+from tests.waiting import wait_until
 
 
 def catch_up_with_retries(replica):
@@ -233,3 +234,34 @@ def test_forced_reconfiguration_without_a_captured_change_is_a_gap(tmp_path):
             config = client.admin.command("replSetGetConfig")["config"]
             client.admin.command("replSetReconfig", config, force=True)
             assert_gap_on_resume(replica, "reconfigured")
+
+
+def test_election_by_a_new_process_without_a_captured_change_is_a_gap(tmp_path):
+    """The restarted members may have lost their disks, and then vote for one that lacks backfilled writes."""
+    with start_replica_set(tmp_path) as (url, servers), pymongo.MongoClient(url, w=3) as client:
+        client.db.shipments.insert_one({"_id": 1})
+        with build_replica(url) as replica:
+            replica.backfill()
+            replica.session.close()
+            primary = servers[client.admin.command("hello")["primary"]]
+            voter, successor = (server for server in servers.values() if server is not primary)
+            voter.kill()
+            voter.start()
+            with pymongo.MongoClient(voter.url) as voter_client:
+                wait_until(lambda: voter_client.admin.command("hello").get("secondary"))
+                voter_client.admin.command("replSetFreeze", 300)
+            primary.kill()
+            with pymongo.MongoClient(successor.url) as successor_client:
+                wait_until(lambda: successor_client.admin.command("hello")["isWritablePrimary"], timeout=120)
+            assert_gap_on_resume(replica, "restarted")
+
+
+@pytest.mark.xfail(strict=True, reason="nothing distinguishes this server from a restored backup")
+def test_restart_without_a_captured_change_needs_no_repair(tmp_path):
+    with MongoServer(tmp_path) as server, pymongo.MongoClient(server.url) as client:
+        client.db.shipments.insert_one({"_id": 1})
+        with build_replica(server.url) as replica:
+            replica.backfill()
+            server.kill()
+            server.start()
+            catch_up_with_retries(replica)

@@ -13,7 +13,7 @@ import pytest
 from bson import Int64, MinKey
 from pymongo.read_concern import ReadConcern
 
-from crossfeed.model.errors import ConfigError, LogGapError
+from crossfeed.model.errors import ConfigError, LogGapError, TransientError
 from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.mongodb.scalars import format_json
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
@@ -389,3 +389,17 @@ def test_documented_privileges_suffice(tmp_path):
             replica.catch_up()
             replica.reopen()
             assert_replicated(client.db, replica)
+
+
+def test_lookup_before_a_dropped_database_is_not_empty(database):
+    database.shipments.insert_one({"_id": 1, "region": 1, "balance": 5})
+    with build_replica(get_url(database), COLUMNS) as replica:
+        replica.backfill()
+        table, position = replica.tables["shipments"], replica.checkpoint.position
+        keys = pa.table({"balance": [5]})
+        assert replica.session.look_up_rows(table, keys, position).num_rows == 1
+        database.client.drop_database(database.name)
+        with pytest.raises(TransientError, match="cannot be exact"):
+            replica.session.look_up_rows(table, keys, position)
+        with pytest.raises(TransientError, match="cannot be exact"):
+            replica.session.read_page(table, b"", position)

@@ -104,6 +104,8 @@ def find_rows(client: Client, layout: CollectionLayout, options: dict[str, Any])
 def stream_rows(client: Client, layout: CollectionLayout, options: dict[str, Any]) -> Iterator[pa.Table]:
     """Yield the rows of each reply to a `find` command with `options` and the layout's filter."""
     command = {"find": layout.table.name, "projection": layout.projection, "batchSize": _UNLIMITED_BATCH_SIZE}
-    command |= options | layout.query_options | {"filter": options.get("filter", {}) | layout.filter}
+    query = options.get("filter", {})
+    query = {"$and": [query, layout.filter]} if query and layout.filter else query or layout.filter
+    command |= options | layout.query_options | {"filter": query}
     for batch in client.read_batches(command):
         yield decode_documents(layout, batch)

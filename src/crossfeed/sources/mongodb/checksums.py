@@ -95,7 +95,7 @@ class MongoChecksums(TableChecksums):
         expected_sum = {"$arrayElemAt": [{"$literal": (sums & np.uint64(_SUM_MASK)).tolist()}, "$_id"]}
         # An empty bucket has no group, so the server lists those that are not equal.
         pipeline = [
-            {"$match": {"$expr": {"$and": in_range}} | self._layout.filter},
+            {"$match": {"$and": [{"$expr": {"$and": in_range}}, self._layout.filter]}},
             {"$group": {"_id": bucket, "sum": {"$sum": self._row_hash}}},
             {"$match": {"$expr": {"$eq": [{"$mod": ["$sum", 1 << SUM_BITS]}, expected_sum]}}},
             {"$group": {"_id": None, "equal": {"$push": "$_id"}}},

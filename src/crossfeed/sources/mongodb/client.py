@@ -4,6 +4,7 @@ A cluster time is an integer here: seconds in the high 32 bits, the increment in
 """
 
 import re
+import time
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from typing import Any, Self
 
 import pymongo
 from bson import Int64, Timestamp
+from bson.binary import UUID_SUBTYPE, Binary
 from bson.codec_options import CodecOptions
 from bson.raw_bson import RawBSONDocument
 from pymongo.client_session import ClientSession
@@ -32,6 +34,7 @@ from crossfeed.sources.mongodb.raw_bson import RawValues
 from crossfeed.sources.rate_limit import ThrottledError
 
 TIMEOUT_MS = 10_000
+_DISCOVERY_TIMEOUT_SECONDS = 2.0
 
 _RAW_OPTIONS = CodecOptions(document_class=RawBSONDocument)
 _CLIENT_OPTIONS: dict[str, Any] = {
@@ -54,6 +57,7 @@ _SNAPSHOT_UNAVAILABLE = 246
 _STALE_CHUNK_HISTORY = 250
 _CHANGE_STREAM_FATAL_ERROR = 280
 _CHANGE_STREAM_HISTORY_LOST = 286
+_COLLECTION_UUID_MISMATCH = 361
 _BSON_OBJECT_TOO_LARGE = 10334
 _TOO_MANY_REQUESTS = 16500  # Azure Cosmos DB's code. MongoDB's own rate limiter labels its errors instead.
 
@@ -111,13 +115,19 @@ class _MeteredPool(Pool):
 
 
 class Client:
-    """The database that a shard's URL names. Thread-safe."""
+    """The database that a shard's URL names. Thread-safe.
+
+    Attributes:
+        snapshot_uuids: By name, the collection that a snapshot read must find. Without that, a mongos
+            answers with no documents once the database has been dropped, whatever the read's time.
+    """
 
     def __init__(self, context: ShardContext[MongoConfig]) -> None:
         self.label = context.label
         self.waits = context.waits
         self.config = context.config
         self.last_head = 0
+        self.snapshot_uuids: dict[str, bytes] = {}
         self._context = context
         self._router_address: tuple[str, int | None] | None = None
         try:
@@ -164,10 +174,25 @@ class Client:
 
     def list_process_ids(self) -> list[bytes]:
         """Return the id of each server process that the driver monitors. A restart changes it."""
-        servers = self._client.topology_description.known_servers
         return sorted(
-            server.topology_version["processId"].binary for server in servers if server.topology_version
+            server.topology_version["processId"].binary
+            for server in self._client.topology_description.known_servers
+            if server.topology_version and server.server_type_name not in ("RSOther", "RSGhost")
         )
+
+    def has_only_members(self, process_ids: Collection[bytes]) -> bool:
+        """Return whether most members answer, and each that does is one of `process_ids`."""
+        deadline = time.monotonic() + _DISCOVERY_TIMEOUT_SECONDS
+        while True:
+            servers = self._client.topology_description.server_descriptions().values()
+            if (
+                all(item.is_server_type_known or item.error for item in servers)
+                or time.monotonic() > deadline
+            ):
+                break
+            time.sleep(0.01)
+        current_ids = [item.topology_version["processId"].binary for item in servers if item.topology_version]
+        return 2 * len(current_ids) > len(servers) and all(item in process_ids for item in current_ids)
 
     def run_command(
         self, command: dict[str, Any], session: ClientSession | None = None, database_name: str | None = None
@@ -187,6 +212,9 @@ class Client:
 
     def read_batches(self, command: dict[str, Any], database_name: str | None = None) -> Iterator[RawValues]:
         """Yield the documents of each reply to the `find`, `aggregate` or `listCollections` in `command`."""
+        uuid = self.snapshot_uuids.get(command.get("find", ""))
+        if uuid and "atClusterTime" in command.get("readConcern", {}):
+            command = command | {"collectionUUID": Binary(uuid, UUID_SUBTYPE)}
         with Cursor(self, command, database_name) as cursor:
             while not cursor.is_exhausted:
                 yield cursor.fetch_batch().documents
@@ -280,7 +308,12 @@ class Client:
                 f"{self.label}: the oplog no longer continues from the stored position: {reason}",
                 "To survive longer outages, raise minRetentionHours with replSetResizeOplog.",
             )
-        if error.code in (_SNAPSHOT_TOO_OLD, _SNAPSHOT_UNAVAILABLE, _STALE_CHUNK_HISTORY):
+        if error.code in (
+            _SNAPSHOT_TOO_OLD,
+            _SNAPSHOT_UNAVAILABLE,
+            _STALE_CHUNK_HISTORY,
+            _COLLECTION_UUID_MISMATCH,
+        ):
             return SnapshotUnavailableError(f"{self.label}: {reason}")
         if error.code == _BSON_OBJECT_TOO_LARGE:
             return DataError(

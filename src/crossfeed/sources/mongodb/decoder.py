@@ -34,6 +34,7 @@ class RowEvents:
         moved_keys: The encoded `_id` of each `MOVE` that has unchanged columns.
         undetermined_keys: The encoded `_id` of each change whose event does not give the new values.
         invalid_keys: The encoded `_id` of each change with a value that does not fit and has no error column.
+        keys: The `_id` of each change.
     """
 
     changes: Changes
@@ -42,6 +43,7 @@ class RowEvents:
     moved_keys: set[bytes]
     undetermined_keys: set[bytes]
     invalid_keys: set[bytes]
+    keys: RawValues
 
 
 @dataclass(frozen=True)
@@ -130,6 +132,7 @@ def _decode_row_events(
         {keys.get_encoded(index) for index in np.flatnonzero(is_move & is_partial).tolist()},
         {keys.get_encoded(index) for index in undetermined.find_type(raw_bson.BOOLEAN).tolist()},
         {keys.get_encoded(index) for indexes in invalid_indexes.values() for index in indexes},
+        keys,
     )
 
 

@@ -7,6 +7,7 @@ nor its no-ops, so the resume token holds three other facts:
 - The UUID of each collection. If it differs now, the log must contain the drop or rename that explains it.
 - The ids of the server processes. A restore restarts them all, so a known process has not been restored.
   They count only in the same configuration version, since a forced reconfiguration can promote a late member.
+  So can voters that have lost their disks, so a former secondary counts only if no other process is new.
 - The time of the last event, if it is later than everything that backfill assumed to precede the log. Unless
   the oplog has rolled over it, the log must contain an event at that time.
 
@@ -15,7 +16,7 @@ checkpoint. If it cannot, because there is no such event or it is too old, that 
 """
 
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
@@ -45,6 +46,8 @@ class ResumeToken(msgspec.Struct, frozen=True):
     process_ids: list[bytes] = []
     tables_digest: bytes = b""
     config_version: int | None = None
+    primary_id: bytes = b""
+    unresolved_tables: list[str] = []
 
 
 class History:
@@ -69,6 +72,7 @@ class History:
         self._client = client
         self._process_ids = client.list_process_ids()
         self._config_version = client.hello.get("setVersion")
+        self._primary_id = client.hello["topologyVersion"]["processId"].binary
         stored = ResumeToken(1, {}, None)
         if request.checkpoint:
             stored = msgspec.msgpack.decode(request.checkpoint.resume_token, type=ResumeToken)
@@ -83,7 +87,10 @@ class History:
             name: state.uuid for name, state in self.collections.items() if state.uuid != uuids[name]
         }
         self._explanation_deadline = client.fetch_head() if self._unexplained else 0
-        self.table_gaps: dict[str, str] = {}
+        self.table_gaps = {
+            name: f"{layouts[name].label}: capture restarted before it could read some changed documents"
+            for name in layouts.keys() & stored.unresolved_tables
+        }
         self.replay_time: int | None = None
         if request.checkpoint:
             self._check_server(stored, head)
@@ -94,7 +101,8 @@ class History:
         self._min_event_time = head if reads_earlier_writes else 0
         self._last_event_time = None if reads_earlier_writes else stored.last_event_time
 
-    def encode_resume_token(self) -> bytes:
+    def encode_resume_token(self, unresolved_tables: Collection[str]) -> bytes:
+        """`unresolved_tables` have pending reads, whose keys the next session will not know."""
         return msgspec.msgpack.encode(
             ResumeToken(
                 1,
@@ -103,6 +111,8 @@ class History:
                 self._process_ids,
                 self._tables_digest,
                 self._config_version,
+                self._primary_id,
+                sorted(unresolved_tables),
             )
         )
 
@@ -184,9 +194,12 @@ class History:
                 "so this is a different replica set or a restored backup",
                 _URL_HINT,
             )
-        is_known = self._client.hello["topologyVersion"]["processId"].binary in stored.process_ids
+        is_known = self._primary_id in stored.process_ids
         if is_known and stored.config_version in (None, self._config_version):
-            return
+            # An oplog that has the last event, or has rolled over it, is not that of a late member.
+            is_current = event_time is not None or stored.primary_id == self._primary_id
+            if is_current or self._client.is_sharded or self._client.has_only_members(stored.process_ids):
+                return
         if not has_event:
             raise LogGapError(
                 f"{label}: the server has restarted or been reconfigured, and its oplog has no captured "

@@ -36,6 +36,7 @@ from crossfeed.sources.mongodb.stream import ChangeStream
 
 MAX_BATCH_BYTES = 64 * 2**20
 _POLL_INTERVAL_SECONDS = 0.1
+_LOOKAHEAD_SECONDS = 1.0
 _DEADLINE_TOLERANCE_SECONDS = 0.01
 
 
@@ -81,7 +82,7 @@ class LogReader:
         self._start_time = start_time
         self._stream_time = min(start_time, history.replay_time or start_time)
         self._complete_time = start_time
-        self._returned_time = start_time
+        self._returned_time = start_time + bool(history.table_gaps)  # A gap needs a later checkpoint.
         self._last_event_time = start_time
         self._is_idle = False
         options: dict[str, Any] = {"showExpandedEvents": True}
@@ -128,6 +129,8 @@ class LogReader:
     def _buffer_events(self, documents: RawValues) -> None:
         row_events, ddl_events = decode_events(list(self._layouts.values()), documents)
         self._ddl_events = sorted([*self._ddl_events, *ddl_events], key=lambda event: event.time)
+        if ddl_events:
+            self._pending_reads.last_ddl_time = self._ddl_events[-1].time
         for name, events in row_events.items():
             is_new = events.times > self._history.collections[name].start_time
             # An earlier session has applied a transaction that committed before its checkpoint.
@@ -156,13 +159,25 @@ class LogReader:
         changes = self._take_changes(end_time)
         if not self._history.is_verified(end_time):
             return LogBatch(changes, None)
-        upserts = self._pending_reads.try_resolve(end_time)
-        if upserts is None:
-            return LogBatch(changes, None)
-        for name, upsert in upserts.items():
+        resolution = self._pending_reads.resolve(end_time, self._fetch_events_until)
+        for name, upsert in resolution.upserts.items():
             changes[name] = concatenate_changes([changes[name], upsert]) if name in changes else upsert
+        if not resolution.allows_checkpoint:
+            return LogBatch(changes, None)
         position = Position(self._generation, end_time, format_cluster_time(end_time))
-        return LogBatch(changes, Checkpoint(position, self._history.encode_resume_token()))
+        checkpoint = Checkpoint(position, self._history.encode_resume_token(resolution.table_errors))
+        return LogBatch(changes, checkpoint, table_errors=resolution.table_errors)
+
+    def _fetch_events_until(self, cluster_time: int) -> int:
+        """Implements `current_reads.FetchEvents`."""
+        deadline = time.monotonic() + _LOOKAHEAD_SECONDS
+        while (
+            self._complete_time < cluster_time
+            and time.monotonic() < deadline
+            and self._buffered_bytes < MAX_BATCH_BYTES
+        ):
+            self._fetch_events(_POLL_INTERVAL_SECONDS)
+        return self._complete_time
 
     def _take_changes(self, end_time: int) -> dict[str, Changes]:
         """Remove the buffered events up to `end_time`, and return their changes by table."""

@@ -146,6 +146,7 @@ def _explain_missing_history(layout: CollectionLayout, cluster_time: int) -> Ite
     except SnapshotUnavailableError:
         raise TransientError(
             f"{layout.label}: position {format_cluster_time(cluster_time)} is older than the server's "
-            "snapshot history (minSnapshotHistoryWindowInSeconds), so a lookup cannot be exact",
+            "snapshot history (minSnapshotHistoryWindowInSeconds), or than the collection's last DDL, so a "
+            "lookup cannot be exact",
             "Raise minSnapshotHistoryWindowInSeconds on every member, or raise the source's max_log_delay.",
         ) from None

@@ -2,13 +2,15 @@
 
 Such a document is read at the cluster time of the next checkpoint, and upserted as the batch's last
 change. That makes its row exact at the checkpoint, whatever came before. `updateLookup` would not: it reads
-at an unknown later time. If the read is impossible, the keys stay pending and the log yields no checkpoint
-until it succeeds at a later time. So a log that is behind the server's snapshot history still recovers.
+at an unknown later time. If the server has no such snapshot, `current_reads` takes over. Until that succeeds,
+the log yields no checkpoint, and after `_MAX_HOLD_SECONDS` it yields them with an error for that table.
 """
 
 import logging
-from collections import defaultdict
+import time
 from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -19,22 +21,50 @@ from crossfeed.model.errors import DataError
 from crossfeed.sources.mongodb.backfill import find_rows
 from crossfeed.sources.mongodb.candidates import build_candidates, build_in_condition
 from crossfeed.sources.mongodb.client import Client, SnapshotUnavailableError, build_snapshot_concern
+from crossfeed.sources.mongodb.current_reads import CurrentReads, FetchEvents
 from crossfeed.sources.mongodb.decoder import RowEvents
 from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.lookups import split_requests
 
+_MAX_HOLD_SECONDS = 5.0
+_HINT = (
+    "To avoid this, enable changeStreamPreAndPostImages on the collection or, unless it is capped, raise "
+    "minSnapshotHistoryWindowInSeconds."
+)
 _logger = logging.getLogger(__name__)
 
 
+@dataclass
+class Resolution:
+    """The state of the pending documents at one cluster time.
+
+    Attributes:
+        upserts: By table name, rows as of that time.
+        table_errors: The `LogBatch.table_errors` for tables that have had unread documents for long.
+        allows_checkpoint: False if another table has unread documents.
+    """
+
+    upserts: dict[str, Changes] = field(default_factory=dict)
+    table_errors: dict[str, str] = field(default_factory=dict)
+    allows_checkpoint: bool = True
+
+
 class PendingReads:
-    """The documents that must be read before the next checkpoint."""
+    """The documents that must be read before their table is exact.
+
+    Attributes:
+        last_ddl_time: Of the events that have been buffered. The log sets it.
+    """
 
     def __init__(self, client: Client, layouts: Mapping[str, CollectionLayout]) -> None:
+        self.last_ddl_time = 0
         self._client = client
         # A document that has ceased to pass the predicate must be read too, to replace its row.
         self._layouts = {name: layout.remove_filter() for name, layout in layouts.items()}
-        self._last_event_times: dict[str, dict[bytes, int]] = defaultdict(dict)
-        self._is_history_missing = False
+        self._last_event_times: dict[str, dict[bytes, int]] = {name: {} for name in layouts}
+        self._last_table_times: dict[str, int] = {}
+        self._current_reads: dict[str, CurrentReads] = {}
+        self._unresolved_since: dict[str, float] = {}
 
     def add_events(self, table_name: str, events: RowEvents, is_backfilling: bool) -> None:
         """Raises `DataError` if an invalid value in `events` has not been corrected in the source since."""
@@ -43,41 +73,62 @@ class PendingReads:
         keys = events.undetermined_keys | events.invalid_keys
         if is_backfilling:
             keys |= events.moved_keys  # The old key's row may be missing or newer.
-        self._last_event_times[table_name].update(dict.fromkeys(keys, int(events.cluster_times[-1])))
+        self._last_table_times[table_name] = last_time = int(events.cluster_times[-1])
+        self._last_event_times[table_name].update(dict.fromkeys(keys, last_time))
+        if reads := self._current_reads.get(table_name):
+            reads.add_events(events, keys)
 
-    def try_resolve(self, cluster_time: int) -> dict[str, Changes] | None:
-        """Return upserts of the pending documents as of `cluster_time`, or None if that is impossible."""
-        read_concern = build_snapshot_concern(cluster_time)
-        upserts = {}
-        for name, keys in self._last_event_times.items():
-            try:
-                if keys and (rows := self._read_rows(name, keys, read_concern)).num_rows:
-                    upserts[name] = Changes.from_rows(rows)
-            except SnapshotUnavailableError as error:
-                self._report_missing_history(name, error)
-                return None
-            except DataError:
-                self._read_rows(name, keys, {"level": "majority"})  # Raises unless corrected since.
-                return None
-        self._is_history_missing = False
-        self._client.waits.set_wait("history", None)
-        # A key whose event may be later than `cluster_time` is read again at the next checkpoint.
-        for name, keys in self._last_event_times.items():
-            self._last_event_times[name] = {key: time for key, time in keys.items() if time > cluster_time}
-        return upserts
+    def resolve(self, cluster_time: int, fetch_events: FetchEvents) -> Resolution:
+        result = Resolution()
+        for name in self._layouts:
+            rows, is_exact = self._read_table(name, cluster_time, fetch_events)
+            if rows:
+                result.upserts[name] = Changes.from_rows(rows)
+            if is_exact:
+                # A key whose event may be later than `cluster_time` is read again at the next checkpoint.
+                keys = self._last_event_times[name]
+                self._last_event_times[name] = {
+                    key: last for key, last in keys.items() if last > cluster_time
+                }
+                self._unresolved_since.pop(name, None)
+            elif self._unresolved_since.setdefault(name, now := time.monotonic()) + _MAX_HOLD_SECONDS > now:
+                result.allows_checkpoint = False
+            else:
+                result.table_errors[name] = (
+                    f"{self._layouts[name].label}: changed documents cannot be read as of the log's "
+                    f"position, until it has passed a read after their last change.\nHint: {_HINT}"
+                )
+        return result
 
-    def _report_missing_history(self, table_name: str, error: SnapshotUnavailableError) -> None:
-        if not self._is_history_missing:
+    def _read_table(
+        self, name: str, cluster_time: int, fetch_events: FetchEvents
+    ) -> tuple[pa.Table | None, bool]:
+        """Return rows as of `cluster_time`, and whether the table needs no others."""
+        if not (keys := self._last_event_times[name]):
+            return None, True
+        try:
+            rows = self._read_rows(name, keys, build_snapshot_concern(cluster_time))
+        except SnapshotUnavailableError as error:
+            if reads := self._current_reads.get(name):
+                proven_rows = reads.take_rows(cluster_time, lambda: self.last_ddl_time, fetch_events)
+                return proven_rows, not reads.list_due_keys(cluster_time)
             _logger.warning(
-                "%s. Changed documents of collection %r cannot be read as of the log's position, so that "
-                "position will not advance until the log is within the server's history. To avoid this, "
-                "enable changeStreamPreAndPostImages on the collection, or raise "
-                "minSnapshotHistoryWindowInSeconds.",
+                "%s. Changed documents of collection %r are read as they are now, so its views wait until "
+                "the log has passed that read. %s",
                 error.message.rstrip("."),
-                table_name,
+                name,
+                _HINT,
             )
-        self._is_history_missing = True
-        self._client.waits.set_wait("history", "the log to come within minSnapshotHistoryWindowInSeconds")
+            read_rows = partial(self._read_rows, name)
+            self._current_reads[name] = CurrentReads(
+                self._client, read_rows, keys, self._last_table_times[name]
+            )
+            return None, False
+        except DataError:
+            self._read_rows(name, keys, {"level": "majority"})  # Raises unless corrected since.
+            return None, False
+        self._current_reads.pop(name, None)
+        return rows, True
 
     def _read_rows(self, table_name: str, keys: Collection[bytes], read_concern: dict[str, Any]) -> pa.Table:
         layout = self._layouts[table_name]

@@ -149,6 +149,8 @@ class MongoSession(SourceSession):
         collections = client.list_collections(layouts)
         uuids = {name: _get_uuid(collections.get(name)) for name in layouts}
         self._history = history = History(client, layouts, uuids, self._opened_at, request)
+        if client.is_sharded:  # Any DDL ends the generation, so its positions have one UUID for each name.
+            client.snapshot_uuids = {n: state.uuid for n, state in history.collections.items() if state.uuid}
         use_post_images = any(
             layouts[name].json_paths
             and entry["options"].get("changeStreamPreAndPostImages", {}).get("enabled")

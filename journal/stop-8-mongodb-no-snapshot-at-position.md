@@ -1,0 +1,13 @@
+# STOP-8 and LIMIT-7: a document that had no snapshot stopped its source
+
+The independent tester of MongoDB updated a nested field in a capped collection, which 7.0 cannot read at a cluster time. The author of the
+list of promises found the same wait for a log that is older than the server's history. Capture waited for a snapshot that never came.
+
+It now reads such documents at the present, between two heads, and uses them once the log has shown no event of theirs since the position.
+With a prompt log that takes one look ahead. After 5 s the checkpoints go on with an error for that table only. The pending keys are not
+stored, so a session that resumes from such a checkpoint reports a gap in the table.
+
+Open: with a late log, the table's own views wait for one length of the delay, and for longer if such updates go on. The value at the position
+is then in neither the event nor the server, and capture has no copy of the document.
+
+Tests: `test_capped_collection_is_exact_at_every_checkpoint`, `test_unread_document_in_a_late_log_holds_only_its_table`.
