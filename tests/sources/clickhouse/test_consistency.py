@@ -2,9 +2,11 @@
 
 import pytest
 
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import DataError, TransientError
 from crossfeed.sources.clickhouse.diff import TableDiff
+from crossfeed.testbed.clickhouse import ClickHouseServer
 from tests.sources.checksum_checks import assert_nothing_is_fetched, read_table
+from tests.sources.clickhouse.database import Database
 
 
 @pytest.mark.parametrize("column_type", ["Float32", "Nullable(Float64)"])
@@ -50,3 +52,15 @@ def test_poll_has_table_states_that_coexisted(database, monkeypatch, write_count
         assert replica.rows["zones"].keys() <= replica.rows["rates"].keys()
         replica.reopen()
         database.assert_replicated(replica)
+
+
+def test_limit_in_the_users_profile_does_not_shorten_a_scan(tmp_path):
+    with ClickHouseServer(tmp_path, {"max_rows_to_read": 150_000, "read_overflow_mode": "break"}) as server:
+        database = Database(server.url)
+        database.create_rates(1000)
+        with database.follow() as replica:
+            database.execute(
+                "INSERT INTO rates (id) SELECT * FROM numbers(1000, 400000) SETTINGS max_rows_to_read = 0"
+            )
+            with pytest.raises(TransientError, match="max_rows_to_read"):
+                replica.catch_up()

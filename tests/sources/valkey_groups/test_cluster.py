@@ -403,3 +403,31 @@ def test_key_on_two_nodes_has_the_value_that_clients_see(cluster, source_index):
         source.client.execute_command(*migration, "REPLACE", "KEYS", *keys.split())
         assert cluster.try_transfer(pair)
         follow_until(replica, lambda: get_counts(replica) == cluster.counts)
+
+
+@pytest.mark.parametrize("gets_keys", [False, True])
+def test_detached_replica_with_slots_does_not_keep_the_stored_copy(cluster, gets_keys):
+    """It is the only heir of the replication ID, and gets one slot, or all keys but the deleted ones."""
+    standby = cluster.add_replica(primary := cluster.nodes[0])
+    expected_ids = {primary.node_id, cluster.nodes[1].node_id}
+    wait_until(lambda: all(read_primary_ids(node) == expected_ids for node in cluster.nodes))
+    deleted_pair, *pairs = (pair for pair, owner in cluster.owners.items() if owner is primary)
+    with start_replica(primary.url, TABLES) as replica:
+        replica.session.close()
+        offset = primary.client.info("replication")["master_repl_offset"]
+        wait_until(lambda: standby.client.info("replication")["master_repl_offset"] >= offset)
+        run_commands(standby.client, "CLUSTER REPLICATE NO ONE")
+        cluster.replicas.clear()
+        wait_until(lambda: all(len(read_primary_ids(node)) == 3 for node in cluster.nodes))
+        cluster.wait_until_ready()
+        primary.client.delete(*list_keys(deleted_pair))
+        for pair in pairs if gets_keys else pairs[:1]:
+            cluster.migrate_keys(pair, standby)
+        # A primary without consumers gets a new replication ID when its backlog expires.
+        old_id = primary.client.info("replication")["master_replid"]
+        run_commands(primary.client, "CONFIG SET repl-backlog-ttl 1")
+        wait_until(lambda: primary.client.info("replication")["master_replid"] != old_id)
+        run_commands(primary.client, "CONFIG SET repl-backlog-ttl 3600")
+        replica.reopen()
+        replica.catch_up()
+        assert {pair for (pair,) in replica.rows["counts"]} == set(range(PAIR_COUNT)) - {deleted_pair}

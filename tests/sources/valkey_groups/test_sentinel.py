@@ -148,3 +148,15 @@ def test_head_is_confirmed_without_sentinels_only_while_every_replica_follows(se
         run_commands(connect(standby), "REPLICAOF NO ONE")
         with pytest.raises(TransientError, match="may have been replaced"):
             replica.read_until(lambda: not replica.session.fetch_head())
+
+
+def test_stored_primary_of_another_service_is_not_preferred(service, tmp_path):
+    _, standby, sentinel, url = service
+    wait_until(lambda: start_failover(sentinel))
+    wait_until(lambda: connect(sentinel).info("sentinel")["master0"]["address"].endswith(f":{standby.port}"))
+    with build_server(tmp_path / "green") as green, start_replica(url) as replica:
+        run_commands(connect(green), "HSET tier:9 points 9")
+        run_commands(connect(sentinel), f"SENTINEL MONITOR green 127.0.0.1 {green.port} 1")
+        replica.source = build_source(url.replace("=main", "=green"))
+        replica.reopen()
+        assert_converges(replica, connect(green))

@@ -2,6 +2,7 @@
 
 import pytest
 
+from crossfeed.sources.valkey import state
 from crossfeed.sources.valkey.client import Client
 from tests.rebuild.support import ObservedPipeline
 from tests.sources.valkey.support import (
@@ -51,3 +52,21 @@ def test_unknown_modules_command_may_change_any_key(tmp_path, monkeypatch, name,
         client.execute_command(name, "other", 0, 1)
         replica.catch_up()
         assert (count_calls(client, "scan") > scan_count, (1,) in replica.rows["tiers"]) == (is_scanned,) * 2
+
+
+def test_stored_negative_zero_key_of_an_earlier_release_is_deleted(tmp_path, monkeypatch):
+    tables = {"grid": {"key_pattern": "grid:{x}", "columns": {"x": "DOUBLE", "price": "BIGINT"}}}
+    definition_type = state.TableDefinition
+    with build_server(tmp_path) as server, connect(server) as client:
+        client.hset("grid:1.0", "price", 1)
+        monkeypatch.setattr(
+            state.StateLog,
+            "_build_definition",
+            lambda *_: definition_type(0, "grid:{x}", {"x": "DOUBLE"}, True),
+        )
+        with start_replica(server.url, tables) as replica:
+            monkeypatch.undo()
+            replica.rows["grid"][(-0.0,)] = {"x": -0.0, "price": 2}  # No delete can name this key now.
+            replica.reopen()
+            replica.catch_up()
+            assert list(replica.rows["grid"]) == [(1.0,)]

@@ -28,6 +28,12 @@ _QUERY_SETTINGS = {
     "apply_mutations_on_fly": 1,
     # Both scans of the diff query read the same parts.
     "enable_shared_storage_snapshot_in_query": 1,
+    # A limit in the user's profile must fail a query, since a shortened scan has a consistent checksum.
+    **{
+        f"{name}_overflow_mode": "throw"
+        for name in ("read", "timeout", "result", "group_by", "sort", "set", "join", "distinct", "transfer")
+    },
+    "read_overflow_mode_leaf": "throw",
     "use_query_cache": 0,
     "join_use_nulls": 0,
     "max_query_size": 4 << 20,

@@ -12,7 +12,8 @@ key, and then the source deletes it. So a cut is used only if it passes two test
    serves its slot to clients. Only that value counts.
 
 A table is then the union of the copies, and a migration changes no row. A primary continues the stored copy
-whose replication ID it has inherited, so a failover costs no scan.
+whose replication ID it has inherited, so a failover costs no scan. A detached replica inherits that ID too,
+but deletes its keys without logging that. So an heir is scanned if it lacks one of a sample of the keys.
 
 Sums of offsets cannot order cuts. So each `fetch_head` numbers its vector of offsets, and the high bits of a
 position's offset are the number of the last one that its cut includes.
@@ -20,6 +21,7 @@ position's offset are the number of the last one that its cut includes.
 
 import contextlib
 import itertools
+import random
 import threading
 import time
 from collections import deque
@@ -42,6 +44,7 @@ from crossfeed.sources.valkey.topology import fetch_slot_claim, list_primaries
 _HEAD_NUMBER_SHIFT = 24
 _MAX_PENDING_HEAD_COUNT = 10_000
 _MIN_SETTLE_SECONDS = 0.5
+_SAMPLE_KEY_COUNT = 200
 
 
 @dataclass(eq=False)
@@ -60,6 +63,17 @@ class _Node:
     def get_committed_value(self, table_name: str, key: bytes) -> bytes | None:
         value = self.copies[table_name].committed.get(key)
         return None if value is None or is_being_imported(self.token.imports, key) else value
+
+    def lacks_keys(self) -> bool:
+        """Return whether the server lacks one of a sample of the committed keys."""
+        assert self.client
+        samples = {
+            copy.layout: random.sample(list(copy.committed), min(len(copy.committed), _SAMPLE_KEY_COUNT))
+            for copy in self.copies.values()
+            if copy.committed
+        }
+        read = self.client.read_keys(samples, checks_existence=True)
+        return any(None in values.values() for values in read.values.values())
 
     def list_written_keys(self, table_name: str) -> Set[bytes]:
         """Return at least the keys whose two values differ, and those that have come and gone."""
@@ -121,6 +135,14 @@ class Cluster(ServerGroup):
             node.follower = Follower(node.client, start, list(node.copies.values()))
             node.follower.interpreter.imports = token.imports if start.is_continued else {}
             is_continued &= start.is_continued
+            if (
+                start.is_continued
+                and start.stream.replication_id != token.replication_id
+                and node.lacks_keys()
+            ):
+                is_continued = False
+                for copy in node.copies.values():
+                    copy.start_scan()
         self._generation += not is_continued
         if not is_continued:
             self.require_head()  # A key's delete may be lost with its stream, so test 1 would not find it.

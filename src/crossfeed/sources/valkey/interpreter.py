@@ -67,6 +67,7 @@ class Interpreter:
             b"RENAME RENAMENX": self._rename_key,
             b"COPY": self._copy_key,
             b"MOVE": self._move_key,
+            b"RESTORE-ASKING": self._import_key,
             b"PEXPIREAT PERSIST HPEXPIREAT HPERSIST": self._change_expiry,
             b"SET SETNX": lambda command: self._set_strings(command[1:3]),
             b"MSET MSETNX": lambda command: self._set_strings(command[1:]),
@@ -142,6 +143,13 @@ class Interpreter:
             self.imports = update_imports(self.imports, command)
         if is_import_end(command) or not is_migration_step:  # Until now, reads did not see the slots' keys.
             self._scan_tables(command)
+
+    def _import_key(self, command: Command) -> None:
+        """Without REPLACE the key did not exist. A copy that has it has missed an unlogged flush."""
+        key, replaces = command[1], b"REPLACE" in map(bytes.upper, command[4:])
+        if not replaces and any(isinstance(t.get(key), bytes) for t in self._match_tables(self._tables, key)):
+            self._scan_tables(command)
+        self._mark_arguments(command)
 
     def _flush_database(self, command: Command) -> None:
         if self.selected_database == self._database or command[0].upper() == b"FLUSHALL":

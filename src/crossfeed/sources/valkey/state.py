@@ -71,12 +71,17 @@ class ChunkDescriptor(Record):
 
 
 class TableDefinition(msgspec.Struct):
-    """What decides which keys are a table's rows, and what their primary keys are."""
+    """What decides which keys are a table's rows, and what their primary keys are.
+
+    Attributes:
+        has_unique_floats: The key has a float, whose texts `-0.0` and `-nan` are errors.
+    """
 
     database: int
     key_pattern: str
     key_types: dict[str, str]
     is_hash: bool
+    has_unique_floats: bool = False
 
 
 class TableState(msgspec.Struct):
@@ -166,7 +171,8 @@ class StateLog:
 
     def _build_definition(self, layout: TableLayout) -> TableDefinition:
         key_types = {column.name: column.type for column in layout.schema.select_columns(()).value_columns}
-        return TableDefinition(self._database, layout.pattern.text, key_types, layout.is_hash)
+        has_floats = not {"FLOAT", "DOUBLE"}.isdisjoint(key_types.values())
+        return TableDefinition(self._database, layout.pattern.text, key_types, layout.is_hash, has_floats)
 
     def _encode_tables(self, values: Mapping[TableCopy, dict]) -> bytes:
         def encode_part(states: dict[str, TableState]) -> tuple[int, bytes]:

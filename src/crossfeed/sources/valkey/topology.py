@@ -92,6 +92,7 @@ def find_sentinel_primary(
     """
     service = url.sentinel_service
     assert service
+    known_primary = known_primary if known_primary and known_primary.service == service else None
     request = ("SENTINEL", "MASTER", service)
     address_request = ("SENTINEL", "GET-MASTER-ADDR-BY-NAME", service)
 
