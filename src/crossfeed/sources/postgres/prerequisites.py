@@ -12,6 +12,7 @@ from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.names import get_object_name, parse_table_name, quote_table_name
 from crossfeed.sources.postgres.publication import build_publication_statement
 from crossfeed.sources.postgres.publication_filters import FILTERS_VERSION
+from crossfeed.sources.postgres.synchronous_standby import check_standby_names
 from crossfeed.sources.postgres.tables import check_source_types, check_table, get_unsupported_reason
 
 # Earlier releases of these major versions decode concurrent transactions with stale catalog caches.
@@ -38,6 +39,8 @@ FROM pg_class c WHERE oid = %s
 def check_prerequisites(connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]) -> None:
     """Implement `Source.check_prerequisites`."""
     problems = ProblemList(_find_server_problems(connection))
+    with problems.collect():
+        check_standby_names(connection)
     label, name = connection.context.label, get_object_name(connection.context)
     if catalog.publication and not catalog.publication.has_required_options:
         statement = build_publication_statement(connection, replace(catalog, publication=None), tables)

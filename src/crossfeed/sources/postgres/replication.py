@@ -15,6 +15,7 @@ from crossfeed.sources.postgres.connection import (
 )
 from crossfeed.sources.postgres.copy_stream import MAX_BYTES_PER_CALL, CopyStream
 from crossfeed.sources.postgres.names import get_object_name
+from crossfeed.sources.postgres.synchronous_standby import check_standby_names
 from crossfeed.sources.postgres.transactions import format_lsn
 
 MAX_BATCH_BYTES = 64 << 20
@@ -91,8 +92,10 @@ class ReplicationStream:
     def acknowledge(self, lsn: int) -> None:
         """Let the server release its log up to `lsn`."""
         if lsn > self._acknowledged_lsn:
+            with self._pool.acquire_reserved() as connection:
+                check_standby_names(connection)
             self._acknowledged_lsn = lsn
-            self._send_status(is_reply_requested=False)
+            self._send_status(lsn, is_reply_requested=False)
 
     def close(self) -> None:
         with self._lock:
@@ -111,16 +114,18 @@ class ReplicationStream:
                 )
         self.messages.last_receive_time = time.monotonic()
 
-    def _send_status(self, is_reply_requested: bool) -> None:
+    def _send_status(self, flush_lsn: int, is_reply_requested: bool) -> None:
+        """The last message has no flush position, so no later setting makes this a synchronous standby."""
         with self._lock:
             lsn = self._acknowledged_lsn
-            self._connection.pgconn.put_copy_data(
-                struct.pack(">cQQQq?", b"r", lsn, lsn, lsn, 0, is_reply_requested)
-            )
+            for reported_lsn in (flush_lsn, 0) if flush_lsn else (0,):
+                self._connection.pgconn.put_copy_data(
+                    struct.pack(">cQQQq?", b"r", lsn, reported_lsn, lsn, 0, is_reply_requested)
+                )
             self._connection.pgconn.flush()
 
     def _send_status_periodically(self) -> None:
         # `receive` reports a failed connection.
         with contextlib.suppress(psycopg.Error):
             while not self._pool.cancelled.wait(_STATUS_INTERVAL_SECONDS):
-                self._send_status(is_reply_requested=True)
+                self._send_status(0, is_reply_requested=True)

@@ -1,0 +1,50 @@
+"""The server never counts capture as a synchronous standby."""
+
+import pytest
+
+from crossfeed.model.errors import ConfigError
+from crossfeed.testbed.servers import PostgresServer
+from tests.sources.postgres.database import Database
+from tests.waiting import wait_until
+
+
+@pytest.fixture
+def primary(tmp_path):
+    with PostgresServer(tmp_path) as server, Database(server.url) as database:
+        database.execute("SET synchronous_commit = local")
+        database.create_orders()
+        yield database
+
+
+def set_standby_names(database, names):
+    database.execute(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'")
+    database.execute("SELECT pg_reload_conf()")
+    wait_until(lambda: database.fetch_value("SHOW synchronous_standby_names") == names)
+
+
+def test_setting_that_matches_capture_is_refused(primary):
+    tables = [primary.describe("orders")]
+    for names in ("*", "ANY 1 (a,*)", '2("*", b)', "a, CrossFeed", 'FIRST 1 ("crossfeed")'):
+        set_standby_names(primary, names)
+        with pytest.raises(ConfigError, match="synchronous_standby_names"):
+            primary.source.check_prerequisites(tables)
+    set_standby_names(primary, 'ANY 1 (crossfeed_standby, "a,*")')
+    primary.source.check_prerequisites(tables)
+
+
+def test_later_setting_does_not_let_capture_confirm_a_commit(primary):
+    def is_commit_waiting():
+        return primary.fetch_value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+
+    with primary.replicate("orders") as replica:
+        with primary.hold_commit_invisible("DELETE FROM orders WHERE id = 1"):
+            replica.acknowledges = False
+            replica.catch_up()
+            set_standby_names(primary, "*")
+            assert primary.fetch_value("SELECT sync_state FROM pg_stat_replication") == "async"
+            with pytest.raises(ConfigError, match="synchronous_standby_names"):
+                replica.session.acknowledge(replica.checkpoint)
+            assert is_commit_waiting()
+        wait_until(lambda: not primary.fetch_value("SHOW synchronous_standby_names"))
+        replica.reopen()
+        primary.assert_replicated(replica)
