@@ -1,5 +1,7 @@
+import contextlib
 import shutil
 
+import psycopg
 import pytest
 
 from crossfeed.model.errors import LogGapError, TransientError
@@ -217,3 +219,51 @@ def test_resumption_writes_no_temporary_file(orders):
         replica.reopen()
         orders.execute("DELETE FROM orders WHERE id % 100 = 0")
         orders.assert_replicated(replica)
+
+
+@pytest.mark.parametrize("event", ["dropped partition", "new slot", "new table"])
+def test_restore_that_loses_no_captured_commit_is_a_gap(primary, tmp_path, event):
+    primary.execute("""
+        CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE parts_0 PARTITION OF parts FOR VALUES FROM (0) TO (10);
+        CREATE TABLE parts_1 PARTITION OF parts FOR VALUES FROM (10) TO (20);
+        INSERT INTO parts VALUES (1), (11)""")
+    with primary.replicate("parts") as replica:
+        replica.session.close()
+        primary.server.stop()
+        restored = PostgresServer(tmp_path / "restored")
+        shutil.copytree(primary.server.data_directory, restored.data_directory)
+        primary.server.start()
+        with Database(primary.url) as database:
+            if event == "dropped partition":
+                database.execute("DROP TABLE parts_1")
+            elif event == "new slot":
+                database.execute("DELETE FROM parts")
+                replica.checkpoint, replica.state = None, []
+            else:
+                database.execute("DELETE FROM orders")
+                replica.tables["orders"] = database.describe("orders")
+            replica.reopen()
+            replica.catch_up()
+        with restored, Database(restored.url) as database:
+            database.execute(FILL_LOG)
+            replica.source = database.source
+            with pytest.raises(LogGapError, match="diverged"):
+                replica.reopen()
+
+
+@pytest.mark.parametrize("last_write", ["SELECT 1", "DELETE FROM orders WHERE id > 50"])
+def test_unconfirmed_checkpoint_resumes_with_one_wal_sender(primary, last_write):
+    with primary.replicate("orders") as replica, contextlib.ExitStack() as other_clients:
+        for _ in range(int(primary.fetch_value("SHOW max_wal_senders")) - 1):
+            other_clients.enter_context(psycopg.connect(primary.url, replication="database"))
+        stop_session(primary, replica)
+        replica.acknowledges = False
+        primary.execute("CREATE TABLE rates (id int PRIMARY KEY)")
+        replica.tables["rates"] = primary.describe("rates")
+        replica.reopen()
+        primary.execute(last_write)
+        replica.catch_up()
+        replica.reopen()
+        primary.execute("INSERT INTO rates VALUES (1)")
+        primary.assert_replicated(replica)

@@ -36,7 +36,9 @@ SELECT set_config(name, '0', false) FROM pg_settings
 WHERE name IN ('transaction_timeout', 'idle_session_timeout')
 """
 _RECEIVED_BYTE_COUNT = struct.Struct("128xQ")  # tcpi_bytes_received in Linux's struct tcp_info.
-_CONNECTION_LIMIT_PATTERN = "too many (clients|connections)|connection slots are reserved"
+_CONNECTION_LIMIT_PATTERN = (
+    "too many (clients|connections)|connection slots are reserved|exceeds .?max_wal_senders"
+)
 # libpq reports no SQLSTATE for a failed connection.
 _CONNECTION_HINTS = {
     "password": "Correct the user name and password in the source's URL.",

@@ -41,6 +41,8 @@ def connect_replication(pool: ConnectionPool) -> Connection:
 class ReplicationStream:
     """The slot's messages after `start_lsn`, and if `has_open_transactions`, those of large uncommitted ones.
 
+    With `has_messages`, they include the database's logical messages.
+
     A thread sends a status update every second, so the server keeps the connection while the caller is busy.
     """
 
@@ -50,12 +52,13 @@ class ReplicationStream:
         pool: ConnectionPool,
         start_lsn: int,
         has_open_transactions: bool = False,
+        has_messages: bool = False,
     ) -> None:
         name = get_object_name(pool.context)
         connection.start_copy(
             f"START_REPLICATION SLOT {name} LOGICAL {format_lsn(start_lsn)} "
             f"(proto_version '2', publication_names '{name}', binary 'true', "
-            f"streaming '{has_open_transactions}')"
+            f"streaming '{has_open_transactions}', messages '{has_messages}')"
         )
         self.messages = CopyStream(connection)
         self._connection = connection

@@ -39,6 +39,7 @@ from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import update_publication
 from crossfeed.sources.postgres.publication_filters import update_filters
 from crossfeed.sources.postgres.replication import connect_replication
+from crossfeed.sources.postgres.restores import Marker, check_restore, emit_marker
 from crossfeed.sources.postgres.schema_changes import CapturedSchema, SchemaMonitor
 from crossfeed.sources.postgres.table_log import IndexedMessages, TableLog
 from crossfeed.sources.postgres.transactions import (
@@ -60,12 +61,14 @@ class ResumeToken(msgspec.Struct, frozen=True):
     Attributes:
         invisible_xids: These committed before the checkpoint, but were not yet visible to queries.
         last_begin: The Begin message of the last transaction before the checkpoint, if there was one.
+        marker: The last one before the checkpoint. See `restores`.
     """
 
     format_version: int
     log_identity: slot.LogIdentity
     invisible_xids: list[int]
     last_begin: bytes = b""
+    marker: Marker = Marker()
 
 
 class SessionState(msgspec.Struct, frozen=True):
@@ -90,6 +93,8 @@ class PostgresSession(SourceSession):
         self._current_xid = 0
         self._invisible_xids: list[int] = []
         self._last_begin = b""
+        self._marker = Marker()
+        self._marked_lsns = (self._lsn, 0)
         self._stored_state = request.state[-1] if request.state else b""
         self._moved_rows: dict[str, MovedRows] = {}
         self._spools: dict[str, ChangeSpool] = {}
@@ -107,6 +112,7 @@ class PostgresSession(SourceSession):
 
     def read_log(self, duration: float) -> LogBatch:
         with translate_errors(self._context):
+            self._update_marker()
             self._check_moved_rows(removal.table_name for removal in self._monitor.removals)
             if changes := self._partition_log.read_changes(self._lsn, self._invisible_xids):
                 self._checkpoint = None
@@ -127,8 +133,8 @@ class PostgresSession(SourceSession):
             self._lsn = part.lsn or self._lsn
             for name, spool in self._spools.items():
                 spool.add_changes(logged.get(name), self._lsn)
-            min_lsn = max(self._first_checkpoint_lsn, self._monitor.min_checkpoint_lsn)
-            if part.lsn is None or self._lsn < min_lsn or self._monitor.attachments:
+            self._update_marker()
+            if part.lsn is None or self._lsn < self._marker.end_lsn or self._monitor.attachments:
                 self._checkpoint = None
                 self._keeper.add_changes(logged, None)
                 return LogBatch(changes, None)
@@ -246,6 +252,7 @@ class PostgresSession(SourceSession):
         assert self._request.checkpoint
         token = _decode_token(self._request.checkpoint)
         self._invisible_xids, self._last_begin = token.invisible_xids, token.last_begin
+        self._marker = token.marker
         replication = self._resources.enter_context(closing(connect_replication(self._pool)))
         self._log_identity, end_lsn = slot.identify_log(replication)
         slot.check_log_identity(
@@ -255,9 +262,18 @@ class PostgresSession(SourceSession):
         self._monitor = SchemaMonitor(connection, self._request.tables, state.schema)
         check_prerequisites(connection, state.schema.catalog, self._request.tables)
         slot.release_slot(connection)
-        slot.check_last_transaction(self._pool, connection, self._lsn, self._last_begin)
+        check_restore(self._pool, connection, replication, self._lsn, self._last_begin, self._marker)
+        if replication.closed:
+            replication = self._resources.enter_context(closing(connect_replication(self._pool)))
         self._publish_tables(connection)
         return replication
+
+    def _update_marker(self) -> None:
+        """Emit a marker if the next checkpoint has a new lower bound, which the marker then replaces."""
+        min_lsns = (self._first_checkpoint_lsn, self._monitor.min_checkpoint_lsn)
+        if min_lsns != self._marked_lsns:
+            with self._pool.acquire_reserved() as connection:
+                self._marker, self._marked_lsns = emit_marker(connection), min_lsns
 
     def _publish_tables(self, connection: Connection) -> None:
         update_publication(connection, self._monitor.schema.catalog, self._request.tables)
@@ -375,7 +391,9 @@ class PostgresSession(SourceSession):
             )
             if is_spooled and name not in self._spools:
                 self._spools[name] = ChangeSpool(self._lsn)
-        token = ResumeToken(_FORMAT_VERSION, self._log_identity, self._invisible_xids, self._last_begin)
+        token = ResumeToken(
+            _FORMAT_VERSION, self._log_identity, self._invisible_xids, self._last_begin, self._marker
+        )
         position = Position(self._generation, self._lsn, format_lsn(self._lsn))
         self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(token))
         inexact_keys = {name: moved_rows.list_keys() for name, moved_rows in self._moved_rows.items()}

@@ -1,12 +1,11 @@
 """The replication slot, and the checks that its log continues from a checkpoint.
 
 PostgreSQL starts a stream at the slot's `confirmed_flush_lsn` if that is past the requested LSN, and
-reports no error. An LSN also identifies a state only within one cluster and one history of timelines. A
-server restored from a file system snapshot keeps both, and its slot, and then reuses LSNs for other commits.
+reports no error. An LSN also identifies a state only within one cluster and one history of timelines.
+`restores` detects a server that was restored from a file system snapshot, which keeps both.
 """
 
 import time
-from contextlib import closing
 
 import msgspec
 
@@ -15,11 +14,8 @@ from crossfeed.sources.postgres.connection import (
     LONG_TIMEOUT_SECONDS,
     RESPONSE_TIMEOUT_SECONDS,
     Connection,
-    ConnectionPool,
 )
 from crossfeed.sources.postgres.names import get_object_name
-from crossfeed.sources.postgres.pgoutput import Messages, get_commit_lsn
-from crossfeed.sources.postgres.replication import ReplicationStream, connect_replication
 from crossfeed.sources.postgres.transactions import format_lsn, parse_lsn
 
 _FAILOVER_SLOTS_VERSION = 170000
@@ -96,32 +92,6 @@ def restarts_before(connection: Connection, lsn: int) -> bool:
     """Return whether a new reader of the slot would decode WAL from before `lsn`."""
     query = "SELECT 1 FROM pg_replication_slots WHERE slot_name = %s AND restart_lsn < %s::pg_lsn"
     return bool(connection.query(query, [get_object_name(connection.context), format_lsn(lsn)]))
-
-
-def check_last_transaction(pool: ConnectionPool, connection: Connection, lsn: int, last_begin: bytes) -> None:
-    """Raise `LogGapError` unless the log has `last_begin`, the last transaction before the checkpoint `lsn`.
-
-    Only the log after the confirmed LSN can differ, because a snapshot has the log that its slot confirmed.
-    The SQL functions would write the whole transaction to a temporary file, so this reads it from a stream.
-    """
-    commit_lsn, first_begin = get_commit_lsn(last_begin), None
-    if commit_lsn < check_slot(connection, lsn):
-        return
-    deadline = time.monotonic() + LONG_TIMEOUT_SECONDS
-    with (
-        closing(connect_replication(pool)) as replication,
-        closing(ReplicationStream(replication, pool, commit_lsn)) as stream,
-    ):
-        while first_begin is None:
-            connection.check_deadline(deadline)
-            stream.receive(0.02)
-            messages = Messages.parse(stream.messages.data, stream.messages.offsets)
-            first_begin = messages.read_begin(0)
-            if (messages.find_last_boundary(False) or (0, 0))[1] > commit_lsn:
-                break
-    release_slot(connection)
-    if first_begin != last_begin:
-        raise build_divergence_error(connection.context.label, lsn)
 
 
 def build_divergence_error(label: str, lsn: int) -> LogGapError:
