@@ -27,6 +27,7 @@ LONG_TIMEOUT_SECONDS = 600
 _SESSION_SETTINGS = """
 SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET extra_float_digits = 3;
 SET bytea_output = hex; SET row_security = off; SET synchronous_commit = local; SET jit = off;
+SET xmloption = content;
 SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
 SET statement_timeout = 0; SET lock_timeout = '5s'; SET idle_in_transaction_session_timeout = '10min';
 SELECT pg_catalog.set_config('search_path', pg_catalog.concat_ws(',', 'pg_catalog',

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from crossfeed.model.changes import Changes, concatenate_changes
-from crossfeed.model.errors import LogGapError
+from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import (
@@ -333,7 +333,11 @@ class PostgresSession(SourceSession):
                 moved_rows.track_changes(wire_changes, change_xids)
             if wire_changes.truncate:
                 change_xids = np.append(change_xids, xids[transaction_indexes[wire_changes.truncation_index]])
-            logged[name] = LoggedChanges(wire_changes.decode(table_log.decoder), change_xids)
+            try:
+                logged[name] = LoggedChanges(wire_changes.decode(table_log.decoder), change_xids)
+            except DataError as error:
+                self._monitor.add_gap(name, error.message.removeprefix(f"{self._context.label}: "))
+                continue
             table_log.check_enum_labels(wire_changes, schema.catalog)
             is_insert = messages.kinds[wire_changes.message_indexes] == INSERT
             needed = filter_changes(table_log.decoder.table, logged[name].changes, is_insert)
