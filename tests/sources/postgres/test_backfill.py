@@ -199,3 +199,15 @@ def test_chunks_are_bounded_in_uncompressed_bytes(database, value):
         chunks = [replica.session.read_chunk(table, descriptor).rows for descriptor in descriptors]
     assert sum(map(len, chunks)) == 2000
     assert max(chunk.nbytes for chunk in chunks) < 20 << 20
+
+
+def test_key_with_a_domain_over_an_enum_is_loaded_in_ranges(database):
+    database.execute(f"""
+        CREATE TYPE region AS ENUM ('us', 'eu');
+        CREATE DOMAIN sales_region AS region NOT NULL;
+        CREATE TABLE sales (region sales_region, id int, note text, PRIMARY KEY (region, id));
+        INSERT INTO sales SELECT (enum_range(NULL::region))[n % 2 + 1], n, {LARGE_TEXT}
+        FROM generate_series(1, 40) AS n""")
+    with Replica(database.source, [database.describe("sales")], chunk_row_count=10) as replica:
+        replica.backfill(lambda: database.execute("UPDATE sales SET id = -id"))
+        database.assert_replicated(replica)

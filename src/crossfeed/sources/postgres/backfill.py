@@ -76,16 +76,18 @@ def plan_chunks(
     return [msgspec.json.encode(KeyRange(1, *pair)) for pair in itertools.pairwise(bounds)]
 
 
-def read_rows(connection: Connection, decoder: RowDecoder, descriptor: bytes) -> pa.Table:
+def read_rows(connection: Connection, catalog: Catalog, decoder: RowDecoder, descriptor: bytes) -> pa.Table:
     """Return the needed rows in the key range `descriptor`, as of one snapshot."""
-    condition = format_range(connection, decoder.table, msgspec.json.decode(descriptor, type=KeyRange))
+    condition = format_range(
+        connection, catalog, decoder.table, msgspec.json.decode(descriptor, type=KeyRange)
+    )
     condition += f" AND {format_predicate(connection, decoder.table, decoder.column_types)}"
     return pa.concat_tables(copy_rows(connection, decoder, condition, _SILENCE_TIMEOUT_SECONDS))
 
 
-def format_range(connection: Connection, table: TableSchema, key_range: KeyRange) -> str:
+def format_range(connection: Connection, catalog: Catalog, table: TableSchema, key_range: KeyRange) -> str:
     """Return the SQL condition for the keys in `key_range`."""
-    key = ", ".join(map(quote_column_name, table.primary_key))
+    key = catalog.format_key(table)
     conditions = [
         f"({key}) {operator} ({sql.SQL(', ').join(map(sql.Literal, bound)).as_string(connection)})"
         for operator, bound in ((">=", key_range.lower), ("<", key_range.upper))

@@ -6,14 +6,20 @@ from dataclasses import dataclass
 
 import msgspec
 
-from crossfeed.model.schema import Column
+from crossfeed.model.schema import Column, TableSchema
 from crossfeed.model.types import CaseMapping, SourceType
 from crossfeed.sources.postgres.connection import Connection
-from crossfeed.sources.postgres.names import TABLE_OID_COLUMN, get_object_name, parse_table_name
+from crossfeed.sources.postgres.names import (
+    TABLE_OID_COLUMN,
+    get_object_name,
+    parse_table_name,
+    quote_column_name,
+)
 from crossfeed.sources.postgres.transactions import Snapshot
 from crossfeed.sources.postgres.types import (
     CatalogType,
     ColumnType,
+    find_base_type,
     is_decimal_type,
     resolve_as_text,
     resolve_source_type,
@@ -296,6 +302,16 @@ class Catalog(msgspec.Struct, frozen=True):
     def resolve_column_types(self, table_name: str) -> dict[str, ColumnType]:
         columns = self.tables[table_name].columns
         return {name: self.resolve_column_type(column) for name, column in columns.items()}
+
+    def format_key(self, table: TableSchema) -> str:
+        """Return the key's columns as SQL operands. A domain over an enum has no operators of its own."""
+        operands = []
+        for name in table.primary_key:
+            base_type = find_base_type(self.tables[table.name].columns[name].type_oid, self.types)
+            operands.append(
+                quote_column_name(name) + f"::{base_type.qualified_name}" * (base_type.kind == "e")
+            )
+        return ", ".join(operands)
 
     def describe_column(self, table_name: str, name: str) -> Column:
         column = self.tables[table_name].columns[name]

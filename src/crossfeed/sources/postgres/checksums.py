@@ -79,7 +79,7 @@ class PostgresChecksums(TableChecksums):
         self._table = table
         self._salt = secrets.token_hex(4)
         with pool.acquire() as connection:
-            catalog = fetch_catalog(connection, [table.name]).catalog
+            self._catalog = catalog = fetch_catalog(connection, [table.name]).catalog
             check_table(connection, catalog, table.name)
             self._types = catalog.resolve_column_types(table.name)
             sql_types = {name: column_type.sql_type for name, column_type in self._types.items()}
@@ -120,7 +120,9 @@ class PostgresChecksums(TableChecksums):
         timeout = LONG_TIMEOUT_SECONDS + len(sums) * BUCKET_ROW_COUNT * _TIMEOUT_SECONDS_PER_ROW
         packed_sums = (sums % np.uint64(1 << SUM_BITS)).astype(">u8").tobytes()
         with self._acquire_connection() as connection:
-            in_range = backfill.format_range(connection, self._range_table, self._ranges[range_index])
+            in_range = backfill.format_range(
+                connection, self._catalog, self._range_table, self._ranges[range_index]
+            )
             in_range += f" AND {format_predicate(connection, table, self._types)}"
             [[packed_buckets]] = connection.query_binary(
                 f"""

@@ -29,13 +29,14 @@ import pyarrow.compute as pc
 
 from crossfeed.model.changes import Changes, Operation
 from crossfeed.model.errors import DataError
-from crossfeed.sources.postgres.catalog import CatalogTable
+from crossfeed.sources.postgres.catalog import Catalog
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import Fields, RowDecoder
 from crossfeed.sources.postgres.kernels import UNCHANGED, Integers
-from crossfeed.sources.postgres.names import quote_column_name, quote_table_name
+from crossfeed.sources.postgres.names import quote_table_name
 from crossfeed.sources.postgres.table_log import WireChanges
 from crossfeed.sources.postgres.transactions import Snapshot, emit_barrier, fetch_snapshot
+from crossfeed.sources.postgres.types import find_base_type
 
 Key = tuple[bytes | None, ...]
 """A primary key in the binary wire format."""
@@ -109,7 +110,7 @@ class MovedRows:
                     self._release_snapshot(connection)
         return not self._records
 
-    def complete_rows(self, lsn: int, table: CatalogTable) -> Changes | None:
+    def complete_rows(self, lsn: int, catalog: Catalog) -> Changes | None:
         """Return the upserts that make the rows exact at `lsn`, if it is past the snapshot."""
         if self._held is None or (self._records and lsn < self._held.high_lsn):
             return None
@@ -119,7 +120,7 @@ class MovedRows:
         with self._lock:
             for start in range(0, len(keys), _KEYS_PER_LOOKUP):
                 batch_keys = keys[start : start + _KEYS_PER_LOOKUP]
-                snapshot_rows |= self._look_up_rows(self._held.connection, table, batch_keys)
+                snapshot_rows |= self._look_up_rows(self._held.connection, catalog, batch_keys)
             self._release_snapshot(self._held.connection)
         if not records:
             return None
@@ -150,8 +151,9 @@ class MovedRows:
             is_recorded &= matches.to_numpy(zero_copy_only=False)
         return np.flatnonzero(is_recorded | is_partial_move).tolist()
 
-    def _look_up_rows(self, connection: Connection, table: CatalogTable, keys: list[Key]) -> dict[Key, _Row]:
+    def _look_up_rows(self, connection: Connection, catalog: Catalog, keys: list[Key]) -> dict[Key, _Row]:
         schema = self._decoder.table
+        columns = catalog.tables[schema.name].columns
         names, key_count = schema.value_names, len(schema.primary_key)
         placeholders = ", ".join(
             "(" + ", ".join(f"${row * key_count + column + 1}" for column in range(key_count)) + ")"
@@ -159,9 +161,10 @@ class MovedRows:
         )
         results = connection.query_binary(
             f"SELECT {self._decoder.format_select_list()} FROM {quote_table_name(schema.name)} "
-            f"WHERE ({', '.join(map(quote_column_name, schema.primary_key))}) IN (VALUES {placeholders})",
+            f"WHERE ({catalog.format_key(schema)}) IN (VALUES {placeholders})",
             [value for key in keys for value in key],
-            [table.columns[name].type_oid for name in schema.primary_key] * len(keys),
+            [find_base_type(columns[name].type_oid, catalog.types).oid for name in schema.primary_key]
+            * len(keys),
         )
         rows = (dict(zip(names, values, strict=True)) for values in results)
         return {tuple(row[name] for name in schema.primary_key): row for row in rows}

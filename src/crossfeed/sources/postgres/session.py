@@ -159,7 +159,7 @@ class PostgresSession(SourceSession):
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
         decoder = self._create_scan_decoder(table)
         with self._context.meter.attribute_to("backfill"), self._pool.acquire() as connection:
-            rows = backfill.read_rows(connection, decoder, descriptor)
+            rows = backfill.read_rows(connection, self._monitor.schema.catalog, decoder, descriptor)
             return Chunk(rows, (self._generation, fetch_head_lsn(connection)))
 
     def retain_history(self, oldest_offset: LogOffset | None) -> LogOffset | None:
@@ -379,7 +379,7 @@ class PostgresSession(SourceSession):
         schema = self._monitor.schema
         self._check_moved_rows(self._monitor.gaps)
         for name, moved_rows in self._moved_rows.items():
-            if completions := moved_rows.complete_rows(self._lsn, schema.catalog.tables[name]):
+            if completions := moved_rows.complete_rows(self._lsn, schema.catalog):
                 changes[name] = (
                     concatenate_changes([changes[name], completions]) if name in changes else completions
                 )

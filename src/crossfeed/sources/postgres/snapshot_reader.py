@@ -92,9 +92,8 @@ class SnapshotReader:
         )
 
     def fetch_range(self, key_range: KeyRange) -> pa.Table:
-        return self._select_rows(
-            f"{format_range(self._connection, self._table, key_range)} AND {self._predicate}"
-        )
+        in_range = format_range(self._connection, self._catalog, self._table, key_range)
+        return self._select_rows(f"{in_range} AND {self._predicate}")
 
     def limit_range(self, key_range: KeyRange, row_count: int) -> KeyRange:
         """Return the first `row_count` keys of `key_range`, which has no upper bound."""
@@ -102,7 +101,7 @@ class SnapshotReader:
         key, texts = ", ".join(names), ", ".join(f"concat({name})" for name in names)
         bounds = self._connection.query(
             f"SELECT ARRAY[{texts}] FROM (SELECT {key} FROM {self._quoted_table} "
-            f"WHERE {format_range(self._connection, self._table, key_range)} "
+            f"WHERE {format_range(self._connection, self._catalog, self._table, key_range)} "
             f"ORDER BY {key} OFFSET {row_count} LIMIT 1) AS bound",
             timeout=_TIMEOUT_SECONDS,
         )
@@ -167,7 +166,7 @@ def find_keys_in_range(
     [[ranks]] = connection.query_binary(
         f"SELECT string_agg(int4send(__crossfeed_rank::int4), '') FROM ({query}) "
         f"AS keys(__crossfeed_rank, {', '.join(map(quote_identifier, table.primary_key))}) "
-        f"WHERE {format_range(connection, table, key_range)}",
+        f"WHERE {format_range(connection, catalog, table, key_range)}",
         parameters,
         None,
         _TIMEOUT_SECONDS,
