@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.outdated_plans import PLANNER_VERSION, has_outdated_plan
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
-from crossfeed.cluster.source_types import update_source_types
+from crossfeed.cluster.source_types import find_retyped_mirrors, update_source_types
 from crossfeed.cluster.table_growth import find_outgrown_builds, measure_row_counts, update_estimates
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.pipeline import Config
@@ -117,15 +117,19 @@ def _freeze_altered(
             errors[name] = error.message
     results = []
     for definition in definitions:
+        actual = {}
         for mirror in definition.get_captured_mirrors(shard_id) if schemas else ():
             name = mirror.table.name
             if name in schemas and (cause := _describe_alteration(mirror.table, schemas[name])):
                 definition = _freeze(definition, mirror, cause)
             elif name in schemas:
-                definition = update_source_types(definition, mirror, schemas[name])
+                actual[mirror.name] = schemas[name]
             elif name in errors and is_blocked:
                 definition = _freeze(definition, mirror, errors[name])
-        results.append(definition)
+        for mirror, cause in find_retyped_mirrors(definition.plan, actual):
+            definition = _freeze(definition, mirror, cause)
+        actual = {name: table for name, table in actual.items() if name not in definition.invalid_mirrors}
+        results.append(update_source_types(definition, actual))
     return results
 
 

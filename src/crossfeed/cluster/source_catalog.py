@@ -32,11 +32,16 @@ def merge_columns(tables: Iterable[TableSchema]) -> list[TableSchema]:
     """Return one schema for each table name, with the columns and the rows of all `tables` of that name.
 
     The result is sorted, because a connector may read a table again if the order of its columns changes.
+    A column has the enum with the fewest values, so that capture waits until every build knows a new one.
     """
     merged: dict[str, TableSchema] = {}
     for table in tables:
         earlier = merged.get(table.name, table)
-        columns = {column.name: column for column in (*earlier.columns, *table.columns)}
+        columns = {column.name: column for column in earlier.columns}
+        for column in table.columns:
+            other = columns.get(column.name, column)
+            if other.type != column.type or covers_source_type(other.source_type, column.source_type):
+                columns[column.name] = column
         predicate = unite_predicates([earlier.predicate, table.predicate])
         merged[table.name] = replace(
             table, columns=tuple(columns[name] for name in sorted(columns)), predicate=predicate

@@ -1,41 +1,76 @@
 """Updates of a build for a change of a column's `SourceType`, which leaves the stored values valid.
 
 Capture stores no change until the builds know its columns' source types. An enum's new value does not reorder
-the others, so only a build that compares by that order must be replaced, and it fails on such a value.
+the others, so only a build that compares by that order must be replaced, and it fails on such a value. Any
+other change gives the build's expressions another meaning, so it must publish no further version.
+
+A plan does not record from which column an output has its type. So an output's enum can gain a value in place
+only if all of the plan's columns of that enum have gained the same values.
 """
 
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from crossfeed.model.plan import Mirror, Plan
-from crossfeed.model.schema import TableSchema
-from crossfeed.model.types import covers_source_type
+from crossfeed.model.schema import Column, TableSchema
+from crossfeed.model.types import SourceType, covers_source_type
 from crossfeed.planner.source_types.comparisons import ENUM_ORDER_FUNCTION
 from crossfeed.storage.records import ViewDefinition
 
+_TypeChanges = dict[SourceType | None, set[SourceType | None]]
 
-def update_source_types(definition: ViewDefinition, mirror: Mirror, actual: TableSchema) -> ViewDefinition:
-    """Return `definition` with the source types that the table of its `mirror` has in `actual`."""
+
+def find_retyped_mirrors(plan: Plan, schemas: Mapping[str, TableSchema]) -> Iterator[tuple[Mirror, str]]:
+    """Yield each mirror, with the cause, whose actual table in `schemas` the plan cannot be updated to."""
+    changes, output_types = _collect_changes(plan, schemas), {column.source_type for column in plan.columns}
+    for mirror in plan.mirrors:
+        for old, new in zip(mirror.table.columns, _update_columns(mirror, schemas), strict=True):
+            is_ambiguous = old.source_type in output_types and len(changes[old.source_type]) > 1
+            if old != new and (is_ambiguous or not covers_source_type(new.source_type, old.source_type)):
+                subject = f"column {old.name!r} of table {mirror.table.label}"
+                yield mirror, f"the type or the collation of {subject} has changed"
+
+
+def update_source_types(definition: ViewDefinition, schemas: Mapping[str, TableSchema]) -> ViewDefinition:
+    """Return `definition` with the new enum values of `schemas`, which has actual tables by mirror name."""
+    plan = definition.plan
+    mirrors = tuple(
+        replace(mirror, table=replace(mirror.table, columns=_update_columns(mirror, schemas)))
+        for mirror in plan.mirrors
+    )
+    if mirrors == plan.mirrors:
+        return definition
+    fields = msgspec.to_builtins(plan)
+    for old, new_types in _collect_changes(plan, schemas).items():
+        if old and len(new_types) == 1:
+            fields = _substitute_value(fields, *msgspec.to_builtins([old, *new_types]))
+    return replace(
+        definition,
+        plan=replace(msgspec.convert(fields, Plan), mirrors=mirrors),
+        is_outdated=definition.is_outdated or ENUM_ORDER_FUNCTION in repr(fields),
+    )
+
+
+def _update_columns(mirror: Mirror, schemas: Mapping[str, TableSchema]) -> tuple[Column, ...]:
+    actual = schemas.get(mirror.name, mirror.table)
     actual_types = {(column.name, column.type): column.source_type for column in actual.columns}
-    columns = tuple(
+    return tuple(
         column if covers_source_type(column.source_type, found) else replace(column, source_type=found)
         for column in mirror.table.columns
         for found in [actual_types.get((column.name, column.type), column.source_type)]
     )
-    if columns == mirror.table.columns:
-        return definition
-    updated = replace(mirror, table=replace(mirror.table, columns=columns))
-    mirrors = tuple(updated if item.name == mirror.name else item for item in definition.plan.mirrors)
-    plan, is_outdated = msgspec.to_builtins(replace(definition.plan, mirrors=mirrors)), definition.is_outdated
-    for old, new in zip(mirror.table.columns, columns, strict=True):
-        if not covers_source_type(new.source_type, old.source_type):
-            is_outdated = True
-        elif old != new:
-            plan = _substitute_value(plan, *msgspec.to_builtins([old.source_type, new.source_type]))
-            is_outdated |= ENUM_ORDER_FUNCTION in repr(plan)
-    return replace(definition, plan=msgspec.convert(plan, Plan), is_outdated=is_outdated)
+
+
+def _collect_changes(plan: Plan, schemas: Mapping[str, TableSchema]) -> _TypeChanges:
+    """Return, for each source type of the plan's mirrors, the types that its columns have now."""
+    changes: _TypeChanges = {}
+    for mirror in plan.mirrors:
+        for old, new in zip(mirror.table.columns, _update_columns(mirror, schemas), strict=True):
+            changes.setdefault(old.source_type, set()).add(new.source_type)
+    return changes
 
 
 def _substitute_value(value: Any, old: Any, new: Any) -> Any:

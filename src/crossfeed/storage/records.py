@@ -119,7 +119,7 @@ class ViewDefinition(msgspec.Struct, frozen=True):
         donors: By mirror name. A mirror with no donors is scanned from its source.
         invalid_mirrors: The mirrors whose table has another schema or configuration now. They are not
             captured any more, and the build is *frozen*: it can be read but not updated.
-        is_outdated: A column's source type has changed. The build runs until a new one replaces it.
+        is_outdated: The plan must be replaced, as after an enum gains a value. The build runs until then.
         planner_version: The `PLANNER_VERSION` of the release that made `plan`.
         planning_error: Why a frozen build has no successor.
         is_removed: The configuration does not need the build. It stays only as a donor.

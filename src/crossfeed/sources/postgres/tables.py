@@ -27,12 +27,15 @@ WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND nspname !~ '^pg_' AND nspname <> 
   AND (lower(nspname COLLATE "C") = lower(%(schema)s COLLATE "C")
        OR lower(relname COLLATE "C") = lower(%(table)s COLLATE "C"))
 """
-# Scales the last analyzed row density to the current size, as PostgreSQL's planner does.
+# Scales the last analyzed row density to the current size, as PostgreSQL's planner does. pg_relation_size
+# would wait for an exclusive lock.
 _ROW_COUNT_QUERY = """
 SELECT coalesce(sum(CASE WHEN reltuples > 0 AND relpages > 0
-    THEN reltuples / relpages * pg_relation_size(oid) / current_setting('block_size')::int
-    ELSE pg_relation_size(oid) / (28 + 12 * relnatts) END), 0)::bigint
-FROM pg_class WHERE oid = ANY(%s::oid[])
+    THEN reltuples / relpages * size / block_size ELSE size / (28 + 12 * relnatts) END), 0)::bigint
+FROM pg_class, CAST(current_setting('block_size') AS int8) AS block_size, LATERAL (
+    SELECT CASE WHEN oid IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock')
+        THEN relpages * block_size ELSE pg_relation_size(oid) END) AS sizes(size)
+WHERE oid = ANY(%s::oid[])
 """
 
 

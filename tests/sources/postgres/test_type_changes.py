@@ -1,0 +1,88 @@
+"""The coordinator's update of its builds after a column's source type has changed."""
+
+import pytest
+
+from crossfeed.cluster.catalog import _freeze_altered, plan_build
+from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
+from crossfeed.config.pipeline import Config
+
+PIPELINE_ID = "0123456789ab"
+JOIN = "FROM erp.eu.orders e JOIN erp.us.orders u USING (id)"
+
+
+@pytest.fixture
+def schemas(database):
+    """Two schemas, each with its own enum of the same name and values."""
+    for schema in ("eu", "us"):
+        database.execute(f"""
+            CREATE SCHEMA {schema}; CREATE TYPE {schema}.state AS ENUM ('new', 'paid');
+            CREATE TABLE {schema}.orders (id int PRIMARY KEY, state {schema}.state, code varchar(9))""")
+    return database
+
+
+def plan_builds(database, *queries):
+    config = Config.model_validate(
+        {
+            "storage": {"url": "unused"},
+            "sources": {"erp": {"type": "postgres", "urls": [database.url]}},
+            "views": {f"view_{index}": {"sql": query} for index, query in enumerate(queries)},
+        }
+    )
+    sources = SourceCatalog(config, PIPELINE_ID)
+    return [plan_build(config, name, build, sources) for build, name in enumerate(config.views)]
+
+
+def list_captured_labels(builds):
+    [tables] = merge_tables(builds).values()
+    return {t.name: c.source_type.labels for t in tables for c in t.columns if c.name == "state"}
+
+
+def test_new_value_does_not_change_an_equal_enum_of_another_schema(schemas):
+    builds = plan_builds(schemas, f"SELECT e.state::text AS a, u.state::text AS b {JOIN}")
+    schemas.execute("ALTER TYPE eu.state ADD VALUE 'lost'")
+    [build] = _freeze_altered(builds, schemas.source, True)
+    assert list_captured_labels([build]) == {
+        "eu.orders": ("new", "paid", "lost"),
+        "us.orders": ("new", "paid"),
+    }
+    assert not build.is_frozen and not build.is_outdated
+
+
+def test_capture_waits_for_the_build_that_knows_the_fewest_values(schemas):
+    builds = plan_builds(schemas, "SELECT state FROM erp.us.orders")
+    schemas.execute("ALTER TYPE us.state ADD VALUE 'lost'")
+    builds += plan_builds(schemas, "SELECT state FROM erp.us.orders")
+    for ordered in (builds, builds[::-1]):
+        assert list_captured_labels(ordered) == {"us.orders": ("new", "paid")}
+
+
+def test_output_gains_a_value_in_place_only_if_its_origin_is_certain(schemas):
+    builds = plan_builds(schemas, f"SELECT e.state AS a, u.state AS b {JOIN}")
+    schemas.execute("ALTER TYPE eu.state ADD VALUE 'lost'")
+    assert _freeze_altered(builds, schemas.source, True)[0].is_frozen
+    schemas.execute("ALTER TYPE us.state ADD VALUE 'lost'")
+    [build] = _freeze_altered(builds, schemas.source, True)
+    assert not build.is_frozen
+    assert [column.source_type.labels for column in build.plan.columns] == [("new", "paid", "lost")] * 2
+
+
+@pytest.mark.parametrize(
+    "change", ["code TYPE citext", "code TYPE us.state USING code::us.state", "state TYPE text"]
+)
+def test_build_stops_once_a_column_has_another_meaning(schemas, change):
+    builds = plan_builds(
+        schemas,
+        "SELECT id FROM erp.us.orders WHERE code = 'new' OR state > 'new'",
+        "SELECT id FROM erp.us.orders",
+    )
+    schemas.execute(f"CREATE EXTENSION citext; ALTER TABLE us.orders ALTER {change}")
+    assert [build.is_frozen for build in _freeze_altered(builds, schemas.source, True)] == [True, False]
+
+
+def test_builds_are_updated_while_another_table_is_locked(schemas):
+    builds = plan_builds(schemas, "SELECT id FROM erp.eu.orders", "SELECT state FROM erp.us.orders")
+    schemas.execute("ALTER TYPE us.state ADD VALUE 'lost'")
+    with schemas.connect() as migration:
+        migration.execute("BEGIN; ALTER TABLE eu.orders ADD unused int")
+        builds = _freeze_altered(builds, schemas.source, True)
+    assert list_captured_labels(builds) == {"us.orders": ("new", "paid", "lost")}
