@@ -43,3 +43,42 @@ def test_value_that_cannot_be_printed_is_a_gap_in_its_table_only(orders, type_na
         assert replica.rows["orders"] == orders.read_rows(replica.tables["orders"])
         replica.backfill()
         assert_texts_replicated(orders, replica)
+
+
+@pytest.mark.parametrize(
+    ("type_name", "value", "statement"),
+    [
+        ("level_range", "[low,high]", "ALTER TYPE level RENAME VALUE 'low' TO 'basic'"),
+        ("level_multirange[]", '{"{[low,high]}"}', "ALTER TYPE level RENAME VALUE 'low' TO 'basic'"),
+        ("regclass", "archive.invoices", "ALTER TABLE archive.invoices RENAME TO bills"),
+        ("regclass[]", "{archive.invoices}", "DROP TABLE archive.invoices"),
+        ("regtype", "archive.invoices", "ALTER SCHEMA archive RENAME TO history"),
+        ("regnamespace", "archive", "ALTER SCHEMA archive RENAME TO history"),
+        ("regconfig", "english", "ALTER TEXT SEARCH CONFIGURATION english RENAME TO british"),
+    ],
+)
+def test_rename_that_changes_the_text_of_values_is_a_gap(orders, type_name, value, statement):
+    orders.execute(f"""
+        CREATE TYPE level AS ENUM ('low', 'high'); CREATE TYPE level_range AS RANGE (subtype = level);
+        CREATE SCHEMA archive; CREATE TABLE archive.invoices ();
+        CREATE TABLE items (id int PRIMARY KEY, item {type_name}); INSERT INTO items VALUES (1, '{value}')""")
+    with orders.replicate("orders", "items") as replica:
+        replica.table_gaps = {}
+        for harmless in ("CREATE TABLE other (note text); CREATE TEMP TABLE a (id int)", "DROP TABLE a"):
+            orders.execute(harmless)
+            replica.catch_up()
+        assert not replica.table_gaps
+        replica.session.close()
+        orders.execute(statement)
+        replica.reopen()
+        replica.catch_up()
+        assert list(replica.table_gaps) == ["items"]
+
+
+def test_every_oid_alias_type_is_captured(database):
+    query = "SELECT typname FROM pg_type WHERE typname LIKE 'reg%'"
+    columns = ", ".join(f"{name} {name} DEFAULT '0'" for (name,) in database.execute(query))
+    database.execute(f"CREATE TABLE items (id int PRIMARY KEY, {columns})")
+    with database.replicate("items") as replica:
+        database.execute("INSERT INTO items VALUES (1)")
+        database.assert_replicated(replica)

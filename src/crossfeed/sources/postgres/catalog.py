@@ -17,6 +17,7 @@ from crossfeed.sources.postgres.names import (
 )
 from crossfeed.sources.postgres.transactions import Snapshot
 from crossfeed.sources.postgres.types import (
+    FIRST_USER_OID,
     CatalogType,
     ColumnType,
     find_base_type,
@@ -53,12 +54,16 @@ WITH RECURSIVE roots AS (
         attnum, atttypid, atttypmod, attndims, attgenerated, attcollation
     FROM roots JOIN pg_attribute a ON attrelid = roots.oid AND NOT attisdropped
         AND (attnum > 0 OR has_children AND attname = 'tableoid')
+), subtypes AS (
+    SELECT unnest(ARRAY[rngtypid, rngmultitypid]) AS range_oid, rngsubtype FROM pg_range
+    WHERE rngsubtype >= %(first_user_oid)s::oid
 ), type_oids AS (
     SELECT atttypid AS oid FROM attributes
     UNION
     SELECT unnest((
         SELECT CASE WHEN typtype = 'd' THEN typbasetype ELSE typelem END
             || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+            || ARRAY(SELECT rngsubtype FROM subtypes WHERE range_oid = t.oid)
         FROM pg_type t WHERE t.oid = o.oid))
     FROM type_oids o WHERE o.oid <> 0
 ), document AS MATERIALIZED (SELECT json_build_object(
@@ -106,6 +111,7 @@ WITH RECURSIVE roots AS (
         'base_modifier', typtypmod, 'qualified_name', format_type(oid, -1),
         'element_oid', CASE WHEN typreceive = 'array_recv'::regproc THEN typelem::int8 ELSE 0 END,
         'has_binary_format', typsend::oid <> 0,
+        'subtype_oid', coalesce((SELECT rngsubtype::int8 FROM subtypes WHERE range_oid = t.oid), 0),
         'member_oids', (SELECT coalesce(json_object_agg(attnum, atttypid::int8 ORDER BY attnum), '{}')
                         FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0),
         'enum_xmaxes', ARRAY(SELECT e.xmax::text::int8 FROM pg_enum e WHERE enumtypid = t.oid ORDER BY e.oid),
@@ -349,6 +355,7 @@ def fetch_catalog(
             {name: table.columns for name, table in connection.context.config.tables.items()}
         ).decode(),
         "table_oid": TABLE_OID_COLUMN,
+        "first_user_oid": FIRST_USER_OID,
         "sample": _UPPERCASE_SAMPLE.encode(),
         "digest": previous.digest if previous else b"",
     }

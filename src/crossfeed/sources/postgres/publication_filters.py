@@ -22,12 +22,12 @@ from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.names import get_object_name, quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.profile import has_partial_updates
+from crossfeed.sources.postgres.types import FIRST_USER_OID
 from crossfeed.sources.warehouse import join_identifiers
 
 FILTERS_VERSION = 150000
 """The first server version that has column lists and row filters."""
 
-_FIRST_USER_OID = 16384
 _MEMBERSHIP_QUERY = """
 SELECT r.oid::int8 FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
 WHERE pubname = %s AND prrelid = %s
@@ -81,7 +81,7 @@ def _choose_filter(
     types = {
         name: column_type
         for name, column_type in catalog.resolve_column_types(table.name).items()
-        if can_filter_rows and name in identity and columns[name].type_oid < _FIRST_USER_OID
+        if can_filter_rows and name in identity and columns[name].type_oid < FIRST_USER_OID
     }
     return replace(
         unfiltered,

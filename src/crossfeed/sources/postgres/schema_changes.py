@@ -31,6 +31,7 @@ from crossfeed.sources.postgres.catalog import (
     fetch_catalog,
 )
 from crossfeed.sources.postgres.connection import Connection
+from crossfeed.sources.postgres.object_names import ObjectNames, fetch_object_names, find_name_types
 from crossfeed.sources.postgres.partition_bounds import build_key_predicate
 from crossfeed.sources.postgres.pgoutput import Relation
 from crossfeed.sources.postgres.publication import is_published
@@ -79,6 +80,7 @@ class CapturedSchema(msgspec.Struct):
         empty_partitions: OIDs of partitions that were empty, and have had no row in the log since.
         altered_until: By table name, an LSN that follows the last change to a captured column's catalog row.
         added_until: By OID, an LSN that follows the addition of a partition, until a checkpoint passes it.
+        object_names: By the name of each OID alias type, such as `regclass`, that a captured column has.
     """
 
     catalog: Catalog = Catalog()
@@ -86,6 +88,7 @@ class CapturedSchema(msgspec.Struct):
     empty_partitions: set[int] = set()
     altered_until: dict[str, int] = {}
     added_until: dict[int, int] = {}
+    object_names: dict[str, ObjectNames] = {}
 
 
 class Removal(msgspec.Struct, frozen=True):
@@ -166,6 +169,7 @@ class SchemaMonitor:
             self._forget_empty_partitions(self.new_table_names.pop())
         for table in self._tables if self.schema.catalog is not previous else ():
             check_source_types(connection.context.label, self.schema.catalog, table)
+        self._check_object_names(connection)
         snapshot = self._reading.snapshot
         xids = snapshot.widen_xids([xid for xid in self._list_modifying_xids() if xid])
         recent_xids = [str(xid) for xid in xids if xid >= snapshot.xmin]
@@ -223,6 +227,21 @@ class SchemaMonitor:
             self._forget_empty_partitions(name)
         self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
         return gaps
+
+    def _check_object_names(self, connection: Connection) -> None:
+        catalog, table_names = self.schema.catalog, dict[str, set[str]]()
+        for name, column_names in self.schema.columns.items():
+            for column_name in column_names:
+                type_oid = catalog.tables[name].columns[column_name].type_oid
+                for type_name in find_name_types(type_oid, catalog.types):
+                    table_names.setdefault(type_name, set()).add(name)
+        previous, self.schema.object_names = self.schema.object_names, {}
+        for type_name, names in sorted(table_names.items()):
+            current, has_changed = fetch_object_names(connection, type_name, previous.get(type_name))
+            self.schema.object_names[type_name] = current
+            for name in names if has_changed else ():
+                self.min_checkpoint_lsn = fetch_head_lsn(connection)
+                self.add_gap(name, f"an object that a {type_name} value may name was renamed or dropped")
 
     def _forget_empty_partitions(self, table_name: str) -> None:
         relations = self.schema.catalog.tables[table_name].relations

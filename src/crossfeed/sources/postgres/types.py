@@ -7,6 +7,7 @@ import msgspec
 from crossfeed.model.types import SourceType, normalize_type
 
 BYTEA_OID, TEXT_OID, VARCHAR_OID = 17, 25, 1043
+FIRST_USER_OID = 16384
 # DuckDB type -> the PostgreSQL type to which it is cast, and that type's OID.
 FIXED_WIDTH_TYPES = {
     "BOOLEAN": ("bool", 16),
@@ -31,6 +32,7 @@ class CatalogType(msgspec.Struct, frozen=True):
     """A row of `pg_type`. `kind` is `typtype`, and `enum_labels` and `enum_xmins` are by `pg_enum.oid`.
 
     `enum_labels` is in sort order. `member_oids` has the types of a composite's fields, by their numbers.
+    `subtype_oid` is the type of the bounds of a range or multirange, unless that is built in.
     """
 
     oid: int
@@ -45,6 +47,7 @@ class CatalogType(msgspec.Struct, frozen=True):
     enum_xmins: dict[int, int] = {}
     member_oids: dict[int, int] = {}
     has_binary_format: bool = True
+    subtype_oid: int = 0
 
 
 class ColumnType(msgspec.Struct, frozen=True):
@@ -131,7 +134,7 @@ def resolve_as_text(oid: int, types: Mapping[int, CatalogType]) -> ColumnType:
     """Return how to read the text of the type `oid`."""
     base_type = find_base_type(oid, types)
     members = [
-        (item.oid, item.member_oids, item.enum_xmins) for item in _iterate_members(base_type.oid, types)
+        (item.oid, item.member_oids, item.enum_xmins) for item in iterate_members(base_type.oid, types)
     ]
     wire_format = "opaque" if base_type.has_binary_format else "printed"
     return ColumnType("VARCHAR", wire_format, oid=base_type.oid, definition=repr(members))
@@ -187,12 +190,12 @@ def _is_citext(catalog_type: CatalogType) -> bool:
     return (catalog_type.kind, catalog_type.name) == ("b", "citext")
 
 
-def _iterate_members(oid: int, types: Mapping[int, CatalogType]) -> Iterator[CatalogType]:
+def iterate_members(oid: int, types: Mapping[int, CatalogType]) -> Iterator[CatalogType]:
     """Yield the type `oid` and every type that it contains."""
     if found := types.get(oid):
         yield found
-        for member_oid in (found.base_oid, found.element_oid, *found.member_oids.values()):
-            yield from _iterate_members(member_oid, types)
+        for member_oid in (found.base_oid, found.element_oid, found.subtype_oid, *found.member_oids.values()):
+            yield from iterate_members(member_oid, types)
 
 
 def _count_digits(modifier: int) -> tuple[int, int]:
