@@ -8,6 +8,7 @@ CREATE_PARTITION = "CREATE TABLE parts_2 PARTITION OF parts FOR VALUES FROM (20)
 CREATE_UNLOGGED_PARTITION = CREATE_PARTITION.replace("TABLE", "UNLOGGED TABLE")
 UNLOGGED_DELETE = "ALTER TABLE {0} SET UNLOGGED; DELETE FROM {0}; ALTER TABLE {0} SET LOGGED"
 ATTACH_PARTITION = "ALTER TABLE parts ATTACH PARTITION spare FOR VALUES FROM (20) TO (30)"
+ADD_CHILD = "CREATE TABLE child () INHERITS (plain); INSERT INTO child VALUES (1)"
 RENAME_ENUM_VALUE = "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'"
 REWRITE_COLUMN = "ALTER TABLE orders ALTER amount TYPE int USING amount + 1"
 
@@ -257,3 +258,40 @@ def test_open_transactions_do_not_delay_the_checkpoint(database, replica):
         database.execute(INSERT_ROW)
         replica.catch_up()
     assert set(replica.rows["parts"]) == {(1,), (11,), (15,)}
+
+
+def assert_no_checkpoint_between(database, replica, join, leave):
+    replica.session.close()
+    database.execute("INSERT INTO spare VALUES (25); CREATE TABLE plain (id int PRIMARY KEY, padding text)")
+    names = ["plain", "parts"] if join == ATTACH_PARTITION else ["plain"]
+    replica.tables = {name: database.describe(name) for name in names}
+    replica.reopen()
+    replica.catch_up()
+    replica.session.close()
+    database.execute(join)
+    joined_lsn = database.fetch_value("SELECT pg_current_wal_flush_lsn() - '0/0'")
+    for key in range(2, 10):  # More than one batch of the log.
+        database.execute(f"INSERT INTO plain VALUES ({key}, repeat('x', 10000000))")
+    database.execute(leave)
+    left_lsn = database.fetch_value("SELECT pg_current_wal_flush_lsn() - '0/0'")
+    replica.reopen()
+    replica.read_until(lambda: replica.checkpoint.position.offset >= joined_lsn)
+    assert replica.checkpoint.position.offset >= left_lsn
+
+
+@pytest.mark.parametrize(
+    ("join", "leave"),
+    [
+        (ATTACH_PARTITION, "ALTER TABLE parts DETACH PARTITION spare"),
+        (ADD_CHILD, "DROP TABLE child"),
+    ],
+)
+def test_no_checkpoint_lacks_a_partition_that_joined_and_left_during_an_outage(
+    database, replica, join, leave
+):
+    assert_no_checkpoint_between(database, replica, join, leave)
+
+
+@pytest.mark.xfail(strict=True, reason="the catalog has no trace of the child")
+def test_only_child_that_left_before_an_analyze_is_noticed(database, replica):
+    assert_no_checkpoint_between(database, replica, ADD_CHILD, "DROP TABLE child; ANALYZE plain")

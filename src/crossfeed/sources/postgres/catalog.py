@@ -86,6 +86,9 @@ WITH RECURSIVE roots AS (
             'persistence', relpersistence, 'replica_identity', relreplident,
             'file_node', relfilenode::int8, 'toast_oid', reltoastrelid::int8,
             'link_xmin', tree.xmin::text::int8, 'link_xmax', tree.xmax::text::int8,
+            'has_subclass', relhassubclass,
+            'has_virtual_column', EXISTS (
+                SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped),
             'parent_oid', tree.parent::int8, 'bound', coalesce(pg_get_expr(relpartbound, 0), ''),
             'membership', (SELECT membership FROM memberships WHERE has_children AND prrelid = c.oid),
             'partition_key', ARRAY(
@@ -181,6 +184,7 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     `bound` is a partition's `FOR VALUES` clause or `DEFAULT`. `partition_key` has a partitioned table's key
     columns, with an empty name for an expression, or for a column with its own operator class or collation.
     `membership` is read only in an inheritance tree, whose tables are published one by one.
+    `has_subclass` stays set after the last child has left, until the table is analyzed.
     """
 
     oid: int
@@ -197,6 +201,13 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     bound: str = ""
     partition_key: tuple[str, ...] = ()
     membership: Membership | None = None
+    has_subclass: bool = False
+    has_virtual_column: bool = False
+
+    @property
+    def is_publishable(self) -> bool:
+        """Whether the server would allow updates and deletes while the relation is published."""
+        return not self.has_virtual_column if self.replica_identity == "f" else bool(self.identity_key)
 
     @property
     def primary_key(self) -> tuple[str, ...]:

@@ -13,9 +13,11 @@ partition's new file counts as harmful unless it provably comes from VACUUM FULL
 
 A harmful change is a gap in its table alone, unless it affects the whole publication. If it changes how the
 table is decoded or published, it also ends the session, and the next one captures the table as a new one.
-Partitions that leave or join a table are left to `partition_log`.
+Partitions that leave or join a table are left to `partition_log`. One that joins and leaves between two
+readings leaves no trace, so after a pause in the readings, no checkpoint is given for a position within it.
 """
 
+import time
 from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
@@ -39,6 +41,7 @@ from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_s
 from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
 from crossfeed.sources.postgres.types import find_enum_type
 
+_MAX_READING_INTERVAL_SECONDS = 5.0
 # Creating or attaching a partition modifies no catalog row that is visible before its commit.
 _PARTITION_LOCKS_QUERY = """
 SELECT 1 FROM pg_locks
@@ -134,6 +137,7 @@ class SchemaMonitor:
         self.has_unlogged_changes = False
         self.new_table_names: set[str] = set()
         self._removed_oids: set[int] = set()
+        self._read_at = float("-inf")
         self._label = connection.context.label
         self._tables = tables
         self._reading = fetch_catalog(connection, [table.name for table in tables])
@@ -174,6 +178,17 @@ class SchemaMonitor:
         xids = snapshot.widen_xids([xid for xid in self._list_modifying_xids() if xid])
         recent_xids = [str(xid) for xid in xids if xid >= snapshot.xmin]
         return None if recent_xids and connection.query(_UNFINISHED_QUERY, [recent_xids]) else snapshot
+
+    def skip_unobserved_positions(self, connection: Connection, lsn: int) -> None:
+        """Call after each successful `check_catalog`, with the `lsn` that the log has reached."""
+        previous_read_at, self._read_at = self._read_at, time.monotonic()
+        roots = [table.root for table in self.schema.catalog.tables.values()]
+        if (
+            self._read_at - previous_read_at > _MAX_READING_INTERVAL_SECONDS
+            and any(root.kind == "p" or root.has_subclass for root in roots)
+            and (head_lsn := fetch_head_lsn(connection)) > lsn
+        ):
+            self.min_checkpoint_lsn = head_lsn
 
     def check_column_order(
         self, connection: Connection, table_name: str, relation: Relation, column_names: Collection[str]

@@ -123,7 +123,8 @@ class PostgresSession(SourceSession):
             ):
                 return LogBatch({}, self._checkpoint)
             with self._pool.acquire_reserved() as connection:
-                snapshot = self._monitor.check_catalog(connection)
+                if snapshot := self._monitor.check_catalog(connection):
+                    self._monitor.skip_unobserved_positions(connection, part.lsn or self._lsn)
             self._context.waits.set_wait("ddl", None if snapshot else _DDL_WAIT_SUBJECT)
             if snapshot is None or self._monitor.removals:
                 self._delayed_part = part
