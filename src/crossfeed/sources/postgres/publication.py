@@ -6,7 +6,7 @@ Partitions are published as themselves, because a publication through the root o
 from collections.abc import Sequence
 
 from crossfeed.model.schema import TableSchema
-from crossfeed.sources.postgres.catalog import Catalog
+from crossfeed.sources.postgres.catalog import Catalog, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.names import get_object_name, quote_table_name
 from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION
@@ -51,6 +51,21 @@ def update_publication(connection: Connection, catalog: Catalog, tables: Sequenc
         oids = [relation.oid for tree in trees for relation in (tree.root, *tree.children)]
         for (table_name,) in connection.query(_OTHER_TABLES_QUERY, [name, oids]):
             connection.query(f"ALTER PUBLICATION {name} DROP TABLE ONLY {table_name}")
+
+
+def remove_unpublishable_tables(connection: Connection, tables: Sequence[TableSchema]) -> None:
+    """Remove those of `tables` whose updates the publication fails after DDL, if the role owns it."""
+    catalog = fetch_catalog(connection, [table.name for table in tables]).catalog
+    if not (catalog.publication and catalog.publication.is_owned):
+        return
+    names = set()
+    for tree in catalog.tables.values():
+        names |= {child.name for child in tree.children if child.membership and not child.is_publishable}
+        leaves = [tree.root] if tree.children else [leaf for leaf in tree.leaves if leaf.kind == "r"]
+        if tree.membership and not all(leaf.is_publishable for leaf in leaves):
+            names.add(tree.root.name)
+    for name in names:
+        connection.query(f"ALTER PUBLICATION {get_object_name(connection.context)} DROP TABLE ONLY {name}")
 
 
 def drop_publication(connection: Connection) -> None:

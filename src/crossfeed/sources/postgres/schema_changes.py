@@ -472,6 +472,9 @@ def _list_redefinitions(
                     yield f"enum value {old_enum.enum_labels[oid]!r} of column {name!r} was renamed"
     if set(new_table.key) != set(old_table.key):
         yield f"its key changed from ({', '.join(old_table.key)}) to ({', '.join(new_table.key)})"
+    for relation in new_table.leaves:
+        if not relation.is_publishable:
+            yield f"the replica identity of {relation.name} is missing, or has a virtual generated column"
 
 
 def _may_be_rewritten(old: CatalogRelation, new: CatalogRelation) -> bool:

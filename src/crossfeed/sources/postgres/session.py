@@ -36,7 +36,7 @@ from crossfeed.sources.postgres.opaque_values import print_values
 from crossfeed.sources.postgres.partition_log import PartitionLog
 from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
-from crossfeed.sources.postgres.publication import update_publication
+from crossfeed.sources.postgres.publication import remove_unpublishable_tables, update_publication
 from crossfeed.sources.postgres.publication_filters import update_filters
 from crossfeed.sources.postgres.replication import connect_replication
 from crossfeed.sources.postgres.restores import Marker, check_restore, emit_marker
@@ -206,6 +206,7 @@ class PostgresSession(SourceSession):
         if self._stored_state:
             state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
         stored_columns, stored_oids = state.schema.columns, _list_membership_oids(state.schema)
+        remove_unpublishable_tables(connection, tables)
         replication = (
             self._resume_slot(connection, state)
             if request.checkpoint

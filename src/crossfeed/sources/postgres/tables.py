@@ -149,10 +149,9 @@ def check_source_types(label: str, catalog: Catalog, table: TableSchema) -> None
 
 
 def _check_replica_identity(prefix: str, table: CatalogTable) -> None:
-    has_virtual_column = any(column.generated == "v" for column in table.columns.values())
     for leaf in table.leaves:
         if leaf.replica_identity == "f":
-            if not has_virtual_column:
+            if not leaf.has_virtual_column:
                 continue
             problem = "is FULL and includes a virtual generated column, so publishing would fail its updates"
         elif not leaf.identity_key:

@@ -1,0 +1,39 @@
+"""DDL after which a published table's updates would fail."""
+
+import psycopg
+import pytest
+
+from crossfeed.model.errors import ConfigError, TableRedefinedError
+
+UPDATE = "UPDATE orders SET amount = amount + 1"
+VIRTUAL_COLUMN = "ALTER TABLE orders REPLICA IDENTITY FULL, ADD cents int GENERATED ALWAYS AS (amount * 100)"
+
+
+@pytest.mark.parametrize(
+    ("statement", "correction"),
+    [
+        (VIRTUAL_COLUMN, "ALTER TABLE orders REPLICA IDENTITY DEFAULT"),
+        ("ALTER TABLE orders REPLICA IDENTITY NOTHING", "ALTER TABLE orders REPLICA IDENTITY DEFAULT"),
+        ("ALTER TABLE orders DROP CONSTRAINT orders_pkey", "ALTER TABLE orders ADD PRIMARY KEY (id)"),
+    ],
+)
+def test_table_leaves_the_publication_until_its_identity_is_corrected(orders, statement, correction):
+    with orders.replicate("orders") as replica:
+        orders.execute(statement)
+        with pytest.raises(TableRedefinedError):
+            replica.catch_up()
+        with pytest.raises(ConfigError, match=r"replica identity|primary key"):
+            replica.reopen()
+        orders.execute(UPDATE)
+        orders.execute(correction)
+        replica.table_gaps = {}
+        replica.reopen()
+        replica.catch_up()
+        assert list(replica.table_gaps) == ["orders"]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="only a running capture can remove the table")
+def test_update_succeeds_while_capture_is_stopped(orders):
+    with orders.replicate("orders"):
+        orders.execute("ALTER TABLE orders DROP CONSTRAINT orders_pkey")
+    assert orders.execute(UPDATE).rowcount == 100
