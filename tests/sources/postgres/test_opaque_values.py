@@ -77,8 +77,8 @@ def test_rename_that_changes_the_text_of_values_is_a_gap(orders, type_name, valu
 
 def test_every_oid_alias_type_is_captured(database):
     query = "SELECT typname FROM pg_type WHERE typname LIKE 'reg%'"
-    columns = ", ".join(f"{name} {name} DEFAULT '0'" for (name,) in database.execute(query))
+    columns = ", ".join(f"{name} {name}" for (name,) in database.execute(query))
     database.execute(f"CREATE TABLE items (id int PRIMARY KEY, {columns})")
     with database.replicate("items") as replica:
-        database.execute("INSERT INTO items VALUES (1)")
+        database.execute("INSERT INTO items VALUES (1" + ", '1'" * (columns.count(",") + 1) + ")")
         database.assert_replicated(replica)
