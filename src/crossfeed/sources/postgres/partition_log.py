@@ -41,7 +41,7 @@ from crossfeed.sources.postgres.transactions import (
     emit_barrier,
     fetch_head_lsn,
     fetch_snapshot,
-    wait_for_writers,
+    list_writers,
     wait_until_visible,
 )
 
@@ -169,7 +169,7 @@ class PartitionLog:
                 check_prerequisites(connection, monitor.schema.catalog, tables)
                 if statement := build_publication_statement(connection, monitor.schema.catalog, tables):
                     connection.query(statement)
-                wait_for_writers(connection, oids)
+                wait_until_visible(connection, list_writers(connection, oids))
                 lsn = monitor.min_checkpoint_lsn = emit_barrier(connection)
             monitor.attachments = [msgspec.structs.replace(a, lsn=a.lsn or lsn) for a in monitor.attachments]
 

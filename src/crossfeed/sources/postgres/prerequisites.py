@@ -38,6 +38,22 @@ FROM pg_class c WHERE oid = %s
 
 def check_prerequisites(connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]) -> None:
     """Implement `Source.check_prerequisites`."""
+    problems, usable_tables = _find_problems(connection, catalog, tables)
+    for table in usable_tables:
+        for problem in find_missing_privileges(connection, catalog, table, usable_tables):
+            problems.add(problem)
+    problems.raise_errors()
+
+
+def check_server_and_columns(connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]) -> None:
+    """Like `check_prerequisites`, without the privileges on `tables`."""
+    _find_problems(connection, catalog, tables)[0].raise_errors()
+
+
+def _find_problems(
+    connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]
+) -> tuple[ProblemList, list[TableSchema]]:
+    """Return the problems other than privileges on `tables`, and the tables that have none of their own."""
     problems = ProblemList(_find_server_problems(connection))
     with problems.collect():
         check_standby_names(connection)
@@ -65,10 +81,7 @@ def check_prerequisites(connection: Connection, catalog: Catalog, tables: Sequen
         with problems.collect():
             _check_columns(connection, catalog, table)
             usable_tables.append(table)
-    for table in usable_tables:
-        for problem in _find_missing_privileges(connection, catalog, table, usable_tables):
-            problems.add(problem)
-    problems.raise_errors()
+    return problems, usable_tables
 
 
 def _find_server_problems(connection: Connection) -> Iterator[ConfigError]:
@@ -132,7 +145,7 @@ def _check_columns(connection: Connection, catalog: Catalog, table: TableSchema)
         )
 
 
-def _find_missing_privileges(
+def find_missing_privileges(
     connection: Connection, catalog: Catalog, table: TableSchema, tables: Sequence[TableSchema]
 ) -> Iterator[ConfigError]:
     catalog_table = catalog.tables[table.name]

@@ -5,6 +5,8 @@ Partitions are published as themselves, because a publication through the root o
 
 from collections.abc import Sequence
 
+import psycopg
+
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.postgres.catalog import Catalog, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
@@ -12,7 +14,7 @@ from crossfeed.sources.postgres.names import get_object_name, quote_table_name
 from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION
 
 _OTHER_TABLES_QUERY = """
-SELECT prrelid::regclass::text FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+SELECT prrelid::int8, prrelid::regclass::text FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
 WHERE pubname = %s AND prrelid <> ALL(%s::oid[])
 """
 
@@ -41,16 +43,35 @@ def build_publication_statement(
     return statement
 
 
-def update_publication(connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]) -> None:
-    """Publish `tables`, and no others if the role owns the publication."""
+def add_table(connection: Connection, catalog: Catalog, table: TableSchema) -> bool:
+    """Publish `table`, and create the publication if it is missing. Return false after a lock timeout."""
+    if build_publication_statement(connection, catalog, [table]):
+        # An earlier call may have created the publication, or published a child of the table.
+        catalog = fetch_catalog(connection, [table.name]).catalog
+    statement = build_publication_statement(connection, catalog, [table])
+    return not statement or _try_statement(connection, statement)
+
+
+def remove_table(connection: Connection, quoted_name: str) -> bool:
+    """Remove a table from the publication. Return false after a lock timeout."""
     name = get_object_name(connection.context)
-    if statement := build_publication_statement(connection, catalog, tables):
+    return _try_statement(connection, f"ALTER PUBLICATION {name} DROP TABLE ONLY {quoted_name}")
+
+
+def list_other_tables(connection: Connection, catalog: Catalog) -> list[tuple[int, str]]:
+    """Return the OID and name of each published table that `catalog` lacks, if the role can remove it."""
+    if not (catalog.publication and catalog.publication.is_owned):
+        return []
+    oids = [relation.oid for tree in catalog.tables.values() for relation in (tree.root, *tree.children)]
+    return connection.query(_OTHER_TABLES_QUERY, [get_object_name(connection.context), oids])
+
+
+def _try_statement(connection: Connection, statement: str) -> bool:
+    try:
         connection.query(statement)
-    if catalog.publication and catalog.publication.is_owned:
-        trees = [catalog.tables[table.name] for table in tables]
-        oids = [relation.oid for tree in trees for relation in (tree.root, *tree.children)]
-        for (table_name,) in connection.query(_OTHER_TABLES_QUERY, [name, oids]):
-            connection.query(f"ALTER PUBLICATION {name} DROP TABLE ONLY {table_name}")
+    except psycopg.errors.LockNotAvailable:
+        return False
+    return True
 
 
 def remove_unpublishable_tables(connection: Connection, tables: Sequence[TableSchema]) -> None:
@@ -65,7 +86,7 @@ def remove_unpublishable_tables(connection: Connection, tables: Sequence[TableSc
         if tree.membership and not all(leaf.is_publishable for leaf in leaves):
             names.add(tree.root.name)
     for name in names:
-        connection.query(f"ALTER PUBLICATION {get_object_name(connection.context)} DROP TABLE ONLY {name}")
+        remove_table(connection, name)
 
 
 def drop_publication(connection: Connection) -> None:

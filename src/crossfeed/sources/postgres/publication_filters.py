@@ -9,7 +9,7 @@ comment.
 """
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 import psycopg
@@ -35,13 +35,19 @@ WHERE pubname = %s AND prrelid = %s
 _logger = logging.getLogger(__name__)
 
 
-def update_filters(connection: Connection, tables: Sequence[TableSchema]) -> None:
-    """Give each of the published `tables` the filter that the configuration asks for, or none."""
+def update_filters(
+    connection: Connection, tables: Sequence[TableSchema], skipped_names: Collection[str]
+) -> list[str]:
+    """Give each of the published `tables` the filter that the configuration asks for, or none.
+
+    Return the names of those that keep their filter because of a lock timeout.
+    """
+    locked_names = []
     catalog = fetch_catalog(connection, [table.name for table in tables]).catalog
     membership_oids = {name: item.membership.oid for name, item in catalog.tables.items() if item.membership}
     filters = {oid: catalog.get_filter(name) for name, oid in membership_oids.items()}
     for table in tables:
-        if table.name not in membership_oids:
+        if table.name not in membership_oids or table.name in skipped_names:
             continue
         current = filters.pop(oid := membership_oids[table.name])
         chosen = PublishedFilter(current.first_oid)
@@ -50,6 +56,10 @@ def update_filters(connection: Connection, tables: Sequence[TableSchema]) -> Non
         if chosen != current:
             try:
                 oid = _replace_filter(connection, catalog, table, chosen, filters)
+            except psycopg.errors.LockNotAvailable:
+                connection.query("ROLLBACK")
+                locked_names.append(table.name)
+                chosen = current
             except psycopg.errors.FeatureNotSupported as error:  # A user-defined collation, for example.
                 _logger.warning("%s has no row filter: %s", table.label, error.diag.message_detail)
                 connection.query("ROLLBACK")
@@ -57,6 +67,7 @@ def update_filters(connection: Connection, tables: Sequence[TableSchema]) -> Non
                 if chosen != current:
                     oid = _replace_filter(connection, catalog, table, chosen, filters)
         filters[oid] = chosen
+    return locked_names
 
 
 def _choose_filter(

@@ -5,8 +5,8 @@ That is sufficient for two reasons:
 
 - The comparison uses OIDs and the xids of catalog rows, which also show a change that was reverted.
 - The catalog is read after the log, so it shows each DDL statement before the checkpoint, unless that
-  statement's commit is logged but not yet visible. The checkpoint is therefore delayed while a transaction
-  that could be in that state has modified a relevant catalog row.
+  statement's commit is logged but not yet visible. So `blocked_tables` holds back a table while a transaction
+  that could be in that state has modified one of its catalog rows.
 
 A partition can be made unlogged, written and made logged again, which leaves only a new file. So a
 partition's new file counts as harmful unless it provably comes from VACUUM FULL, CLUSTER or TRUNCATE.
@@ -39,19 +39,22 @@ from crossfeed.sources.postgres.pgoutput import Relation
 from crossfeed.sources.postgres.publication import is_published
 from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_source_types, check_table
 from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
-from crossfeed.sources.postgres.types import find_enum_type
+from crossfeed.sources.postgres.types import find_enum_type, iterate_members
 
 _MAX_READING_INTERVAL_SECONDS = 5.0
 # Creating or attaching a partition modifies no catalog row that is visible before its commit.
 _PARTITION_LOCKS_QUERY = """
-SELECT 1 FROM pg_locks
+SELECT unnest(array_agg(relation::int8) FILTER (
+    WHERE relation = ANY(%s::oid[]) AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')))
+FROM pg_locks
 WHERE locktype = 'relation' AND granted
   AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 GROUP BY virtualtransaction
-HAVING bool_or(relation = ANY(%s::oid[]) AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock'))
-   AND bool_or(mode = 'AccessExclusiveLock')
+HAVING bool_or(mode = 'AccessExclusiveLock')
 """
-_UNFINISHED_QUERY = "SELECT 1 FROM unnest(%s::text[]) AS xid WHERE pg_xact_status(xid::xid8) <> 'aborted'"
+_UNFINISHED_QUERY = (
+    "SELECT xid FROM unnest(%s::int8[]) AS xid WHERE pg_xact_status(xid::text::xid8) <> 'aborted'"
+)
 # ATTACH PARTITION updates every user column's row. So a table was created as a partition if one of those
 # rows is from the same command as the row of the system column ctid.
 _NEW_PARTITION_QUERY = """
@@ -147,8 +150,12 @@ class SchemaMonitor:
             del schema.columns[name]
         self._accept_catalog(connection)
 
-    def capture_all_columns(self, connection: Connection) -> None:
-        """Start to monitor the tables and columns that the stored schema lacked. They must be published."""
+    def capture_all_columns(self, connection: Connection, captured_tables: Sequence[TableSchema]) -> None:
+        """Monitor all columns of `captured_tables`, which must be published, and forget the other tables."""
+        self._tables, names = captured_tables, {table.name for table in captured_tables}
+        self.gaps = {name: cause for name, cause in self.gaps.items() if name in names}
+        self.removals = [item for item in self.removals if item.table_name in names]
+        self.attachments = [item for item in self.attachments if item.table_name in names]
         self._refresh_catalog(connection)
         # The log has not followed the partitions of a table that no session captured for a time.
         tables = [item for name, item in self.schema.catalog.tables.items() if name in self.schema.columns]
@@ -157,16 +164,23 @@ class SchemaMonitor:
             table.name: [column.name for column in table.value_columns] for table in self._tables
         }
 
-    def check_catalog(self, connection: Connection) -> Snapshot | None:
-        """Return a snapshot if the log received so far has no harmful DDL, or None if that is unknown."""
-        tables = self.schema.catalog.tables.values()
-        parent_oids = [
-            relation.oid for table in tables for relation in table.relations if relation.kind == "p"
-        ]
-        parent_oids += [relation.oid for table in tables if table.children for relation in table.relations]
+    def check_catalog(self, connection: Connection, ignores_locks: bool) -> tuple[Snapshot | None, set[str]]:
+        """Return a snapshot, and the tables for which it may lack DDL that is in the log received so far.
+
+        If a table's partitions may be changing, the catalog is read only with `ignores_locks`.
+        """
+        tables = self.schema.catalog.tables
+        parent_oids = {
+            name: {relation.oid for relation in table.relations if relation.kind == "p" or table.children}
+            for name, table in tables.items()
+        }
+        altered_names = set()
         # Locks are released after the commit is visible, so they must be read before the catalog.
-        if parent_oids and connection.query(_PARTITION_LOCKS_QUERY, [parent_oids]):
-            return None
+        if all_oids := list(set().union(*parent_oids.values())):
+            locked_oids = {oid for (oid,) in connection.query(_PARTITION_LOCKS_QUERY, [all_oids])}
+            altered_names = {name for name, oids in parent_oids.items() if oids & locked_oids}
+        if altered_names and not ignores_locks:
+            return None, altered_names
         previous = self.schema.catalog
         self._refresh_catalog(connection)
         while self.new_table_names:
@@ -175,9 +189,14 @@ class SchemaMonitor:
             check_source_types(connection.context.label, self.schema.catalog, table)
         self._check_object_names(connection)
         snapshot = self._reading.snapshot
-        xids = snapshot.widen_xids([xid for xid in self._list_modifying_xids() if xid])
-        recent_xids = [str(xid) for xid in xids if xid >= snapshot.xmin]
-        return None if recent_xids and connection.query(_UNFINISHED_QUERY, [recent_xids]) else snapshot
+        modifying_xids = {
+            name: snapshot.widen_xids([xid for xid in self._list_modifying_xids(name) if xid]).tolist()
+            for name in self.schema.columns
+        }
+        if recent_xids := {xid for xids in modifying_xids.values() for xid in xids if xid >= snapshot.xmin}:
+            unfinished = {xid for (xid,) in connection.query(_UNFINISHED_QUERY, [list(recent_xids)])}
+            altered_names |= {name for name, xids in modifying_xids.items() if unfinished.intersection(xids)}
+        return snapshot, altered_names
 
     def skip_unobserved_positions(self, connection: Connection, lsn: int) -> None:
         """Call after each successful `check_catalog`, with the `lsn` that the log has reached."""
@@ -269,18 +288,19 @@ class SchemaMonitor:
         self._reading = fetch_catalog(connection, [table.name for table in self._tables], self._reading)
         self._accept_catalog(connection)
 
-    def _list_modifying_xids(self) -> Iterator[int]:
+    def _list_modifying_xids(self, table_name: str) -> Iterator[int]:
         catalog = self.schema.catalog
+        table = catalog.tables[table_name]
         if catalog.publication:
             yield catalog.publication.xmax
-        yield from (xid for catalog_type in catalog.types.values() for xid in catalog_type.enum_xmaxes)
-        for name, column_names in self.schema.columns.items():
-            table = catalog.tables[name]
-            yield from (table.columns[column_name].xmax for column_name in column_names)
-            yield from (relation.link_xmax for relation in table.relations)
-            if table.membership:
-                yield table.membership.xmax
-            yield from (child.membership.xmax for child in table.children if child.membership)
+        for column in (table.columns[name] for name in self.schema.columns[table_name]):
+            yield column.xmax
+            for member in iterate_members(column.type_oid, catalog.types):
+                yield from member.enum_xmaxes
+        yield from (relation.link_xmax for relation in table.relations)
+        if table.membership:
+            yield table.membership.xmax
+        yield from (child.membership.xmax for child in table.children if child.membership)
 
     def _forget_retyped_columns(self) -> None:
         """Only new builds read a column as another type. So it counts as new, and causes no gap."""
@@ -474,7 +494,7 @@ def _list_redefinitions(
         yield f"its key changed from ({', '.join(old_table.key)}) to ({', '.join(new_table.key)})"
     for relation in new_table.leaves:
         if not relation.is_publishable:
-            yield f"the replica identity of {relation.name} is missing, or has a virtual generated column"
+            yield f"the replica identity of {relation.name} has changed, so publishing would fail its updates"
 
 
 def _may_be_rewritten(old: CatalogRelation, new: CatalogRelation) -> bool:

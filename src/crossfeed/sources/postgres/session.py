@@ -24,9 +24,11 @@ from crossfeed.sources.base import (
 )
 from crossfeed.sources.log_filter import filter_changes
 from crossfeed.sources.postgres import backfill, slot
+from crossfeed.sources.postgres.blocked_tables import BlockedTables
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool, translate_errors
 from crossfeed.sources.postgres.decoding import RowDecoder
+from crossfeed.sources.postgres.deferred_tables import DeferredTables
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits, SnapshotKeeper
 from crossfeed.sources.postgres.keyless import ChangeSpool, KeylessSnapshot
 from crossfeed.sources.postgres.log_reader import LogReader
@@ -36,8 +38,7 @@ from crossfeed.sources.postgres.opaque_values import print_values
 from crossfeed.sources.postgres.partition_log import PartitionLog
 from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
-from crossfeed.sources.postgres.publication import remove_unpublishable_tables, update_publication
-from crossfeed.sources.postgres.publication_filters import update_filters
+from crossfeed.sources.postgres.publication import remove_unpublishable_tables
 from crossfeed.sources.postgres.replication import connect_replication
 from crossfeed.sources.postgres.restores import Marker, check_restore, emit_marker
 from crossfeed.sources.postgres.schema_changes import CapturedSchema, SchemaMonitor
@@ -46,13 +47,11 @@ from crossfeed.sources.postgres.transactions import (
     Snapshot,
     fetch_head_lsn,
     format_lsn,
-    wait_for_writers,
     wait_until_visible,
 )
 from crossfeed.sources.snapshot_history import LoggedChanges
 
 _FORMAT_VERSION = 1
-_DDL_WAIT_SUBJECT = "a transaction that alters a captured table or its publication to end"
 
 
 class ResumeToken(msgspec.Struct, frozen=True):
@@ -72,11 +71,18 @@ class ResumeToken(msgspec.Struct, frozen=True):
 
 
 class SessionState(msgspec.Struct, frozen=True):
-    """The state snapshot, which is stored only when it changes."""
+    """The state snapshot, which is stored only when it changes.
+
+    Attributes:
+        deferred_names: The tables whose changes the log omits. See `deferred_tables`.
+        writer_xids: See `BlockedTables`.
+    """
 
     format_version: int
     schema: CapturedSchema
     inexact_keys: dict[str, list[Key]]
+    deferred_names: list[str] = []
+    writer_xids: dict[str, list[int]] = {}
 
 
 class PostgresSession(SourceSession):
@@ -89,12 +95,14 @@ class PostgresSession(SourceSession):
         )
         self._lsn = request.checkpoint.position.offset if request.checkpoint else 0
         self._checkpoint: Checkpoint | None = None  # None if changes have been returned since the last one.
+        self._table_errors: dict[str, str] = {}
+        self._deferred = DeferredTables(request.tables)
         self._delayed_part: LogPart | None = None
         self._current_xid = 0
         self._invisible_xids: list[int] = []
         self._last_begin = b""
         self._marker = Marker()
-        self._marked_lsns = (self._lsn, 0)
+        self._marked_lsns: tuple[int, int] | None = (self._lsn, 0)
         self._stored_state = request.state[-1] if request.state else b""
         self._moved_rows: dict[str, MovedRows] = {}
         self._spools: dict[str, ChangeSpool] = {}
@@ -113,23 +121,23 @@ class PostgresSession(SourceSession):
     def read_log(self, duration: float) -> LogBatch:
         with translate_errors(self._context):
             self._update_marker()
+            if self._checkpoint:
+                self._deferred.check_causes(self._pool)
             self._check_moved_rows(removal.table_name for removal in self._monitor.removals)
             if changes := self._partition_log.read_changes(self._lsn, self._invisible_xids):
                 self._checkpoint = None
                 return LogBatch(changes, None)
             part, self._delayed_part = self._delayed_part or self._log.read_part(duration), None
-            if part is None or (
-                self._checkpoint and part.lsn == self._lsn and RELATION not in part.messages.kinds
-            ):
-                return LogBatch({}, self._checkpoint)
+            is_current = self._checkpoint and not self._blocked.errors
+            if part is None or (is_current and part.lsn == self._lsn and RELATION not in part.messages.kinds):
+                return self._repeat_checkpoint()
             with self._pool.acquire_reserved() as connection:
-                if snapshot := self._monitor.check_catalog(connection):
+                if snapshot := self._blocked.check_catalog(connection, part.messages):
                     self._monitor.skip_unobserved_positions(connection, part.lsn or self._lsn)
-            self._context.waits.set_wait("ddl", None if snapshot else _DDL_WAIT_SUBJECT)
             if snapshot is None or self._monitor.removals:
                 self._delayed_part = part
                 time.sleep(0 if snapshot else duration)
-                return LogBatch({}, self._checkpoint)
+                return self._repeat_checkpoint()
             changes, logged = self._decode_changes(part.messages, snapshot)
             self._lsn = part.lsn or self._lsn
             for name, spool in self._spools.items():
@@ -188,6 +196,8 @@ class PostgresSession(SourceSession):
         return KeylessSnapshot(self._pool, self._create_scan_decoder(table), oids, self._spools[table.name])
 
     def try_end_backfill(self, table: TableSchema) -> bool:
+        if table.name in self._table_errors:
+            return False
         moved_rows = self._moved_rows.get(table.name)
         with translate_errors(self._context):
             if moved_rows and not moved_rows.try_end_backfill(self._pool, self._invisible_xids):
@@ -201,28 +211,32 @@ class PostgresSession(SourceSession):
         self._resources.close()
 
     def _start_capture(self, connection: Connection) -> None:
-        request, tables = self._request, self._request.tables
+        request = self._request
         state = SessionState(_FORMAT_VERSION, CapturedSchema(), {})
         if self._stored_state:
             state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
         stored_columns, stored_oids = state.schema.columns, _list_membership_oids(state.schema)
-        remove_unpublishable_tables(connection, tables)
+        remove_unpublishable_tables(connection, request.tables)
         replication = (
             self._resume_slot(connection, state)
             if request.checkpoint
             else self._create_slot(connection, state)
         )
-        self._first_checkpoint_lsn = self._lsn
+        tables, self._first_checkpoint_lsn = self._deferred.captured_tables, self._lsn
+        for name in state.schema.columns.keys() & state.deferred_names:
+            self._monitor.add_gap(name, "it could not be captured for a time")
+        self._blocked = BlockedTables(self._monitor, state.writer_xids)
         new_names = {name for name, _ in _list_membership_oids(state.schema) - stored_oids}
         new_names |= state.schema.columns.keys() - stored_columns  # The monitor removes redefined tables.
         self._monitor.new_table_names = set(new_names if request.checkpoint else state.schema.columns)
         if new_names or state.schema.columns != stored_columns:
             # The log lacks what open transactions wrote before their table was published, and older tuples
             # may lack a new column. So the first checkpoint must come after both.
-            new_tables = [state.schema.catalog.tables[name] for name in new_names]
-            wait_for_writers(connection, [leaf.oid for table in new_tables for leaf in table.leaves])
-            self._first_checkpoint_lsn = fetch_head_lsn(connection)
-        self._are_tables_changing = state.schema.columns.keys() != stored_columns.keys()
+            self._blocked.wait_for_writers(connection, new_names)
+            self._first_checkpoint_lsn, self._marked_lsns = fetch_head_lsn(connection), None
+        self._are_tables_changing = (
+            self._deferred.has_removed_table or state.schema.columns.keys() != stored_columns.keys()
+        )
         self._table_logs = {table.name: self._create_table_log(table, stored_columns) for table in tables}
         decoders = {name: table_log.decoder for name, table_log in self._table_logs.items()}
         self._partition_log = PartitionLog(self._pool, self._monitor, decoders, request.backfilling_tables)
@@ -262,7 +276,7 @@ class PostgresSession(SourceSession):
         )
         slot.check_slot(connection, self._lsn)
         self._monitor = SchemaMonitor(connection, self._request.tables, state.schema)
-        check_prerequisites(connection, state.schema.catalog, self._request.tables)
+        self._deferred.check_prerequisites(connection, state.schema.catalog)
         slot.release_slot(connection)
         check_restore(self._pool, connection, replication, self._lsn, self._last_begin, self._marker)
         if replication.closed:
@@ -278,9 +292,11 @@ class PostgresSession(SourceSession):
                 self._marker, self._marked_lsns = emit_marker(connection), min_lsns
 
     def _publish_tables(self, connection: Connection) -> None:
-        update_publication(connection, self._monitor.schema.catalog, self._request.tables)
-        update_filters(connection, self._request.tables)
-        self._monitor.capture_all_columns(connection)
+        self._deferred.update_publication(connection, self._monitor.schema.catalog)
+        self._monitor.capture_all_columns(connection, self._deferred.captured_tables)
+
+    def _repeat_checkpoint(self) -> LogBatch:
+        return LogBatch({}, self._checkpoint, table_errors=self._table_errors)
 
     def _create_table_log(self, table: TableSchema, stored_columns: dict[str, list[str]]) -> TableLog:
         column_types = self._monitor.schema.catalog.resolve_column_types(table.name)
@@ -403,10 +419,19 @@ class PostgresSession(SourceSession):
         position = Position(self._generation, self._lsn, format_lsn(self._lsn))
         self._checkpoint = Checkpoint(position, msgspec.msgpack.encode(token))
         inexact_keys = {name: moved_rows.list_keys() for name, moved_rows in self._moved_rows.items()}
-        state = msgspec.msgpack.encode(SessionState(_FORMAT_VERSION, schema, inexact_keys))
+        state = msgspec.msgpack.encode(
+            SessionState(
+                _FORMAT_VERSION,
+                schema,
+                inexact_keys,
+                sorted(self._deferred.errors),
+                self._blocked.writer_xids,
+            )
+        )
         state_update = None if state == self._stored_state else StateUpdate(state, is_snapshot=True)
         self._stored_state = state
-        return LogBatch(changes, self._checkpoint, state_update, gaps)
+        self._table_errors = self._deferred.errors | self._blocked.errors
+        return LogBatch(changes, self._checkpoint, state_update, gaps, self._table_errors)
 
 
 def _list_membership_oids(schema: CapturedSchema) -> set[tuple[str, int]]:

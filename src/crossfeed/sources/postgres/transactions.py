@@ -82,9 +82,11 @@ def fetch_snapshot(connection: Connection) -> Snapshot:
     return Snapshot.parse(connection.query("SELECT pg_current_snapshot()::text")[0][0])
 
 
-def wait_until_visible(connection: Connection, xids: Sequence[int]) -> None:
+def wait_until_visible(
+    connection: Connection, xids: Sequence[int], timeout: float = LONG_TIMEOUT_SECONDS
+) -> None:
     """Wait until the transactions with the 64-bit `xids` have ended for every new snapshot."""
-    deadline = time.monotonic() + LONG_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout
     remaining = np.array(xids, np.int64)
     with connection.context.waits.track("transactions to end") as wait:
         while len(remaining) and len(
@@ -98,7 +100,7 @@ def wait_until_visible(connection: Connection, xids: Sequence[int]) -> None:
                 )
 
 
-def wait_for_writers(connection: Connection, relation_oids: Sequence[int]) -> None:
-    """Wait until every transaction that has written to one of the relations has ended."""
+def list_writers(connection: Connection, relation_oids: Sequence[int]) -> list[int]:
+    """Return the 64-bit xids of the open transactions that have written to one of the relations."""
     xids = [xid for (xid,) in connection.query(_WRITERS_QUERY, [list(relation_oids)])]
-    wait_until_visible(connection, fetch_snapshot(connection).widen_xids(xids).tolist())
+    return fetch_snapshot(connection).widen_xids(xids).tolist()

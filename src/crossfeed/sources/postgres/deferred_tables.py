@@ -1,0 +1,104 @@
+"""Tables that a session leaves out, so that the log goes on for the others.
+
+A table is deferred if the role lacks a privilege for it, or if a lock keeps the publication from being
+changed for it. Each checkpoint has the cause as the table's error, so only its views wait. Once the cause has
+gone the session ends, and the next one captures the table as a new one, with a gap.
+"""
+
+import time
+from collections.abc import Sequence
+
+from crossfeed.model.errors import ConfigError, ProblemList, TableRedefinedError, TransientError
+from crossfeed.model.schema import TableSchema
+from crossfeed.sources.postgres.catalog import Catalog, fetch_catalog
+from crossfeed.sources.postgres.connection import Connection, ConnectionPool
+from crossfeed.sources.postgres.prerequisites import check_server_and_columns, find_missing_privileges
+from crossfeed.sources.postgres.publication import (
+    add_table,
+    list_other_tables,
+    remove_table,
+)
+from crossfeed.sources.postgres.publication_filters import update_filters
+
+_CHECK_INTERVAL_SECONDS = 2.0
+_LOCKS_QUERY = """
+SELECT 1 FROM pg_locks
+WHERE relation = ANY(%s::oid[]) AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')
+  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+"""
+
+
+class DeferredTables:
+    """Decides which of `tables` a session captures.
+
+    Attributes:
+        errors: By the name of each deferred table, the cause.
+        has_removed_table: Whether the log may have changes to a table that has left the publication since.
+    """
+
+    def __init__(self, tables: Sequence[TableSchema]) -> None:
+        self.errors: dict[str, str] = {}
+        self.has_removed_table = False
+        self._tables = tables
+        self._unauthorized_tables: list[TableSchema] = []
+        self._locked_oids: list[list[int]] = []  # The relations of each postponed change to the publication.
+        self._next_check_time = 0.0
+
+    @property
+    def captured_tables(self) -> list[TableSchema]:
+        return [table for table in self._tables if table.name not in self.errors]
+
+    def check_prerequisites(self, connection: Connection, catalog: Catalog) -> None:
+        """Defer the tables that lack a privilege, unless all do. Raise `ConfigError` for other problems."""
+        check_server_and_columns(connection, catalog, self._tables)
+        all_problems = ProblemList()
+        for table in self._tables:
+            if problems := list(find_missing_privileges(connection, catalog, table, self._tables)):
+                self.errors[table.name] = str(problems[0])
+                self._unauthorized_tables.append(table)
+                for problem in problems:
+                    all_problems.add(problem)
+        if not self.captured_tables:
+            all_problems.raise_errors()
+
+    def update_publication(self, connection: Connection, catalog: Catalog) -> None:
+        """Change the publication one table at a time, and postpone each change that is locked."""
+        locked_names = [
+            table.name for table in self.captured_tables if not add_table(connection, catalog, table)
+        ]
+        locked_names += update_filters(connection, self._tables, {*self.errors, *locked_names})
+        for name in locked_names:
+            self.errors[name] = (
+                f"{connection.context.label}: table {name!r} cannot be published while VACUUM, CREATE INDEX "
+                "or other DDL holds a lock on it (see pg_locks)"
+            )
+            tree = catalog.tables[name]
+            self._locked_oids.append([relation.oid for relation in (tree.root, *tree.children)])
+        for oid, name in list_other_tables(connection, catalog):
+            if remove_table(connection, name):
+                self.has_removed_table = True
+            else:
+                self._locked_oids.append([oid])
+        if locked_names and not self.captured_tables:
+            raise TransientError(self.errors[locked_names[0]])
+
+    def check_causes(self, pool: ConnectionPool) -> None:
+        """Raise `TableRedefinedError` if a new session can do what this one has postponed."""
+        if not (self._unauthorized_tables or self._locked_oids) or time.monotonic() < self._next_check_time:
+            return
+        self._next_check_time = time.monotonic() + _CHECK_INTERVAL_SECONDS
+        with pool.acquire_reserved() as connection:
+            is_blocked = all(connection.query(_LOCKS_QUERY, [oids]) for oids in self._locked_oids) and all(
+                self._lacks_privilege(connection, table) for table in self._unauthorized_tables
+            )
+        if not is_blocked:
+            raise TableRedefinedError(f"{pool.context.label}: the lock or the grants of a table have changed")
+
+    def _lacks_privilege(self, connection: Connection, table: TableSchema) -> bool:
+        """Return whether a missing privilege is still the only problem of `table`."""
+        catalog = fetch_catalog(connection, [table.name]).catalog
+        try:
+            check_server_and_columns(connection, catalog, [table])
+        except ConfigError:
+            return False
+        return any(find_missing_privileges(connection, catalog, table, [table]))

@@ -1,0 +1,156 @@
+"""A problem with one table holds back only that table."""
+
+import contextlib
+import dataclasses
+
+import pytest
+
+from crossfeed.model.errors import TableRedefinedError
+from tests.sources.postgres.database import create_postgres_source
+from tests.sources.replica import Replica
+
+
+class IsolatingReplica(Replica):
+    """Keeps the last checkpoint's table errors, and opens a new session where capture would."""
+
+    def __init__(self, source, tables):
+        super().__init__(source, tables)
+        self.table_errors, self.table_gaps = {}, {}
+
+    def reopen(self):
+        super().reopen()
+        read_log = self.session.read_log
+
+        def read_without_errors(duration):
+            batch = read_log(duration)
+            self.table_errors = batch.table_errors if batch.checkpoint else self.table_errors
+            return dataclasses.replace(batch, table_errors={})
+
+        self.session.read_log = read_without_errors
+
+    def read_batch(self, duration=0.05):
+        try:
+            return super().read_batch(duration)
+        except TableRedefinedError:
+            self.reopen()
+            return False
+
+
+@pytest.fixture
+def database(database):
+    database.create_orders()
+    database.execute("""
+        CREATE TABLE rates (id int PRIMARY KEY, rate int) PARTITION BY RANGE (id);
+        CREATE TABLE rates_0 PARTITION OF rates FOR VALUES FROM (0) TO (10); INSERT INTO rates VALUES (1, 5);
+        CREATE TABLE history (id int PRIMARY KEY, rate int)""")
+    return database
+
+
+@contextlib.contextmanager
+def replicate(database, *names, source=None):
+    with IsolatingReplica(source or database.source, map(database.describe, names)) as replica:
+        replica.backfill()
+        yield replica
+
+
+def assert_orders_go_on(database, replica, waiting_names):
+    for _ in range(2):
+        database.execute("UPDATE orders SET amount = amount + 1")
+        replica.catch_up()
+        assert replica.rows["orders"] == database.read_rows(replica.tables["orders"])
+        replica.read_batch()  # An idle batch repeats the errors.
+        assert list(replica.table_errors) == waiting_names
+
+
+def list_published_names(database):
+    return sorted(
+        name for (name,) in database.execute("SELECT prrelid::regclass::text FROM pg_publication_rel")
+    )
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE history RENAME TO old; CREATE TABLE history (LIKE old INCLUDING ALL);"
+        "GRANT SELECT ON history TO {role}",
+        "REVOKE SELECT ON history FROM {role}",
+        "ALTER TABLE history ENABLE ROW LEVEL SECURITY",
+    ],
+)
+def test_table_that_lacks_a_privilege_is_repaired_once_it_has_it(database, statement):
+    role = f"reader_{database.connection.info.dbname}"
+    database.execute(f"CREATE ROLE {role} LOGIN REPLICATION; GRANT SELECT ON orders, history TO {role}")
+    options = " WITH (publish_generated_columns = stored)" * (
+        database.connection.info.server_version >= 180000
+    )
+    database.execute(f"CREATE PUBLICATION {database.object_name} FOR TABLE orders, history{options}")
+    source = create_postgres_source(database.url.replace("postgres@", f"{role}@"))
+    with replicate(database, "orders", "history", source=source) as replica:
+        database.execute(statement.format(role=role))
+        replica.reopen()
+        assert_orders_go_on(database, replica, ["history"])
+        database.execute(replica.table_errors["history"].splitlines()[-1].split(": ", 2)[-1])
+        replica.read_until(lambda: not replica.table_errors)
+        assert list(replica.table_gaps) == ["history"]
+        database.execute("INSERT INTO history VALUES (1, 1)")
+        database.assert_replicated(replica)
+
+
+@pytest.mark.parametrize("is_added", [True, False])
+def test_publication_is_changed_once_a_vacuum_releases_its_lock(database, is_added):
+    with replicate(database, "orders", "rates", *["history"] * (not is_added)) as replica:
+        replica.tables["history"] = database.describe("history")
+        if not is_added:
+            del replica.tables["history"]
+        with database.connect() as vacuum:
+            vacuum.execute("BEGIN; LOCK history IN SHARE UPDATE EXCLUSIVE MODE")
+            replica.reopen()
+            database.execute("INSERT INTO history VALUES (1, 1)")
+            assert_orders_go_on(database, replica, ["history"] * is_added)
+        replica.read_until(lambda: list_published_names(database) == sorted(replica.tables))
+        assert_orders_go_on(database, replica, [])
+        assert replica.table_gaps.keys() <= {"history"}
+
+
+def test_filter_is_changed_once_a_vacuum_releases_its_lock(database):
+    database.require_version(15)
+    with replicate(database, "orders", "history") as replica:
+        replica.source = create_postgres_source(database.url, filter_publication=True)
+        replica.tables["history"] = replica.tables["history"].select_columns([])
+        with database.connect() as vacuum:
+            vacuum.execute("BEGIN; LOCK history IN SHARE UPDATE EXCLUSIVE MODE")
+            replica.reopen()
+            assert_orders_go_on(database, replica, ["history"])
+        replica.read_until(lambda: not replica.table_errors)
+        assert database.fetch_value("SELECT count(prattrs) FROM pg_publication_rel") == 1
+
+
+def test_only_a_new_table_waits_for_its_open_writer(database):
+    with replicate(database, "orders") as replica:
+        replica.tables["history"] = database.describe("history")
+        with database.connect() as writer:
+            writer.execute("BEGIN; INSERT INTO history VALUES (1, 1)")
+            for _ in range(2):
+                replica.reopen()
+                assert_orders_go_on(database, replica, ["history"])
+        replica.read_until(lambda: not replica.table_errors)
+        replica.backfill()
+        database.assert_replicated(replica)
+
+
+@pytest.mark.parametrize(
+    ("statement", "has_gap"),
+    [
+        ("ALTER TABLE rates ALTER rate SET NOT NULL; INSERT INTO rates VALUES (2, 2)", False),
+        ("ALTER TABLE rates ALTER rate TYPE int USING rate + 1", True),
+        ("DROP TABLE rates_0", False),
+    ],
+)
+def test_open_migration_holds_back_only_its_table(database, statement, has_gap):
+    with replicate(database, "orders", "rates") as replica:
+        with database.connect() as migration:
+            migration.execute(f"BEGIN; {statement}")
+            assert_orders_go_on(database, replica, ["rates"])
+        replica.read_until(lambda: not replica.table_errors)
+        assert list(replica.table_gaps) == ["rates"] * has_gap
+        assert has_gap or replica.rows["rates"] == database.read_rows(replica.tables["rates"])
