@@ -27,7 +27,7 @@ def find_retyped_mirrors(plan: Plan, schemas: Mapping[str, TableSchema]) -> Iter
     """Yield each mirror, with the cause, whose actual table in `schemas` the plan cannot be updated to."""
     changes, output_types = _collect_changes(plan, schemas), {column.source_type for column in plan.columns}
     for mirror in plan.mirrors:
-        for old, new in zip(mirror.table.columns, _update_columns(mirror, schemas), strict=True):
+        for old, new in zip(mirror.table.columns, update_columns(mirror, schemas), strict=True):
             is_ambiguous = old.source_type in output_types and len(changes[old.source_type]) > 1
             if old != new and (is_ambiguous or not covers_source_type(new.source_type, old.source_type)):
                 subject = f"column {old.name!r} of table {mirror.table.label}"
@@ -38,7 +38,7 @@ def update_source_types(definition: ViewDefinition, schemas: Mapping[str, TableS
     """Return `definition` with the new enum values of `schemas`, which has actual tables by mirror name."""
     plan = definition.plan
     mirrors = tuple(
-        replace(mirror, table=replace(mirror.table, columns=_update_columns(mirror, schemas)))
+        replace(mirror, table=replace(mirror.table, columns=update_columns(mirror, schemas)))
         for mirror in plan.mirrors
     )
     if mirrors == plan.mirrors:
@@ -54,7 +54,8 @@ def update_source_types(definition: ViewDefinition, schemas: Mapping[str, TableS
     )
 
 
-def _update_columns(mirror: Mirror, schemas: Mapping[str, TableSchema]) -> tuple[Column, ...]:
+def update_columns(mirror: Mirror, schemas: Mapping[str, TableSchema]) -> tuple[Column, ...]:
+    """Return the columns of `mirror`, with the source types of its actual table in `schemas`."""
     actual = schemas.get(mirror.name, mirror.table)
     actual_types = {(column.name, column.type): column.source_type for column in actual.columns}
     return tuple(
@@ -68,7 +69,7 @@ def _collect_changes(plan: Plan, schemas: Mapping[str, TableSchema]) -> _TypeCha
     """Return, for each source type of the plan's mirrors, the types that its columns have now."""
     changes: _TypeChanges = {}
     for mirror in plan.mirrors:
-        for old, new in zip(mirror.table.columns, _update_columns(mirror, schemas), strict=True):
+        for old, new in zip(mirror.table.columns, update_columns(mirror, schemas), strict=True):
             changes.setdefault(old.source_type, set()).add(new.source_type)
     return changes
 

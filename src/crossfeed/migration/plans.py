@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.cluster.source_types import update_columns
 from crossfeed.config.pipeline import Config
 from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import CrossfeedError
@@ -44,7 +45,10 @@ def upgrade_plans(config: Config, storage: PipelineStorage) -> None:
             for mirror in mirrors
         )
         # Format 1's expressions on JSON columns lose the digits of numbers.
-        return replace(definition, plan=plan, is_outdated=lacks_rows or " AS JSON)" in repr(plan))
+        is_outdated = lacks_rows or " AS JSON)" in repr(plan)
+        # They also ignore source types.
+        is_outdated |= any(column.source_type for mirror in mirrors for column in mirror.table.columns)
+        return replace(definition, plan=plan, is_outdated=is_outdated)
 
     def upgrade_catalog(stored: Any) -> Catalog:
         for definition in stored["definitions"] if stored else ():
@@ -69,4 +73,6 @@ def _add_error_columns(definition: ViewDefinition, mirror: Mirror, sources: Sour
             error.message,
         )
         return mirror
-    return replace(mirror, table=mirror.table.add_error_columns(description.fallible_columns))
+    # Without its source types, the table would count as altered, and would be compared with the source.
+    table = replace(mirror.table, columns=update_columns(mirror, {mirror.name: description.schema}))
+    return replace(mirror, table=table.add_error_columns(description.fallible_columns))
