@@ -28,7 +28,7 @@ import numpy as np
 
 from crossfeed.model.changes import Changes, RangeDelete
 from crossfeed.sources.postgres.backfill import copy_rows
-from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, ConnectionPool
+from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.kernels import Integers
 from crossfeed.sources.postgres.predicates import format_predicate
@@ -55,6 +55,21 @@ WHERE CASE WHEN oid IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclus
     ELSE pg_relation_size(oid) = 0 END
 """
 _PROBE_INTERVAL_SECONDS = 10.0
+
+
+def discard_empty_partitions(connection: Connection, monitor: SchemaMonitor) -> None:
+    """Forget which partitions an earlier release stored as empty. It may have missed their rows."""
+    schema = monitor.schema
+    filled_oids = schema.empty_partitions - _find_empty_partitions(connection, list(schema.empty_partitions))
+    schema.empty_partitions = set()
+    for name, table in schema.catalog.tables.items():
+        for leaf in (item for item in table.leaves if item.oid in filled_oids):
+            monitor.min_checkpoint_lsn = fetch_head_lsn(connection)
+            monitor.add_gap(name, f"an earlier release may have missed the rows of partition {leaf.name}")
+
+
+def _find_empty_partitions(connection: Connection, oids: list[int]) -> set[int]:
+    return {oid for (oid,) in connection.query(_EMPTY_PARTITIONS_QUERY, [oids])}
 
 
 class PartitionLog:
@@ -96,9 +111,7 @@ class PartitionLog:
         oids = {leaf.oid for table in tables if len(table.relations) > 1 for leaf in table.leaves}
         if candidates := list(oids - schema.empty_partitions):
             with self._pool.acquire_reserved() as connection:
-                self._probed_oids = {
-                    oid for (oid,) in connection.query(_EMPTY_PARTITIONS_QUERY, [candidates])
-                }
+                self._probed_oids = _find_empty_partitions(connection, candidates)
                 self._probe_lsn = fetch_head_lsn(connection) if self._probed_oids else 0
 
     def read_changes(self, lsn: int, invisible_xids: list[int]) -> dict[str, Changes] | None:

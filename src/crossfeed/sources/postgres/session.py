@@ -35,7 +35,7 @@ from crossfeed.sources.postgres.log_reader import LogReader
 from crossfeed.sources.postgres.lookups import Lookups
 from crossfeed.sources.postgres.moved_rows import Key, MovedRows
 from crossfeed.sources.postgres.opaque_values import print_values
-from crossfeed.sources.postgres.partition_log import PartitionLog
+from crossfeed.sources.postgres.partition_log import PartitionLog, discard_empty_partitions
 from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import remove_unpublishable_tables
@@ -52,6 +52,7 @@ from crossfeed.sources.postgres.transactions import (
 from crossfeed.sources.snapshot_history import LoggedChanges
 
 _FORMAT_VERSION = 1
+_STATE_VERSION = 2  # Version 1 can list partitions with rows as empty.
 
 
 class ResumeToken(msgspec.Struct, frozen=True):
@@ -212,7 +213,7 @@ class PostgresSession(SourceSession):
 
     def _start_capture(self, connection: Connection) -> None:
         request = self._request
-        state = SessionState(_FORMAT_VERSION, CapturedSchema(), {})
+        state = SessionState(_STATE_VERSION, CapturedSchema(), {})
         if self._stored_state:
             state = msgspec.msgpack.decode(self._stored_state, type=SessionState)
         stored_columns, stored_oids = state.schema.columns, _list_membership_oids(state.schema)
@@ -225,6 +226,8 @@ class PostgresSession(SourceSession):
         tables, self._first_checkpoint_lsn = self._deferred.captured_tables, self._lsn
         for name in state.schema.columns.keys() & state.deferred_names:
             self._monitor.add_gap(name, "it could not be captured for a time")
+        if state.format_version < _STATE_VERSION:
+            discard_empty_partitions(connection, self._monitor)
         self._blocked = BlockedTables(self._monitor, state.writer_xids)
         new_names = {name for name, _ in _list_membership_oids(state.schema) - stored_oids}
         new_names |= state.schema.columns.keys() - stored_columns  # The monitor removes redefined tables.
@@ -421,7 +424,7 @@ class PostgresSession(SourceSession):
         inexact_keys = {name: moved_rows.list_keys() for name, moved_rows in self._moved_rows.items()}
         state = msgspec.msgpack.encode(
             SessionState(
-                _FORMAT_VERSION,
+                _STATE_VERSION,
                 schema,
                 inexact_keys,
                 sorted(self._deferred.errors),
