@@ -238,3 +238,18 @@ def test_partition_loaded_during_slot_creation_is_not_empty(parts):
             future.result()
             parts.execute("DROP TABLE new")
             parts.assert_replicated(replica)
+
+
+def test_sibling_that_leaves_just_before_a_default_partition_is_read_is_a_gap(database):
+    database.execute("""
+        CREATE TABLE items (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE items_0 PARTITION OF items FOR VALUES FROM (0) TO (10); INSERT INTO items VALUES (1);
+        CREATE TABLE rest (id int PRIMARY KEY); INSERT INTO rest VALUES (50)""")
+    with database.replicate("items") as replica:
+        database.execute("ALTER TABLE items ATTACH PARTITION rest DEFAULT")
+        session = replica.session
+        while not any(item.lsn <= session._lsn for item in session._monitor.attachments):
+            replica.read_batch()
+        database.execute("DROP TABLE items_0; INSERT INTO items VALUES (2)")
+        with pytest.raises(LogGapError, match="items_0 was detached or dropped"):
+            replica.catch_up()

@@ -8,7 +8,8 @@ showed it. No checkpoint is given until the log has passed the DDL, so only the 
 - An attached partition's changes are ignored until the log has passed the DDL, since a default partition may
   delete the same keys before that. Its rows are then read in a snapshot that includes every transaction
   returned so far. The later changes that the snapshot includes are ignored too, and no checkpoint is given
-  until the log has passed them.
+  until the log has passed them. If it is a default partition, those rows can have the keys of a sibling that
+  has left since the catalog was read. So a removal that is found before the log has passed the read is a gap.
 - An inheritance child counts as a partition. It must first be published, and its earlier writers must end.
 
 A backfill's chunk can have a row whose delete is ignored in this way. So during a backfill, an attachment is
@@ -92,6 +93,7 @@ class PartitionLog:
         self._decoders = decoders
         self._reader: Generator[dict[str, Changes], None, None] | None = None
         self._snapshots: list[tuple[Attachment, Snapshot, int]] = []
+        self._default_read_until: dict[str, int] = {}  # By table name, an LSN after a default's read.
         self._probed_oids: set[int] = set()
         self._probe_lsn, self._next_probe_time = 0, 0.0
 
@@ -158,7 +160,7 @@ class PartitionLog:
             removal = monitor.removals.pop()
             if removal.is_empty and removal.table_name not in self.backfilling_tables:
                 continue
-            if removal.predicate is None:
+            if removal.predicate is None or lsn < self._default_read_until.get(removal.table_name, 0):
                 monitor.add_gap(removal.table_name, f"partition {removal.name} was detached or dropped")
             else:
                 range_deletes.setdefault(removal.table_name, []).append(RangeDelete(0, removal.predicate))
@@ -208,3 +210,6 @@ class PartitionLog:
                 yield {attachment.table_name: Changes.from_rows(rows)}
             self._monitor.min_checkpoint_lsn = emit_barrier(connection)
         self._snapshots.append((attachment, snapshot, self._monitor.min_checkpoint_lsn))
+        path = self._monitor.schema.catalog.tables[attachment.table_name].list_path_to_root(attachment.oid)
+        if any(relation.bound == "DEFAULT" for relation in path):
+            self._default_read_until[attachment.table_name] = self._monitor.min_checkpoint_lsn
