@@ -6,6 +6,7 @@ import pytest
 from crossfeed.model.changes import Operation
 from crossfeed.model.errors import LogGapError
 from crossfeed.model.predicates import Comparison
+from crossfeed.sources.postgres.publication_filters import update_filters
 from tests.sources.postgres.database import create_postgres_source
 from tests.sources.postgres.history import index_rows, retain_history
 from tests.sources.postgres.test_lookups import create_items, write_random_transaction
@@ -127,3 +128,19 @@ def test_filter_of_a_partition_does_not_hide_changes_from_its_parent(orders, is_
         orders.execute("DELETE FROM parent WHERE id < 10")
         replica.catch_up()
         assert replica.rows["parent"] == orders.read_rows(parent)
+
+
+def test_filter_that_a_fenced_capture_sets_is_a_gap(orders):
+    source = create_postgres_source(orders.url, filter_publication=True)
+    table = orders.describe("orders").select_columns(["amount"])
+    with orders.replicate(table, source=source) as replica:
+        with source._connect() as connection:
+            update_filters(connection, [with_predicate(table, IS_EVEN)], ())
+        orders.execute("DELETE FROM orders")
+        with pytest.raises(LogGapError, match="row filter"):
+            replica.catch_up()
+        replica.table_gaps = {}
+        replica.reopen()
+        replica.catch_up()
+        assert list(replica.table_gaps) == ["orders"]
+        assert fetch_filter(orders) == (["id", "amount"], None)

@@ -70,6 +70,18 @@ def update_filters(
     return locked_names
 
 
+def omits_needed_rows(connection: Connection, catalog: Catalog, table: TableSchema) -> bool:
+    """Return whether `table` has another row filter than `update_filters` would give it.
+
+    A capture that was paused, and has been fenced since, can still replace a filter when it resumes.
+    """
+    current = catalog.get_filter(table.name)
+    return current.condition != "true" and (
+        not connection.context.config.filter_publication
+        or current.condition != _choose_filter(connection, catalog, table, PublishedFilter(0)).condition
+    )
+
+
 def _choose_filter(
     connection: Connection, catalog: Catalog, table: TableSchema, unfiltered: PublishedFilter
 ) -> PublishedFilter:

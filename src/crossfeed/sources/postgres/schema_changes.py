@@ -37,6 +37,7 @@ from crossfeed.sources.postgres.object_names import ObjectNames, fetch_object_na
 from crossfeed.sources.postgres.partition_bounds import build_key_predicate
 from crossfeed.sources.postgres.pgoutput import Relation
 from crossfeed.sources.postgres.publication import is_published
+from crossfeed.sources.postgres.publication_filters import omits_needed_rows
 from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_source_types, check_table
 from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
 from crossfeed.sources.postgres.types import find_enum_type, iterate_members
@@ -148,6 +149,13 @@ class SchemaMonitor:
         for name, cause in self._find_redefinitions().items():
             self.add_gap(name, cause)
             del schema.columns[name]
+        for table in (item for item in tables if item.name in schema.columns):
+            is_replaced = schema.catalog.get_filter(table.name) != self._reading.catalog.get_filter(
+                table.name
+            )
+            if is_replaced and omits_needed_rows(connection, self._reading.catalog, table):
+                self.add_gap(table.name, "another process replaced its row filter")
+                del schema.columns[table.name]
         self._accept_catalog(connection)
 
     def capture_all_columns(self, connection: Connection, captured_tables: Sequence[TableSchema]) -> None:
@@ -157,6 +165,7 @@ class SchemaMonitor:
         self.removals = [item for item in self.removals if item.table_name in names]
         self.attachments = [item for item in self.attachments if item.table_name in names]
         self._refresh_catalog(connection)
+        self._check_filters(connection)
         # The log has not followed the partitions of a table that no session captured for a time.
         tables = [item for name, item in self.schema.catalog.tables.items() if name in self.schema.columns]
         self.schema.empty_partitions &= {leaf.oid for table in tables for leaf in table.leaves}
@@ -185,8 +194,10 @@ class SchemaMonitor:
         self._refresh_catalog(connection)
         while self.new_table_names:
             self._forget_empty_partitions(self.new_table_names.pop())
-        for table in self._tables if self.schema.catalog is not previous else ():
-            check_source_types(connection.context.label, self.schema.catalog, table)
+        if self.schema.catalog is not previous:
+            for table in self._tables:
+                check_source_types(connection.context.label, self.schema.catalog, table)
+            self._check_filters(connection)
         self._check_object_names(connection)
         snapshot = self._reading.snapshot
         modifying_xids = {
@@ -261,6 +272,11 @@ class SchemaMonitor:
             self._forget_empty_partitions(name)
         self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
         return gaps
+
+    def _check_filters(self, connection: Connection) -> None:
+        for table in self._tables:
+            if omits_needed_rows(connection, self.schema.catalog, table):
+                raise TableRedefinedError(self._describe_gap(table.name, "its row filter is out of date"))
 
     def _check_object_names(self, connection: Connection) -> None:
         catalog, table_names = self.schema.catalog, dict[str, set[str]]()
