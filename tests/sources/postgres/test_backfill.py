@@ -211,3 +211,13 @@ def test_key_with_a_domain_over_an_enum_is_loaded_in_ranges(database):
     with Replica(database.source, [database.describe("sales")], chunk_row_count=10) as replica:
         replica.backfill(lambda: database.execute("UPDATE sales SET id = -id"))
         database.assert_replicated(replica)
+
+
+def test_moved_rows_are_recovered_with_one_connection_for_scans(documents):
+    documents.execute(f"""
+        CREATE ROLE limited LOGIN REPLICATION CONNECTION LIMIT 2; ALTER TABLE documents OWNER TO limited;
+        GRANT CREATE ON DATABASE {documents.connection.info.dbname} TO limited""")
+    source = create_postgres_source(documents.url.replace("postgres@", "limited@"))
+    with Replica(source, [documents.describe("documents")], chunk_row_count=5) as replica:
+        replica.backfill(lambda: documents.execute("UPDATE documents SET id = -id"))
+        documents.assert_replicated(replica)

@@ -104,7 +104,7 @@ class MovedRows:
                 connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
                 snapshot = fetch_snapshot(connection)
                 if snapshot.is_visible(invisible_xids).all():
-                    with pool.acquire() as other_connection:
+                    with pool.acquire_reserved() as other_connection:
                         self._held = _HeldSnapshot(connection, snapshot, emit_barrier(other_connection))
                 else:
                     self._release_snapshot(connection)
