@@ -236,3 +236,13 @@ def test_declared_type_replaces_the_default_one_of_a_numeric_column(database):
         declare_columns(**columns)
         with pytest.raises(ConfigError, match="declare only numeric columns"):
             database.describe("samples")
+
+
+def test_unused_column_that_is_still_declared_can_be_dropped(database):
+    database.execute("CREATE TABLE samples (id int PRIMARY KEY, ratio numeric)")
+    declarations = {"samples": {"columns": {"ratio": "DECIMAL(38,28)"}}}
+    database.source = create_postgres_source(database.url, tables=declarations)
+    with database.replicate(database.describe("samples").select_columns([])) as replica:
+        database.execute("ALTER TABLE samples DROP ratio; INSERT INTO samples VALUES (1)")
+        replica.reopen()
+        database.assert_replicated(replica)

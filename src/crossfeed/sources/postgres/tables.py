@@ -27,6 +27,7 @@ WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND nspname !~ '^pg_' AND nspname <> 
   AND (lower(nspname COLLATE "C") = lower(%(schema)s COLLATE "C")
        OR lower(relname COLLATE "C") = lower(%(table)s COLLATE "C"))
 """
+_DROPPED_QUERY = "SELECT 1 FROM pg_attribute WHERE attrelid = %s AND attisdropped"
 # Scales the last analyzed row density to the current size, as PostgreSQL's planner does. pg_relation_size
 # would wait for an exclusive lock.
 _ROW_COUNT_QUERY = """
@@ -128,6 +129,9 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
     declared = connection.context.config.tables.get(name)
     for column_name, sql_type in declared.columns.items() if declared else ():
         column_type = catalog.resolve_column_types(name).get(column_name)
+        # A dropped column has no name, so any that is missing may be that one.
+        if column_type is None and table.membership and connection.query(_DROPPED_QUERY, [table.root.oid]):
+            continue
         if column_type is None or column_type.sql_type != sql_type:
             raise ConfigError(
                 f"{prefix} has no column {column_name!r} that can be read as {sql_type}",
