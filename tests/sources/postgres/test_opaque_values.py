@@ -2,6 +2,9 @@
 
 import pytest
 
+from crossfeed.model.errors import ConfigError
+from tests.sources.postgres.database import create_postgres_source
+
 XML = "'<?xml version=\"1.0\"?>' || E'\\n\\n<order/>'"
 
 
@@ -81,4 +84,15 @@ def test_every_oid_alias_type_is_captured(database):
     database.execute(f"CREATE TABLE items (id int PRIMARY KEY, {columns})")
     with database.replicate("items") as replica:
         database.execute("INSERT INTO items VALUES (1" + ", '1'" * (columns.count(",") + 1) + ")")
+        database.assert_replicated(replica)
+
+
+def test_table_with_a_column_that_the_log_cannot_send_is_refused_unless_it_is_filtered(database):
+    database.execute("CREATE TABLE items (id int PRIMARY KEY, rights aclitem[])")
+    with pytest.raises(ConfigError, match="aclitem, which has no binary format"):
+        database.describe("items")
+    database.require_version(15)
+    database.source = create_postgres_source(database.url, filter_publication=True)
+    with database.replicate(database.describe("items").select_columns([])) as replica:
+        database.execute("INSERT INTO items VALUES (1, '{postgres=r/postgres}')")
         database.assert_replicated(replica)

@@ -15,7 +15,7 @@ from crossfeed.sources.postgres.names import (
     format_table_name,
     quote_table_name,
 )
-from crossfeed.sources.postgres.types import VARCHAR_OID, find_base_type
+from crossfeed.sources.postgres.types import VARCHAR_OID, find_base_type, iterate_members
 
 GENERATED_COLUMNS_VERSION = 180000
 """The first server version that can publish stored generated columns."""
@@ -138,6 +138,8 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
                 f"Under tables.{name}.columns, declare only numeric columns, as DECIMAL(precision, scale).",
             )
     _check_replica_identity(prefix, table)
+    if not connection.context.config.filter_publication:
+        _check_binary_formats(connection, prefix, catalog, table)
     return table
 
 
@@ -149,6 +151,22 @@ def check_source_types(label: str, catalog: Catalog, table: TableSchema) -> None
             raise ConfigError(
                 f"{label}: the type or the collation of column {column.name!r} of table {table.name!r} has "
                 "changed, and capture waits until the coordinator has updated the views"
+            )
+
+
+def _check_binary_formats(connection: Connection, prefix: str, catalog: Catalog, table: CatalogTable) -> None:
+    """The log has a value's text only if its own type has no binary format, and fails for a nested one."""
+    for name, column in table.columns.items():
+        base_type, *members = iterate_members(
+            find_base_type(column.type_oid, catalog.types).oid, catalog.types
+        )
+        unsendable = [member for member in members if not member.has_binary_format]
+        if base_type.has_binary_format and unsendable and not get_unsupported_reason(connection, column):
+            raise ConfigError(
+                f"{prefix} has the column {name!r}, whose values would end the log of every table, because "
+                f"{column.type_name} contains {unsendable[-1].qualified_name}, which has no binary format",
+                "Change the column's type to text or text[]. If no view uses it, you can instead set "
+                "filter_publication = true.",
             )
 
 
