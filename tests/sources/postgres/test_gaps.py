@@ -267,3 +267,14 @@ def test_unconfirmed_checkpoint_resumes_with_one_wal_sender(primary, last_write)
         replica.reopen()
         primary.execute("INSERT INTO rates VALUES (1)")
         primary.assert_replicated(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the source has lost the commit")
+def test_published_commit_survives_a_failover_to_a_late_standby(primary, standby):
+    with primary.replicate("orders") as replica:
+        wait_for_replay(primary, standby)
+        standby.execute("SELECT pg_promote()")
+        primary.execute("INSERT INTO orders VALUES (101)")
+        primary.assert_replicated(replica)
+    with standby.replicate("orders") as repaired:
+        assert repaired.rows == replica.rows

@@ -295,3 +295,9 @@ def test_no_checkpoint_lacks_a_partition_that_joined_and_left_during_an_outage(
 @pytest.mark.xfail(strict=True, reason="the catalog has no trace of the child")
 def test_only_child_that_left_before_an_analyze_is_noticed(database, replica):
     assert_no_checkpoint_between(database, replica, ADD_CHILD, "DROP TABLE child; ANALYZE plain")
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="the partition may have been unlogged meanwhile")
+def test_rewrite_of_a_partition_for_an_unused_column_needs_no_repair(database, replica):
+    database.execute("ALTER TABLE parts ADD COLUMN unused float DEFAULT random()")
+    database.assert_replicated(replica)
