@@ -13,6 +13,7 @@ any differs, conversions use a vectorized lookup in PostgreSQL's transitions, an
 run in PostgreSQL. Refusing such zones would have broken a promise, and sending every conversion to PostgreSQL would
 have limited reports to 1,000,000 instants. For every zone, the sampled rules were checked once against the transitions
 in PostgreSQL's zone files.
+That showed that Pacific/Norfolk changes twice between two samples, which the first bisection missed.
 
 **Cost and limits:** About 0.1 s once for each zone and process. Conversions in the differing zones leave the scan
 kernel. The text of a row value shows the right instant, but with DuckDB's offset. DuckDB's dialect and view SQL keep

@@ -9,7 +9,7 @@ from tests.stored_formats.archive import append_rows, extract_archive, read_tabl
 from tests.stored_formats.archive_states import STATES
 
 
-@pytest.mark.parametrize("name", ["format-1", *(f"format-1-{state}" for state in STATES)])
+@pytest.mark.parametrize("name", ["format-1", "format-2", *(f"format-1-{state}" for state in STATES)])
 def test_archived_pipeline_resumes_without_a_reload(tmp_path, name):
     def append_to_tables():
         """New rates join stored orders, and new orders join stored rates."""

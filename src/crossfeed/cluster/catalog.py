@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.outdated_plans import PLANNER_VERSION, has_outdated_plan
+from crossfeed.cluster.outdated_plans import PLANNER_VERSION, has_outdated_plan, lacks_error_columns
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.cluster.source_types import find_retyped_mirrors, update_source_types
 from crossfeed.cluster.table_growth import find_outgrown_builds, measure_row_counts, update_estimates
@@ -209,6 +209,18 @@ class _Reconciliation:
                     plan = plan_build(self._config, item.name, item.build, self._sources).plan
                     if not list_read_columns(plan) <= list_read_columns(item.plan):
                         self._outdated_builds.add(item.build)
+
+    def add_error_columns(self) -> None:
+        """Replace each build of an earlier release that lacks an error column. Mark the others as checked."""
+        for index, item in enumerate(self._definitions):
+            is_used = item.name in self._config.views and not item.is_removed and self._is_current(item)
+            if is_used and item.planner_version < PLANNER_VERSION:
+                with suppress(CrossfeedError):  # It is tried again.
+                    if lacks_error_columns(item, self._sources):
+                        self._add_build(self._plan_build(item.name))
+                        self._definitions[index] = replace(item, is_outdated=True)
+                    else:
+                        self._definitions[index] = replace(item, planner_version=PLANNER_VERSION)
 
     def create_catalog(self, blocked_shards: Collection[ShardId]) -> Catalog:
         outgrown = find_outgrown_builds(self._stored)
@@ -419,16 +431,20 @@ def reconcile_catalog(
     stored: ViewSnapshot,
     blocked_shards: Collection[ShardId] = (),
     expands_stars: bool = False,
+    upgrades_plans: bool = False,
 ) -> Catalog:
     """Return the catalog for `config`. Only new and edited views need their sources, and nothing is written.
 
     An edited view keeps its last published build, which serves readers until the new one is published. So
     does a view that is planned again because a table in one of the `blocked_shards` has been altered, or,
-    with `expands_stars`, because a table of which it selects `*` has a new column.
+    with `expands_stars`, because a table of which it selects `*` has a new column, or, with
+    `upgrades_plans`, because this release has cell errors for more of its columns.
     """
     reconciliation = _Reconciliation(config, pipeline_id, stored)
     if expands_stars:
         reconciliation.find_added_columns()
+    if upgrades_plans:
+        reconciliation.add_error_columns()
     return reconciliation.create_catalog(blocked_shards)
 
 

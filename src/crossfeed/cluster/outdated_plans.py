@@ -4,6 +4,7 @@ Such a build runs until a new one, which copies its mirrors, replaces it. Raise 
 release that changes what a plan for some SQL means, and add the test for that kind of plan here.
 """
 
+from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.storage.records import ViewDefinition
 
 PLANNER_VERSION = 1
@@ -19,3 +20,12 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
         or any(item.source_type and item.source_type.kind == "char" for item in columns)  # Wrong padding.
         or any(join.condition for stage in plan.join_stages for join in stage.joins)  # Repeated rows.
     )
+
+
+def lacks_error_columns(definition: ViewDefinition, sources: SourceCatalog) -> bool:
+    """Return whether a value that does not fit would stop the source, instead of becoming a cell error."""
+    for mirror in definition.plan.mirrors:
+        description = sources.describe_table(mirror.table.source, definition.table_references[mirror.name])
+        if mirror.table.add_error_columns(description.fallible_columns) != mirror.table:
+            return True
+    return False

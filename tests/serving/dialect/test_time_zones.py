@@ -6,12 +6,12 @@ from tests.serving.dialect.reference import Verdict, compare_query
 from tests.serving.gateway import load_view
 
 # DuckDB's rules for these lag behind, or lack old or irregular transitions. Chicago's are the same.
-ZONES = ["America/Winnipeg", "America/Sao_Paulo", "America/Havana", "Europe/Riga", "America/Chicago", "CET"]
+ZONES = ["America/Winnipeg", "Pacific/Norfolk", "America/Havana", "Europe/Riga", "America/Chicago", "CET"]
 MOMENTS_SQL = """
     SELECT ts::DATE AS d, ts, ts::TIMESTAMPTZ AS tz FROM (
         SELECT TIMESTAMP '1880-01-01' + to_hours(i * 1571) FROM range(1400) t(i)
         UNION ALL SELECT day + to_minutes(i * 30) FROM range(48) t(i), unnest(
-            ['2027-03-14', '2026-11-01', '2027-11-07', '2018-11-04', '1913-12-31', '2900-07-01']::TIMESTAMP[]
+            ['2027-03-14', '2026-11-01', '2027-11-07', '2015-10-03', '2015-10-04', '2900-07-01']::TIMESTAMP[]
         ) days(day)
         UNION ALL SELECT unnest(['0044-03-15 (BC)', NULL]::TIMESTAMP[])
     ) moments(ts)

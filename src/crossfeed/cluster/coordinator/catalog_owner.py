@@ -16,7 +16,7 @@ from crossfeed.cluster.catalog import is_planned_from, prune_catalog, reconcile_
 from crossfeed.cluster.coordinator.maintainer import Builds
 from crossfeed.cluster.damaged_builds import read_damaged_builds, replace_damaged_builds
 from crossfeed.cluster.node import RepeatedErrorLog
-from crossfeed.cluster.outdated_plans import has_outdated_plan
+from crossfeed.cluster.outdated_plans import PLANNER_VERSION
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.cluster.table_growth import find_outgrown_builds
 from crossfeed.config.definitions import check_url_is_known, extract_definitions, merge_definitions
@@ -110,7 +110,7 @@ class CatalogOwner:
     def _lacks_builds(self) -> bool:
         newest = {item.name: item for item in self.catalog.definitions if not item.is_removed}
         return any(
-            name not in newest or newest[name].is_frozen or has_outdated_plan(newest[name])
+            name not in newest or newest[name].is_frozen or newest[name].planner_version < PLANNER_VERSION
             for name in self._watcher.config.views
         )
 
@@ -126,7 +126,8 @@ class CatalogOwner:
                 return
             if self.catalog.applied:
                 config, pipeline_id = self._watcher.config, self._storage.pipeline_id
-                if (catalog := reconcile_catalog(config, pipeline_id, views, blocked_shards)) != self.catalog:
+                catalog = reconcile_catalog(config, pipeline_id, views, blocked_shards, upgrades_plans=True)
+                if catalog != self.catalog:
                     self._record.write(catalog)
             elif self._first_request and not request:
                 self._accept_request(self._first_request, views, blocked_shards)

@@ -32,8 +32,13 @@ class ZoneRules(NamedTuple):
     def find_offsets(self, seconds: np.ndarray, is_local: bool) -> np.ndarray:
         """As in PostgreSQL, a skipped local time has the earlier offset, and a repeated one the later."""
         repeated = (seconds - _REGULAR_SECOND) % _CYCLE_SECONDS + _REGULAR_SECOND
-        starts = self.transitions + self.offsets[1:] if is_local else self.transitions
-        return self.offsets[np.searchsorted(starts, np.minimum(seconds, repeated), "right")]
+        seconds = np.minimum(seconds, repeated)
+        if not is_local:
+            return self.offsets[np.searchsorted(self.transitions, seconds, "right")]
+        # PostgreSQL considers only the first transition after the previous day.
+        indexes = np.searchsorted(self.transitions, seconds - _DAY_SECONDS, "right")
+        starts = np.append(self.transitions + self.offsets[1:], np.iinfo(np.int64).max)
+        return self.offsets[indexes + (seconds >= starts[indexes])]
 
 
 _rules_by_zone: dict[str, ZoneRules] = {}
@@ -79,7 +84,7 @@ def get_text_pattern(zone: str) -> str:
 
 
 def _fetch_rules(zone: str, run_query: RunQuery) -> ZoneRules:
-    """Sample the offset, and bisect each change. No two transitions are less than a sample apart."""
+    """Sample the offset, and bisect each change. No zone returns to an offset between two samples."""
 
     def fetch_offsets(seconds: np.ndarray) -> np.ndarray:
         # The colon keeps a name such as CET from being read as an abbreviation.
@@ -95,15 +100,15 @@ def _fetch_rules(zone: str, run_query: RunQuery) -> ZoneRules:
         np.arange(_REGULAR_SECOND, _END_SECOND + 1, 21 * _DAY_SECONDS),
     )
     offsets = fetch_offsets(samples)
-    [indexes] = np.diff(offsets).nonzero()
-    lows, highs = samples[indexes], samples[indexes + 1]
-    while (highs - lows > 1).any():
-        middles = (lows + highs) // 2
-        is_earlier = fetch_offsets(middles) == offsets[indexes]
-        lows, highs = np.where(is_earlier, middles, lows), np.where(is_earlier, highs, middles)
-    rules = ZoneRules(highs, np.append(offsets[0], offsets[indexes + 1]), False)
-    seconds = np.concatenate([samples, lows, highs])
-    table = pa.table({"second": seconds, "expected": rules.find_offsets(seconds, is_local=False)})
+    while len(indexes := np.flatnonzero((np.diff(offsets) != 0) & (np.diff(samples) > 1)) + 1):
+        middles = (samples[indexes - 1] + samples[indexes]) // 2
+        samples, offsets = (
+            np.insert(samples, indexes, middles),
+            np.insert(offsets, indexes, fetch_offsets(middles)),
+        )
+    indexes = np.flatnonzero(np.diff(offsets)) + 1
+    rules = ZoneRules(samples[indexes], np.append(offsets[0], offsets[indexes]), False)
+    table = pa.table({"second": samples, "expected": offsets})
     local_time = f"timezone({quote_literal(zone)}, make_timestamptz(second * 1000000))"
     with duckdb.connect(config={"threads": 1}) as connection:
         differences = connection.from_arrow(table).filter(
