@@ -13,6 +13,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.predicates import Comparison
 from tests.sources.delta.lake import build_rates
 from tests.sources.predicates import assert_predicates_keep_passing_rows, with_predicate
+from tests.sources.replica import Replica, describe_with_errors
 
 VALUES = {
     "integer": pa.array([-5, 0, 2**53 + 1, 2**63 - 1]),
@@ -98,3 +99,12 @@ def test_lookup_of_a_vacuumed_version_names_the_retention(lake):
         lake.open_table().vacuum(0, dry_run=False, enforce_retention_duration=False)
         with pytest.raises(TransientError, match="deletedFileRetentionDuration"):
             replica.session.look_up_rows(table, pa.table({"id": [1]}), position)
+
+
+@pytest.mark.parametrize("comparison", [Comparison("name", "IS NULL"), Comparison("name", "IN", ("z",))])
+def test_statistics_exclude_no_error_cell(lake, comparison):
+    lake.create(pa.table({"id": [1, 2, 3], "name": pa.array([b"a", b"b\xfc", b"c"]).view(pa.string())}))
+    source = lake.create_source()
+    with Replica(source, [with_predicate(describe_with_errors(source, "rates"), comparison)]) as replica:
+        replica.backfill()
+        assert 2 in [row["id"] for row in replica.rows["rates"].values()]

@@ -1,4 +1,5 @@
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bson import Decimal128, Int64
@@ -232,3 +233,17 @@ def test_backlog_is_read_in_slices_with_every_event_once_and_in_order(database):
         killed_count = database.command("serverStatus")["metrics"]["commands"]["killCursors"]["total"]
         assert_backlog_is_replayed(database.shipments, replica)
         assert database.command("serverStatus")["metrics"]["commands"]["killCursors"]["total"] > killed_count
+
+
+def test_collection_that_is_cloned_as_capped_is_a_gap_whose_scan_waits_for_the_clone(database):
+    database.scans.insert_many({"_id": key} for key in range(50_000))
+    with build_replica(get_url(database)) as replica, ThreadPoolExecutor(1) as executor:
+        replica.backfill()
+        replica.table_gaps = {}
+        database.shipments.drop()
+        options = {"toCollection": "shipments", "size": 1 << 26}
+        clone = executor.submit(database.command, "cloneCollectionAsCapped", "scans", **options)
+        replica.read_until(lambda: replica.table_gaps)
+        replica.backfill()
+        assert len(get_rows(replica)) == 50_000
+        clone.result()

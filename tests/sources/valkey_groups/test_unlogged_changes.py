@@ -1,5 +1,7 @@
 """Changes that the replication stream does not describe."""
 
+import itertools
+
 import pytest
 
 from crossfeed.sources.valkey import state
@@ -13,6 +15,7 @@ from tests.sources.valkey.support import (
     start_replica,
 )
 from tests.sources.valkey_groups.test_sentinel import CONFIG
+from tests.waiting import wait_until
 
 UNLOGGED_WRITE = "redis.set_repl(redis.REPL_NONE); redis.call('HSET', 'tier:1', 'points', 2)"
 
@@ -70,3 +73,20 @@ def test_stored_negative_zero_key_of_an_earlier_release_is_deleted(tmp_path, mon
             replica.reopen()
             replica.catch_up()
             assert list(replica.rows["grid"]) == [(1.0,)]
+
+
+@pytest.mark.xfail(strict=True, reason="a position needs every table to be exact at one offset")
+def test_keys_that_always_need_another_read_hold_only_their_table(tmp_path, monkeypatch):
+    read_keys, numbers = Client.read_keys, itertools.count(1)
+
+    def write_then_read(*arguments, **options):
+        """Before each read, the key that is being read changes again, and so does a new one."""
+        number = next(numbers)
+        for key in (number, number + 1):
+            client.setbit(f"note:{key}", number, 1)
+        return read_keys(*arguments, **options)
+
+    with build_server(tmp_path) as server, connect(server) as client, start_replica(server.url) as replica:
+        monkeypatch.setattr(Client, "read_keys", write_then_read)
+        client.pipeline().setbit("note:1", 0, 1).hset("tier:1", "points", 1).execute()
+        wait_until(lambda: replica.read_batch() and replica.rows["tiers"], timeout=5)

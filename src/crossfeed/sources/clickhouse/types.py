@@ -7,7 +7,7 @@ from clickhouse_connect.datatypes.registry import parse_name
 
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.error_cells import Cells, convert_cells
-from crossfeed.sources.warehouse import format_as_text
+from crossfeed.sources.nested_values import format_cells
 
 _TIMESTAMP_TYPE = "TIMESTAMP WITH TIME ZONE"
 # ClickHouse type -> (DuckDB type, expression that converts the value in the server).
@@ -67,13 +67,13 @@ class TypeMapping:
         """Return the carried form of `values`."""
         if values.type in (pa.binary(), pa.string()):  # Arrow validates UTF-8 only in a cast from binary.
             values = values.cast(pa.large_binary())
-        return convert_cells(values.combine_chunks(), self._cast_values, get_arrow_type(self.sql_type))
+        cells = convert_cells(values.combine_chunks(), self._cast_values, self.arrow_type)
+        return format_cells(cells, self.sql_type) if pa.types.is_nested(self.arrow_type) else cells
 
     def _cast_values(self, values: pa.Array) -> pa.Array:
         values = values.cast(self.first_cast_type).cast(self.arrow_type)
         values.validate(full=True)  # The server does not enforce a Decimal's precision.
-        is_nested = pa.types.is_nested(self.arrow_type)
-        return format_as_text(values, self.sql_type).combine_chunks() if is_nested else values
+        return values
 
 
 def map_type(type_name: str) -> TypeMapping | None:

@@ -10,12 +10,18 @@ from crossfeed.model.cell_errors import CellError
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.delta.schema import DeltaColumn
 from crossfeed.sources.error_cells import Cells, convert_cells
-from crossfeed.sources.warehouse import format_as_text, open_cursor
+from crossfeed.sources.nested_values import format_cells
+from crossfeed.sources.warehouse import open_cursor
 
 
 def convert_values(stored: pa.Array, column: DeltaColumn) -> Cells:
     """Convert the values of a data file."""
-    return convert_cells(stored, lambda part: _cast_values(part, column), get_arrow_type(column.sql_type))
+    cells = convert_cells(stored, lambda part: _cast_values(part, column), column.logical_type)
+    return (
+        cells
+        if column.logical_type == get_arrow_type(column.sql_type)
+        else format_cells(cells, column.sql_type)
+    )
 
 
 def parse_partition_value(text: str | None, column: DeltaColumn) -> Cells:
@@ -48,9 +54,7 @@ def _cast_values(values: pa.Array, column: DeltaColumn) -> pa.Array:
     if pa.types.is_timestamp(values.type) and values.type.unit == "ns" != column.physical_type.unit:
         values = pc.floor_temporal(values, unit="microsecond")
     values = values.cast(options=pc.CastOptions(column.physical_type, allow_time_truncate=True))
-    if column.logical_type == get_arrow_type(column.sql_type):
-        return values
-    return format_as_text(values.view(column.logical_type), column.sql_type).combine_chunks()
+    return values if values.type == column.logical_type else values.view(column.logical_type)
 
 
 def remove_view_types(stored_type: pa.DataType) -> pa.DataType:

@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Mask, get_array
+from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.predicates import Operator
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.sources.checksums import count_preceding_bounds
@@ -58,13 +59,22 @@ def build_conditions(table: TableSchema, keys: pa.Table | None = None) -> Condit
     """Return what a row satisfies if it passes `table.predicate` and has one of `keys`."""
     columns = {column.name: column for column in table.columns}
     conditions = [
-        [Condition(columns[c.column], c.operator, parse_constants(c, columns[c.column].type)) for c in clause]
+        [
+            Condition(columns[c.column], operator, parse_constants(c, columns[c.column].type))
+            for c in clause
+            for operator in _list_operators(c.operator, get_error_column_name(c.column) in columns)
+        ]
         for clause in table.predicate
         if all(c.column in columns and not c.modulus for c in clause)
     ]
     if keys is not None:
         conditions += [[Condition(columns[name], "IN", get_array(keys, name))] for name in keys.column_names]
     return conditions
+
+
+def _list_operators(operator: Operator, may_have_error: bool) -> list[Operator]:
+    """A row with an error cell counts as passing."""
+    return [operator, "IS ERROR"] if may_have_error else [operator]
 
 
 def find_possible_matches(
@@ -94,8 +104,10 @@ def _check_condition(condition: Condition, statistics: Sequence[ColumnStatistics
         for texts in (minimums, maximums)
     )
     is_unknown = np.asarray(pc.or_(lower.is_null(), upper.is_null()))
-    if operator == "IS ERROR":  # Only a single valid value, such as a partition's, rules one out.
-        return np.asarray(pc.not_equal(lower, upper).fill_null(True)) & may_have_value
+    if operator == "IS ERROR":
+        if column.type == "VARCHAR":  # Invalid UTF-8 can lie between any two different strings.
+            is_unknown = np.asarray(pc.not_equal(lower, upper).fill_null(True))
+        return is_unknown & may_have_value
     if column.type == "VARCHAR":
         lower, values = lower.cast(pa.large_binary()), values.cast(pa.large_binary())
         upper = join_bytes([pc.utf8_rtrim(upper, _TIE_BREAKERS), b"\xff"])

@@ -41,6 +41,13 @@ def estimate_document_count(client: Client, collection_name: str) -> int:
     return max(int(client.run_command({"count": collection_name})["n"]), 0)
 
 
+def wait_for_clone(client: Client, collection_name: str) -> None:
+    """Wait while `cloneCollectionAsCapped` fills the collection. `dataSize` takes a lock, unlike a query."""
+    entry = client.list_collections([collection_name]).get(collection_name)
+    if entry and entry["options"].get("capped"):
+        client.run_command({"dataSize": f"{client.database_name}.{collection_name}", "estimate": True})
+
+
 def estimate_decoded_size(client: Client, layout: CollectionLayout) -> float:
     """Return the mean uncompressed bytes of the needed fields, in a random sample of documents."""
     pipeline = [

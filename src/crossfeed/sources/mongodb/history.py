@@ -162,6 +162,12 @@ class History:
                 f"{format_cluster_time(event.time)}",
                 "Only ordinary collections can be captured.",
             )
+        if is_created and event.description.get("capped"):
+            self.table_gaps[name] = (
+                f"{self._client.label}: the capped collection {name!r} was created at "
+                f"{format_cluster_time(event.time)}. If cloneCollectionAsCapped filled it, its documents "
+                "are not in the log"
+            )
         uuid = bytes(event.description["uuid"])
         old_uuid, new_uuid = (uuid, None) if is_removed else (None, uuid)
         self.collections[name] = msgspec.structs.replace(self.collections[name], uuid=new_uuid)

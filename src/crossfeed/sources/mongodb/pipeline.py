@@ -54,6 +54,7 @@ def build_pipeline(layouts: Sequence[CollectionLayout], database_name: str) -> l
         "target": "$to",
         "uuid": "$collectionUUID",
         "view_on": "$operationDescription.viewOn",
+        "capped": "$operationDescription.capped",
         "timeseries": "$operationDescription.timeseries",
     }
     branches = [

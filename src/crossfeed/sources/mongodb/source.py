@@ -30,6 +30,7 @@ from crossfeed.sources.mongodb.backfill import (
     estimate_document_count,
     plan_chunks,
     read_chunk_rows,
+    wait_for_clone,
 )
 from crossfeed.sources.mongodb.checksums import MongoChecksums
 from crossfeed.sources.mongodb.client import Client, Cursor
@@ -177,6 +178,7 @@ class MongoSession(SourceSession):
     def plan_backfill(self, table: TableSchema, start: Checkpoint) -> list[bytes]:
         # The log omits a new table's events from before this session, so its chunks must include them.
         start_time = max(start.position.offset, self._opened_at)
+        wait_for_clone(self._client, table.name)
         return plan_chunks(self._client, table.name, start_time, self._get_chunk_row_count(table))
 
     def read_chunk(self, table: TableSchema, descriptor: bytes) -> Chunk:
@@ -205,6 +207,7 @@ class MongoSession(SourceSession):
         )
 
     def create_checksums(self, table: TableSchema, start: Checkpoint) -> MongoChecksums:
+        wait_for_clone(self._client, table.name)
         return MongoChecksums(self._client, self._build_layout(table), self._chunk_row_count)
 
     def try_end_backfill(self, table: TableSchema) -> bool:
