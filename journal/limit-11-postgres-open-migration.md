@@ -9,4 +9,5 @@ skip those positions. The log still waits while it has a transaction that is not
 migration itself, with rows in another layout. A new table's open writers are stored, so they outlast a session.
 
 Cost: none. An open `ALTER PUBLICATION` concerns all tables, and still holds the shard.
-Tests: `test_open_migration_holds_back_only_its_table`, `test_only_a_new_table_waits_for_its_open_writer`.
+Tests: `test_open_migration_holds_back_only_its_table`, `test_only_a_new_table_waits_for_its_open_writer`,
+and `test_held_tables.py` on a running pipeline.
