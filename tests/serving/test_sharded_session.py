@@ -158,3 +158,19 @@ def test_only_shard_returns_final_groups(tmp_path):
         top_sql = "SELECT i / 2, sum(i) FROM numbers GROUP BY 1 ORDER BY 2 DESC LIMIT 2"
         assert connection.execute(top_sql).fetchall() == [(499, 1997), (498, 1993)]
         assert gateway.count_gathered_rows() == 2
+
+
+def test_fragment_is_not_repeated_after_two_of_its_nodes_were_lost(sharded, connection):
+    class ClosingServer:
+        async def run_fragment(self, gateway_connection, *_):
+            gateway_connection.close()
+
+    node = sharded.nodes[0]
+    server, node.server = node.server, ClosingServer()
+    node.fragments.clear()
+    try:
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            fetch_count(connection)
+    finally:
+        node.server = server
+    assert len(node.fragments) == 2

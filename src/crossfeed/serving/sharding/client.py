@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import random
 import time
+from collections import Counter
 from collections.abc import Collection, Hashable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -32,6 +33,8 @@ _RENEWAL_INTERVAL = 1.0
 _RENEWAL_TIMEOUT = 1.0
 _RECONNECT_DELAY = 0.2
 _RETRY_DELAY = 0.05
+_MAX_DISCONNECTION_COUNT = 2
+"""Of one shard's nodes while they run one fragment, which may be what ends them."""
 UNAVAILABLE_TIMEOUT = 10.0
 """How long a query waits for a shard to have a node that can answer."""
 
@@ -116,7 +119,7 @@ class QueryNodeClient:
         `needs_one_shard`.
         """
         results: dict[QueryShard, list[ChunkLocation]] = {}
-        deadline = None
+        deadline, disconnection_counts = None, Counter[QueryShard]()
         while True:
             missing_shards: list[QueryShard] = []
             lost_shards: set[QueryShard] = set()
@@ -132,7 +135,11 @@ class QueryNodeClient:
                     async with asyncio.TaskGroup() as tasks:
                         for shard in pending:
                             shard_request = replace(request, shard=shard)
-                            tasks.create_task(self._run_on_shard(shard_request, spool, results, lost_shards))
+                            tasks.create_task(
+                                self._run_on_shard(
+                                    shard_request, spool, results, lost_shards, disconnection_counts
+                                )
+                            )
                 except ExceptionGroup as errors:
                     raise errors.exceptions[0] from None
                 if all(shard in results for shard in shards):
@@ -168,16 +175,24 @@ class QueryNodeClient:
         spool: Spool,
         results: dict[QueryShard, list[ChunkLocation]],
         lost_shards: set[QueryShard],
+        disconnection_counts: Counter[QueryShard],
     ) -> None:
         """Try each replica once, the least busy first, and add the outcome to `results` or `lost_shards`."""
         nodes = self._list_connected(request.shard)
         outcomes = set()
         for node in sorted(nodes, key=lambda node: (node.running_count, random.random())):
-            attempt = _Attempt(spool)
+            attempt, was_connected = _Attempt(spool), node.is_connected
             outcome = await self._run_on_node(node, request, attempt)
             if outcome == "complete":
                 results[request.shard] = attempt.locations
                 return
+            disconnection_counts[request.shard] += was_connected and not node.is_connected
+            if disconnection_counts[request.shard] >= _MAX_DISCONNECTION_COUNT:
+                raise SqlError(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    f"{_MAX_DISCONNECTION_COUNT} query nodes of {request.shard} were lost during this query",
+                    "the query nodes' logs show whether it has ended them",
+                )
             outcomes.add(outcome)
             spool.budget.add_bytes(-attempt.byte_count)
         if outcomes == {"lost"}:

@@ -14,11 +14,11 @@ import duckdb
 
 from crossfeed.serving.errors import SqlError, SqlState, build_sql_error
 from crossfeed.serving.planning.syntax import VIEW_SCHEMA
+from crossfeed.serving.sql.allowed_functions import ALLOWED_FUNCTIONS
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.functions import VALUE_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
-from crossfeed.serving.sql.templates.fallback_runner import FALLBACK_FUNCTION
-from crossfeed.serving.sql.values.time_zones import OFFSET_FUNCTION
+from crossfeed.serving.sql.nesting import check_nesting
 from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
 
 Node = dict[str, Any]
@@ -26,12 +26,11 @@ Node = dict[str, Any]
 MAX_COLUMN_COUNT = 1664
 
 _TABLE_FUNCTIONS = {"generate_series", "json_each", "json_tree", "range", "unnest"}
-# These bind SQL text, read DuckDB's catalog, or have side effects.
-_DENIED_FUNCTIONS = {
+# A gateway's fragments have its own functions too. These bind SQL, read the catalog, or have side effects.
+_DENIED_FRAGMENT_FUNCTIONS = {
     *("json_serialize_plan", "get_block_size", "index_key", "pg_get_constraintdef", "pg_get_viewdef"),
     *("write_log", "nextval", "currval", "setval"),
 }
-_EMITTER_FUNCTIONS = {FALLBACK_FUNCTION, OFFSET_FUNCTION}
 _READ_NODE_TYPES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
 
 
@@ -99,13 +98,16 @@ def _get_column_name(expression: Node) -> str | None:
 
 class _Checker:
     def __init__(self, view_names: Collection[str], catalog: SystemCatalog, is_client_text: bool) -> None:
-        self._denied_functions = _DENIED_FUNCTIONS | (_EMITTER_FUNCTIONS if is_client_text else set())
+        self._is_client_text = is_client_text
+        self._aliases: dict[str, list[Node]] = {}
         self._view_names = {fold_case(name): name for name in view_names}
         self._catalog = catalog
         self.references = QueryReferences()
 
     def visit(self, node: Node, cte_names: frozenset[str]) -> None:
         node_type = node.get("type")
+        if self._is_client_text:
+            check_nesting(node, self._aliases)
         if "cte_map" in node:
             if node_type not in _READ_NODE_TYPES:
                 raise build_read_only_error(str(node_type).partition("_")[0])
@@ -113,6 +115,8 @@ class _Checker:
             for entry in node["cte_map"].get("map", []):
                 self.visit(entry["value"], cte_names)
                 cte_names |= {fold_case(entry["key"])}
+            for item in node.get("select_list", ()):
+                self._aliases.setdefault(fold_case(item.get("alias", "")), []).append(item)
         elif node_type == "BASE_TABLE":
             self._check_table(node["qualified_name"]["path"], cte_names)
         elif node_type == "TABLE_FUNCTION":
@@ -154,7 +158,12 @@ class _Checker:
     def _check_function(self, name: str, path: list[str]) -> None:
         # A qualifier would reach DuckDB's own function behind the catalog's macro of that name.
         is_shadowed = len(path) > 1 and name in self._catalog.functions.catalog_macros
-        if name in self._denied_functions or name.startswith("__internal") or is_shadowed:
+        is_allowed = name in ALLOWED_FUNCTIONS or not (
+            self._is_client_text or name in _DENIED_FRAGMENT_FUNCTIONS or name.startswith("__internal")
+        )
+        if not is_allowed and name not in self._catalog.functions.names:
+            raise SqlError(SqlState.UNDEFINED_FUNCTION, f"function {name} does not exist")
+        if not is_allowed or is_shadowed:
             raise SqlError(SqlState.INSUFFICIENT_PRIVILEGE, f"permission denied for function {name}")
         self.references.is_deterministic &= name not in self._catalog.functions.unstable
 

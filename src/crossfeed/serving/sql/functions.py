@@ -35,6 +35,7 @@ class FunctionClasses:
         volatile: The result differs from call to call.
     """
 
+    names: frozenset[str]
     catalog_macros: frozenset[str]
     aggregates: frozenset[str]
     unnesting: frozenset[str]
@@ -59,6 +60,7 @@ def read_function_classes(instance: duckdb.DuckDBPyConnection, catalog_schema: s
     # A macro's parameter may have the name of an aggregate, such as `list`.
     calls = {row[0]: set(re.findall(r'(\w+)"?\(', row[4])) for row in rows if row[4]}
     return FunctionClasses(
+        frozenset(row[0].lower() for row in rows),
         frozenset(macros),
         _add_callers(aggregates, calls),
         _add_callers({"unlist", "unnest"}, calls),

@@ -67,3 +67,8 @@ CREATE MACRO "current_schema"() AS 'public';
 CREATE MACRO current_schemas(include_implicit) AS if(include_implicit, ['pg_catalog', 'public'], ['public']);
 CREATE MACRO version() AS 'PostgreSQL ' || get_settings()['server_version'] || ' on DuckDB, 64-bit';
 CREATE MACRO pg_sleep(seconds) AS sleep_ms((seconds::DOUBLE * 1000)::BIGINT);
+
+-- Guards ------------------------------------------------------------------------------------------------
+
+CREATE MACRO json_contains(haystack, needle) AS system.main.json_contains(
+    crossfeed_check_depth(haystack::JSON::VARCHAR), crossfeed_check_depth(needle::JSON::VARCHAR));

@@ -1,0 +1,17 @@
+# SEC-2: deeply nested JSON ended a gateway or every replica
+
+**Found:** By the independent client tester, with `json_contains` in DuckDB's dialect.
+
+**Cause:** DuckDB recurses without checking its stack. Every JSON function and cast was run on 150,000 levels in a
+process of its own: `json_contains`, the cast to `VARIANT`, the structure of `from_json` and a path of wildcards
+crashed. A fragment was repeated for 10 s, on every node that came back.
+
+**Fix:** `json_contains` is a macro that checks the depth. Structures and constant paths are checked in the query's
+tree, since a macro would keep all JSON extraction on the gateway. `VARIANT` is refused. A fragment fails once two of
+its shard's nodes were lost under it. Larger stacks were rejected: a query can build a string of gigabytes.
+
+**Cost and limits:** `json_contains` runs on the gateway, and its result is not shared. The list comes from that
+experiment and is no proof, and a view's own SQL is not checked. One retry is promised, so an unknown crash still ends
+two replicas.
+
+**Test:** tests/serving/test_nesting.py, `test_fragment_is_not_repeated_after_two_of_its_nodes_were_lost`

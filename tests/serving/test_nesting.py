@@ -1,0 +1,51 @@
+"""Input that would overflow DuckDB's stack is refused. The depths here are below those that end a process."""
+
+import psycopg
+import pytest
+
+from crossfeed.serving.sql.nesting import MAX_DEPTH
+
+
+def build_array_sql(depth):
+    return f"(repeat('[', {depth}) || '1' || repeat(']', {depth}))"
+
+
+DEEP_ARRAY = build_array_sql(f"{MAX_DEPTH + 1} + order_id")
+
+
+@pytest.mark.parametrize(
+    ("outputs", "sqlstate"),
+    [
+        (f"json_contains({DEEP_ARRAY}, '1')", "54001"),
+        (f"system.main.json_contains({DEEP_ARRAY}, '1')", "42501"),
+        (f"{DEEP_ARRAY}::JSON::VARIANT", "0A000"),
+        (f"coalesce(from_json('1', '\"variant\"'), {DEEP_ARRAY}::JSON)", "0A000"),
+        (f"from_json('1', {build_array_sql(MAX_DEPTH + 1)})", "0A000"),
+        (f"""from_json('1', '{"[" * (MAX_DEPTH + 1)}"INT"{"]" * (MAX_DEPTH + 1)}')""", "54001"),
+        (f"{DEEP_ARRAY} -> '${'[*]' * (MAX_DEPTH + 1)}'", "54001"),
+        (f"'$' || repeat('[*]', 2000) AS path, json_extract({DEEP_ARRAY}, path)", "0A000"),
+    ],
+    ids=lambda value: value[:20],
+)
+def test_deep_nesting_is_refused(duckdb_connection, outputs, sqlstate):
+    with pytest.raises(psycopg.Error) as raised:
+        duckdb_connection.execute(f"SELECT {outputs} FROM freight WHERE order_id < 2")
+    assert raised.value.sqlstate == sqlstate
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        f"json_contains({build_array_sql(MAX_DEPTH)}, '1')",
+        f"json_contains(json_array(repeat('[', {2 * MAX_DEPTH}), order_id), order_id)",
+        "json_contains(NULL, '1') IS NULL",
+        "(json_object('gold', 1) ->> lower(tier)) = '1'",
+        "json_array_length(json_array(1)) = 1",
+        """from_json('{"variant": 1}', '{"variant": "INT"}').variant = 1""",
+        "('[[1]]' -> '$' || '[*][*]')[1] = '1'",
+    ],
+    ids=lambda value: value[:20],
+)
+def test_ordinary_json_is_accepted(duckdb_connection, condition):
+    sql = f"SELECT {condition} FROM freight WHERE order_id = 3"
+    assert duckdb_connection.execute(sql).fetchone() == (True,)
