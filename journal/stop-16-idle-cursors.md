@@ -10,7 +10,7 @@ query. The longest idle ones finish it into a temporary file. Doing so for every
 slow reader of more than 4 GiB would fail.
 
 That alone failed the script, which opens cursors faster than they are written. So a user's next large result waits
-for them.
+for them. Then the allocators still kept 30 MB for each session's thread, which it now releases.
 
 **Cost and limits:** Such a cursor fails with 54000 if it has more than 4 GiB left. A client that stops reading in the
 middle of a statement is not counted. The watchdog still cancels the longest-running query, as the manual says: DuckDB

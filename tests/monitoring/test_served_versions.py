@@ -1,9 +1,13 @@
 import pytest
 
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
 from crossfeed.model.status import ShardStatus, ViewStatus
 from crossfeed.monitoring.metrics import format_metrics
 from crossfeed.monitoring.report import BuildStatus, PipelineStatus, ShardPosition
 from crossfeed.monitoring.served_versions import ServedVersions
+from crossfeed.serving.store.build_reports import build_served_report
+from crossfeed.serving.store.view_state import ViewState
 
 COMMITTED = BuildStatus("ids", 1, 7, "fresh", None, None, (ShardPosition("erp", 0, 1, "0/7", 1, "fresh", 1),))
 
@@ -39,3 +43,24 @@ def test_view_that_readers_cannot_follow_is_not_healthy(gateways, state, problem
     [view] = versions.describe_views([COMMITTED], gateways, 105)
     assert (view.state, view.positions[0].lag_seconds) == (state, 6)
     assert problem in PipelineStatus("id", 105, True, (view,)).list_problems()[0]
+
+
+def test_one_gateway_that_fails_queries_is_a_problem():
+    address, views = Address("host", 5433), {"ids": ViewState(build_gateway(7)["ids"])}
+    cut_off = build_served_report(address, views, TransientError("etcd is unreachable")).views
+    for failing, problem in (
+        (cut_off, "etcd is unreachable"),
+        (build_gateway(None, message="no S3"), "no S3"),
+    ):
+        [view] = ServedVersions().describe_views([COMMITTED], [build_gateway(7), failing], 100)
+        assert problem in PipelineStatus("id", 100, True, (view,)).list_problems()[0]
+
+
+def test_new_coordinator_continues_the_last_served_version():
+    views = tuple(ServedVersions().describe_views([COMMITTED], [build_gateway(3, 90)], 100))
+    for now in (110, 120):
+        versions = ServedVersions()
+        versions.continue_status(PipelineStatus("id", now - 10, True, views))
+        assert not list(versions.describe_views([], [], now))
+        [view] = views = tuple(versions.describe_views([COMMITTED], [], now))
+        assert (view.last_served_version, view.positions[0].lag_seconds) == (3, now - 90)

@@ -312,3 +312,20 @@ def test_queries_wait_for_a_published_successor_until_a_timeout(gateway, storage
         assert fetch_rows(gateway, "a") == [([3],)]
 
     follow(gateway, storage, False, scenario)
+
+
+def test_node_starts_while_a_replaced_build_is_in_the_catalog(gateway, storage):
+    set_catalog(storage, "a", "a")
+    for build in (1, 2):
+        Writer(storage, "a", build).commit_values(f"[{build}]")
+
+    async def run_follower():
+        follower = Follower(gateway.database, storage.objects, True)
+        await follower.read_committed_records(storage.metadata)
+        task = asyncio.create_task(follower.run())
+        while not task.done() and follower.get_served_sequences().keys() != {2}:
+            await asyncio.sleep(0.01)
+        assert not task.done(), task.exception()
+        assert fetch_rows(gateway, "a") == [([2],)]
+
+    asyncio.run(run_follower())

@@ -96,3 +96,17 @@ def test_new_coordinator_does_not_serve_an_earlier_build_from_a_node_that_is_beh
     connect_node(membership, 1, 0, {1: ManifestRef().sequence})
     run_coordinator(metadata, membership, lambda: read_record(metadata, key, ViewRecord).epoch == EPOCH)
     assert read_record(metadata, key, ViewRecord).build == 2
+
+
+def test_new_coordinator_reports_that_no_query_node_is_running(metadata, monkeypatch):
+    monkeypatch.setattr(query_nodes, "_PROBLEM_REPORT_DELAY", 0)
+    store_record(metadata, DIRECTORY_KEY, ServingDirectory(EPOCH - 1, {1: "freight"}, (), {}))
+    membership = Membership(1, 0, 0)
+    view = StoredView.from_flat_relation("view", 1, ())
+    membership.publish(ViewReport(ViewRecord("freight", 1, EPOCH, view, 1), "", False))
+    expected = {"freight": "no query node is running"}
+    run_coordinator(
+        metadata,
+        membership,
+        lambda: read_record(metadata, DIRECTORY_KEY, ServingDirectory).problems == expected,
+    )

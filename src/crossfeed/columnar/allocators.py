@@ -22,3 +22,9 @@ def start_releasing_free_memory() -> None:
     # With glibc, the system pool's `release_unused` is `malloc_trim`, which covers NumPy's arrays too.
     pa.set_memory_pool(pool := pa.system_memory_pool())
     threading.Thread(target=release_periodically, name="release-memory", daemon=True).start()
+
+
+def release_free_memory() -> None:
+    """Return what malloc, and Arrow's heap of the calling thread, keep for reuse."""
+    for pool in (pa.default_memory_pool(), pa.system_memory_pool()):
+        pool.release_unused()

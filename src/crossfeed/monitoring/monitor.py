@@ -6,6 +6,7 @@ HTTP server's threads and the publishing thread read, so neither can delay a ver
 
 import asyncio
 import logging
+import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -29,6 +30,7 @@ SAMPLE_INTERVAL = 1.0
 _HISTORY_LENGTH = 900
 _LIVENESS_TIMEOUT = 30.0
 _MAX_SAMPLE_AGE = 10.0
+_MIN_STALL_SECONDS, _RECONNECTION_SECONDS = 3.0, 10.0
 _logger = logging.getLogger(__name__)
 
 
@@ -78,6 +80,8 @@ class Monitor:
         self._get_membership: Callable[[], Membership | None] = lambda: None
         self._coordinator_address = ""
         self._sampled_at = time.monotonic()
+        self._reconnected_at = 0.0
+        self._process_id = secrets.token_hex(4)
 
     @property
     def config(self) -> Config:
@@ -112,15 +116,22 @@ class Monitor:
             await asyncio.sleep(SAMPLE_INTERVAL)
 
     def _sample_status(self, page_url: str) -> None:
+        if time.monotonic() - self._sampled_at > _MIN_STALL_SECONDS:
+            self._reconnected_at = time.monotonic() + _RECONNECTION_SECONDS
+        has_stalled = time.monotonic() < self._reconnected_at
         now, pipeline_id, self._sampled_at = time.time(), self._storage.pipeline_id, time.monotonic()
         membership, definitions = self._get_membership(), self.definitions
         if membership is None:
-            self.status = PipelineStatus(pipeline_id, now, False, (), page_url=self._active_page_url)
-            self._node_history = None
+            active_url = None if self._active_page_url == page_url else self._active_page_url
+            self.status = PipelineStatus(pipeline_id, now, False, (), page_url=active_url)
+            self._node_history, self._sampler, self.definitions = None, StatusSampler(), ()
             return
         config, history = self.config, self._node_history or NodeHistory(None)
-        sources = tuple(self._sampler.sample_sources(config, membership, definitions, now))
-        nodes = (NodeStatus("coordinator", self._coordinator_address), *list_nodes(membership))
+        sources = tuple(self._sampler.sample_sources(config, membership, definitions, now, has_stalled))
+        nodes = (
+            NodeStatus("coordinator", self._coordinator_address, "", self._process_id),
+            *list_nodes(membership),
+        )
         minimum_counts = dict.fromkeys(("coordinator", "worker", "gateway", "compactor"), 1)
         minimum_counts |= {"capture": len(sources), "exporter": min(len(config.exports), 1)}
         self.status = PipelineStatus(
@@ -132,7 +143,7 @@ class Monitor:
             nodes,
             page_url,
             tuple(describe_exports(config, self._export_records, membership, now)),
-            roles=history.add_sample(nodes, minimum_counts, now),
+            roles=history.add_sample(nodes, minimum_counts, now, has_stalled),
             events=tuple(history.events),
             currency=config.monitoring.currency,
             definitions_revision=self._definitions_revision,
@@ -149,14 +160,16 @@ class Monitor:
             return
         try:
             catalog, problem = read_catalog(metadata), read_request_state(metadata).problem
-            self.definitions = catalog.definitions
             self._definitions_revision = catalog.applied.revision if catalog.applied else None
             self._definitions_problem = str(problem) if problem else None
             self._export_records = read_export_records(metadata, self.config)
             entry = metadata.get(STATUS_KEY)
-            if self._node_history is None:  # The next sample continues the predecessor's events.
-                self._node_history = NodeHistory(decode_status(entry.value) if entry else None)
+            if self._node_history is None:  # The next sample continues the predecessor's.
+                if previous := decode_status(entry.value) if entry else None:
+                    self._sampler.served_versions.continue_status(previous)
+                self._node_history, self.definitions = NodeHistory(previous), catalog.definitions
                 return
+            self.definitions = catalog.definitions
             metadata.compare_and_swap(
                 STATUS_KEY, entry.revision if entry else ABSENT, encode_status(self.status)
             )

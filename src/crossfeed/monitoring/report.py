@@ -40,7 +40,8 @@ class BuildStatus(msgspec.Struct, frozen=True):
     Attributes:
         version: The last committed version.
         served_version: The oldest version that a gateway serves, if any does.
-        load_message: Why the gateways do not serve a published view yet.
+        load_message: Why some gateway does not serve a published view.
+        last_served_version: `served_version`, or its last value while that is None.
     """
 
     name: str
@@ -53,6 +54,7 @@ class BuildStatus(msgspec.Struct, frozen=True):
     access: tuple[AccessReport, ...] = ()
     served_version: int | None = None
     load_message: str | None = None
+    last_served_version: int | None = None
 
 
 class CaptureStatus(msgspec.Struct, frozen=True):
@@ -148,9 +150,8 @@ class PipelineStatus(msgspec.Struct, frozen=True):
             elif view.name not in published_names:
                 problems.append(f"view {view.name!r} is backfilling")
             elif view.state == "loading":
-                problems.append(
-                    f"no gateway serves view {view.name!r} yet: {view.load_message or 'starting'}"
-                )
+                subject = "no gateway serves" if view.served_version is None else "not every gateway serves"
+                problems.append(f"{subject} view {view.name!r} yet: {view.load_message or 'starting'}")
             problems += [
                 f"view {view.name!r} is {item.lag_seconds:.0f} s behind source {item.source!r}"
                 for item in view.positions

@@ -35,12 +35,16 @@ class RateEstimator:
         self._window_seconds = window_seconds
         self._samples: deque[tuple[float, float]] = deque()
 
-    def add_sample(self, now: float, total: float) -> float:
-        """Return the rate per second. A total that falls, as after a restart, begins a new window."""
+    def add_sample(self, now: float, total: float, is_current: bool = True) -> float:
+        """Return the rate per second. A total that falls, as after a restart, begins a new window.
+
+        A `total` that may be older than `now` is not kept, since a window that began there would overstate.
+        """
         if self._samples and (total < self._samples[-1][1] or now <= self._samples[-1][0]):
             self._samples.clear()
-        self._samples.append((now, total))
-        while len(self._samples) > 2 and now - self._samples[1][0] >= self._window_seconds:
+        if is_current or not self._samples:
+            self._samples.append((now, total))
+        while is_current and len(self._samples) > 2 and now - self._samples[1][0] >= self._window_seconds:
             self._samples.popleft()
         start_time, start_total = self._samples[0]
         return (total - start_total) / (now - start_time) if now > start_time else 0.0
@@ -73,7 +77,7 @@ class StatusSampler:
     """Keeps the earlier samples that rates need."""
 
     def __init__(self) -> None:
-        self._served_versions = ServedVersions()
+        self.served_versions = ServedVersions()
         self._rates: dict[tuple[ShardId, str], RateEstimator] = defaultdict(
             lambda: RateEstimator(_RATE_WINDOW_SECONDS)
         )
@@ -86,7 +90,7 @@ class StatusSampler:
     ) -> Iterator[BuildStatus]:
         committed = list(self._describe_committed(membership, definitions, now))
         gateways = [report.views for report in membership.served_reports.values()]
-        return self._served_versions.describe_views(committed, gateways, now)
+        return self.served_versions.describe_views(committed, gateways, now)
 
     def _describe_committed(
         self, membership: Membership, definitions: Sequence[ViewDefinition], now: float
@@ -128,7 +132,12 @@ class StatusSampler:
         )
 
     def sample_sources(
-        self, config: Config, membership: Membership, definitions: Sequence[ViewDefinition], now: float
+        self,
+        config: Config,
+        membership: Membership,
+        definitions: Sequence[ViewDefinition],
+        now: float,
+        has_stalled: bool = False,
     ) -> Iterator[CaptureStatus]:
         for shard_id in sorted({key for item in definitions for key in item.get_tables_by_shard()}):
             report, source = membership.captures.get(shard_id), config.sources.get(shard_id.source)
@@ -137,7 +146,9 @@ class StatusSampler:
             totals = {name: sum(getattr(item, name) for item in counters.egress) for name in _EGRESS_FIELDS}
             # Before the first report the totals are unknown, and must not count as zero in a rate.
             rates = {
-                name: round(self._rates[shard_id, name].add_sample(now, total), 1) if report else 0.0
+                name: round(self._rates[shard_id, name].add_sample(now, total, not has_stalled), 1)
+                if report
+                else 0.0
                 for name, total in (totals | {"change_count": counters.change_count}).items()
             }
             cost_per_gb = source.egress_cost_per_gb if source else 0.0

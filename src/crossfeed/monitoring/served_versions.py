@@ -8,8 +8,8 @@ from collections.abc import Collection, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from crossfeed.model.status import ViewStatus
-from crossfeed.monitoring.report import BuildStatus, ShardPosition, ViewState, classify_lag
+from crossfeed.model.status import ShardStatus, ViewStatus
+from crossfeed.monitoring.report import BuildStatus, PipelineStatus, ShardPosition, ViewState, classify_lag
 
 NO_GATEWAY_ERROR = "no gateway is connected to the coordinator, so readers get no new version"
 
@@ -19,6 +19,24 @@ class ServedVersions:
 
     def __init__(self) -> None:
         self._last_served: dict[str, list[ViewStatus]] = {}
+        self._inherited: dict[str, list[ViewStatus]] = {}
+
+    def continue_status(self, previous: PipelineStatus) -> None:
+        """Start from what readers had at the last sample of the previous coordinator."""
+        for view in previous.views:
+            shards = tuple(
+                ShardStatus(
+                    item.source,
+                    item.shard,
+                    item.generation,
+                    item.position,
+                    previous.time - item.lag_seconds,
+                    item.status,
+                )
+                for item in view.positions
+            )
+            if version := view.served_version or view.last_served_version:
+                self._inherited[view.name] = [ViewStatus(view.name, version, shards)]
 
     def describe_views(
         self, builds: Collection[BuildStatus], gateways: Collection[dict[str, ViewStatus]], now: float
@@ -32,19 +50,22 @@ class ServedVersions:
             name = committed.name
             statuses = [views[name] for views in gateways if name in views]
             served = [status for status in statuses if status.version is not None]
-            self._last_served[name] = known = served or self._last_served[name]
+            is_served = bool(gateways) and len(served) == len(gateways)
+            inherited = self._inherited.pop(name, [])
+            self._last_served[name] = known = served or self._last_served[name] or inherited
             causes = (shard.message for item in served for shard in item.shards if shard.status == "stale")
             error = committed.error or (next(causes, None) if gateways else NO_GATEWAY_ERROR)
             positions = tuple(_list_positions(committed, known, bool(error) or not served, now))
             lag = max((item.lag_seconds for item in positions), default=0.0)
-            state: ViewState = classify_lag(lag, bool(error)) if served or error else "loading"
+            state: ViewState = classify_lag(lag, bool(error)) if is_served or error else "loading"
             yield replace(
                 committed,
                 state=state,
                 error=error,
                 positions=positions,
                 served_version=min((item.version or 0 for item in served), default=None),
-                load_message=statuses[0].message if statuses and not served else None,
+                last_served_version=min((item.version or 0 for item in known), default=None),
+                load_message=next((item.message for item in statuses if item.version is None), None),
             )
 
 

@@ -134,7 +134,10 @@ def _build_view_row(view: BuildStatus) -> tuple[str, ...]:
     if not view.positions:
         return (view.name, "", "", view.state, format_backfill(view.backfill) if view.backfill else "")
     slowest = max(view.positions, key=lambda item: item.lag_seconds)
-    version, lag = str(view.served_version or view.version), format_duration(slowest.lag_seconds)
+    version, lag = (
+        str(view.served_version or view.last_served_version or view.version),
+        format_duration(slowest.lag_seconds),
+    )
     return (view.name, version, f"{slowest.source}/{slowest.shard}", view.state, lag)
 
 

@@ -7,15 +7,16 @@ from contextlib import suppress
 from functools import partial
 
 from crossfeed.cluster.connection import Connection
-from crossfeed.cluster.messages import GatewayReport, HeadRead, Message, ReadHead, ServedReport, ViewReport
+from crossfeed.cluster.messages import GatewayReport, HeadRead, Message, ReadHead, ViewReport
 from crossfeed.cluster.network import describe_bind_error
 from crossfeed.cluster.node import CoordinatorLink, Node, retry_transient_errors
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.serving.context import ReaderContext, SnapshotConfirmation
 from crossfeed.serving.sharding.client import QueryNodeClient
 from crossfeed.serving.sharding.query_node import QueryNode
 from crossfeed.serving.sharding.served_views import ServedViews
 from crossfeed.serving.sql.egress import read_egress
+from crossfeed.serving.store.build_reports import build_served_report
 from crossfeed.serving.store.checkpoints import remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase
 from crossfeed.serving.store.follower import Follower
@@ -51,7 +52,13 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         await asyncio.gather(
             views.run(),
             client.run(),
-            _serve_views(node, create_context, views.receive_report, lambda: GatewayReport({})),
+            _serve_views(
+                node,
+                create_context,
+                views.receive_report,
+                lambda: GatewayReport({}),
+                lambda: views.refresh_error,
+            ),
             asyncio.to_thread(compile_serving_kernels, database),
         )
         return
@@ -78,6 +85,7 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
             partial(create_context, None if is_exclusive else confirm_version),
             follower.receive_report,
             build_report,
+            lambda: None if is_exclusive else follower.metadata_error,
         ),
     )
 
@@ -107,6 +115,7 @@ def _serve_views(
     create_context: Callable[..., ReaderContext],
     receive_report: Callable[[ViewReport], None],
     build_report: Callable[[], GatewayReport],
+    get_metadata_error: Callable[[], TransientError | None],
 ) -> Awaitable[object]:
     async def handle_message(connection: Connection, message: Message, payload: bytes) -> None:
         assert isinstance(message, ViewReport)
@@ -122,7 +131,7 @@ def _serve_views(
     async def report_served_views() -> None:
         while True:
             views = context.database.get_latest_views()
-            link.notify(ServedReport(node.listen_address, {name: views[name].status for name in views}))
+            link.notify(build_served_report(node.listen_address, views, get_metadata_error()))
             await asyncio.sleep(_STATUS_REPORT_INTERVAL * node.config.polling_scale)
 
     async def accept_clients() -> None:

@@ -61,7 +61,7 @@ def _sort_shards(assigned: Iterable[QueryShard], shard_count: int) -> list[tuple
 
 
 class QueryNodeCoordinator:
-    """Does nothing until a query node connects. `metadata` must be fenced."""
+    """Does nothing in a pipeline that has never had a query node. `metadata` must be fenced."""
 
     def __init__(
         self, membership: Membership, metadata: MetadataStore, epoch: int, get_catalog: Callable[[], Catalog]
@@ -81,11 +81,14 @@ class QueryNodeCoordinator:
 
     async def run(self) -> None:
         changed, assigned_at, assigned_catalog = self._membership.serving_changed, 0.0, None
-        while not self._membership.query_nodes:
-            await asyncio.sleep(0.1)
         directory = await retry_transient_errors(
             lambda: asyncio.to_thread(read_record, self._metadata, DIRECTORY_KEY, ServingDirectory)
         )
+        while not self._membership.query_nodes:
+            if directory and time.monotonic() - self._started_at > _PROBLEM_REPORT_DELAY:
+                self._healthy_at.update(dict.fromkeys(directory.view_names, self._started_at))
+                break
+            await asyncio.sleep(0.1)
         self._expected_node_count = len(directory.nodes) if directory else 0
         while True:
             changed.clear()

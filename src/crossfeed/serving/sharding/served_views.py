@@ -65,7 +65,7 @@ class ServedViews:
         self._served: dict[str, ViewRecord] = {}
         self._refresh_lock = asyncio.Lock()
         self._refreshed_at = 0.0
-        self._refresh_error: TransientError | None = None
+        self.refresh_error: TransientError | None = None
         self._initial_names = {item.build: item.name for item in committed.catalog.definitions}
 
     def receive_report(self, report: ViewReport) -> None:
@@ -77,8 +77,8 @@ class ServedViews:
         """Adopt a read of the served records that began after this call. Concurrent callers share one."""
         called_at = time.monotonic()
         await asyncio.shield(self._refresh_since(called_at))
-        if self._refresh_error:
-            raise TransientError(self._refresh_error.message)
+        if self.refresh_error:
+            raise TransientError(self.refresh_error.message)
 
     async def confirm_version(self) -> SnapshotConfirmation | None:
         """Also wait for the versions that a gateway with all rows may have shown (see `version_ceilings`)."""
@@ -135,9 +135,9 @@ class ServedViews:
                     directory = await asyncio.to_thread(self._update_views, dict(self._builds))
                 except TransientError as error:
                     _logger.debug("cannot read the served versions: %s", error)
-                    self._refresh_error = error
+                    self.refresh_error = error
                 else:
-                    self._refresh_error = None
+                    self.refresh_error = None
                     self._client.set_nodes(directory.nodes)
                     self._client.pins[self] = list_snapshot_ids(self._database.get_latest_views())
 

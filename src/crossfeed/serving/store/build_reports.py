@@ -5,8 +5,11 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from crossfeed.cluster.messages import ViewReport
+from crossfeed.cluster.messages import ServedReport, ViewReport
+from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
 from crossfeed.model.status import LOADING_MESSAGE, ShardStatus, SnapshotId, ViewStatus
+from crossfeed.serving.store.view_state import ViewStates
 from crossfeed.storage.records import ViewRecord
 
 _COORDINATOR_SILENCE_TIMEOUT = 10.0
@@ -24,6 +27,22 @@ def list_published_sources(name: str, records: Iterable[ViewRecord]) -> tuple[st
 
 def build_unserved_status(name: str, message: str, records: Iterable[ViewRecord]) -> ViewStatus:
     return ViewStatus(name, None, (), message, unserved_sources=list_published_sources(name, records))
+
+
+def mark_stale(status: ViewStatus, cause: str) -> ViewStatus:
+    shards = tuple(replace(shard, status="stale", message=cause) for shard in status.shards)
+    return replace(status, shards=shards, message=cause)
+
+
+def build_served_report(
+    address: Address, views: ViewStates, metadata_error: TransientError | None
+) -> ServedReport:
+    """`metadata_error` keeps the gateway from confirming versions, so its readers get only errors."""
+    statuses = {name: state.status for name, state in views.items()}
+    if metadata_error:
+        cause = f"the gateway at {address} fails its queries: {metadata_error.message}"
+        statuses = {name: mark_stale(status, cause) for name, status in statuses.items()}
+    return ServedReport(address, statuses)
 
 
 class BuildReports:

@@ -14,8 +14,6 @@ from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from crossfeed.cluster.compute_lock import ComputeLock
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import wait_for_event
@@ -23,7 +21,7 @@ from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.serving.sql.lexer import fold_case
 from crossfeed.serving.store.build_follower import BuildFollower
-from crossfeed.serving.store.build_reports import build_unserved_status
+from crossfeed.serving.store.build_reports import build_unserved_status, mark_stale
 from crossfeed.serving.store.checkpoints import get_checkpoint_name, remove_other_directories
 from crossfeed.serving.store.database import QueryDatabase, select_served_builds
 from crossfeed.storage.metadata_store import MetadataStore
@@ -50,6 +48,7 @@ class Follower:
 
     Attributes:
         is_stopping: Makes `run` remove all views and return.
+        metadata_error: That of the latest poll of the metadata store.
     """
 
     def __init__(
@@ -62,6 +61,7 @@ class Follower:
     ) -> None:
         """With `publish_version`, every reported version is served, and then that is called with its view."""
         self.is_stopping = False
+        self.metadata_error: TransientError | None = None
         self._is_only_gateway = is_only_gateway
         self._database = database
         self._objects = objects
@@ -139,6 +139,9 @@ class Follower:
                 await self.read_committed_records(metadata)
             except TransientError as error:
                 _logger.debug("cannot read the catalog: %s", error)
+                self.metadata_error = error
+            else:
+                self.metadata_error = None
 
     async def wait_for_committed_versions(self, metadata: MetadataStore) -> None:
         """Return once every exposed view is at or past the version that was committed at the call.
@@ -242,7 +245,8 @@ class Follower:
             await wait_for_event(self._record_events[build], 0 if follower.backlog else interval)
         self._removed_builds.add(build)
         await call(follower.drop_table)
-        del self._builds[build], self._record_events[build]
+        del self._builds[build]
+        self._record_events.pop(build, None)
         self._builds_by_name[name].remove(build)
         executor.shutdown()
 
@@ -265,5 +269,4 @@ class Follower:
         elif has_ended:
             status = self._database.get_latest_views()[pending.name].status
             cause = f"the view is being replaced: {pending.message}"
-            shards = tuple(replace(shard, status="stale", message=cause) for shard in status.shards)
-            self._database.set_status(replace(status, shards=shards, message=cause))
+            self._database.set_status(mark_stale(status, cause))

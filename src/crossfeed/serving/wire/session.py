@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from crossfeed.columnar.allocators import release_free_memory
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.context import ReaderContext
 from crossfeed.serving.errors import FatalSqlError, SqlError, SqlState
@@ -107,6 +108,7 @@ class Session:
                     self._cancellation.start_statement(self._settings.statement_timeout_seconds)
                     with suppress(SqlError):  # The next fetch raises it.
                         self._reader.spool_running_stream()
+                    release_free_memory()
 
     def _handle_message(self, message_type: bytes, body: MessageBody) -> bool:
         """Return whether the message succeeded. One timeout covers a statement's Parse through Execute."""
