@@ -11,3 +11,9 @@ Found by the independent core tester. The manual promises that a refused file ch
 **Cause.** `store_request` uses `OwnedRecord.acquire`, which, unlike `write`, does not settle an unknown outcome.
 `record_refusal` in `cluster/apply.py` stores its `TransientError` as a refusal, and `adopt_file` is skipped.
 Reading the key back is not enough: the coordinator may already have accepted and deleted the request.
+
+**Fix.** Storing the same request again is harmless, since a request that equals the applied definitions changes no revision.
+So `store_request` repeats the write until it gets a reply. If the store stays silent for 30 s, it raises `UnknownOutcomeError`,
+which is logged as such and not stored as a refusal.
+
+**Test.** `tests/cluster/test_lost_request_reply.py`.

@@ -1,6 +1,7 @@
 import msgspec
 import pytest
 
+from crossfeed.cluster.apply import apply_coordinator_file
 from crossfeed.cluster.catalog import store_catalog
 from crossfeed.cluster.coordinator.catalog_owner import CatalogOwner
 from crossfeed.cluster.reload import ConfigWatcher
@@ -9,7 +10,7 @@ from crossfeed.config.loader import load_config
 from crossfeed.storage.definition_records import read_request_state
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import CATALOG_KEY, Catalog
+from crossfeed.storage.records import CATALOG_KEY, Catalog, read_catalog
 from tests.cli.support import write_config
 
 CONFIG = """
@@ -65,3 +66,25 @@ def test_catalog_of_format_1_reports_a_file_with_other_views(tmp_path, create_da
     )
     CatalogOwner(storage, ConfigWatcher(write_config(tmp_path, sources, {"ids": sql})))
     assert bool(read_request_state(storage.metadata).problem) == ("amount" in sql)
+
+
+def test_signal_with_an_unedited_older_file_keeps_the_applied_revision(tmp_path, create_database):
+    def apply_views(*names):
+        (tmp_path / "operator").mkdir(exist_ok=True)
+        path = write_config(tmp_path / "operator", sources, dict.fromkeys(names, sql), settings)
+        store_catalog(load_config(path), storage)
+        watcher.adopt_definitions(read_catalog(storage.metadata).applied)
+
+    sources, sql = {"east": create_database()}, "SELECT id FROM east.orders"
+    settings = f'[storage]\nurl = "{tmp_path}/data"'
+    watcher = ConfigWatcher(write_config(tmp_path, sources, {"kept": sql, "retired": sql}, settings))
+    storage = open_storage(watcher.config)
+    apply_views("kept", "retired")
+    apply_views("kept")
+    write_config(tmp_path, sources, {"kept": sql}, settings)
+    apply_views("kept", "added")
+    apply_coordinator_file(watcher, storage, "the reload")
+    assert read_request_state(storage.metadata).request is None
+    write_config(tmp_path, sources, {"kept": sql, "retired": sql}, settings)
+    apply_coordinator_file(watcher, storage, "the reload")
+    assert read_request_state(storage.metadata).request.definitions.views.keys() == {"kept", "retired"}

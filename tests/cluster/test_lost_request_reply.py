@@ -1,9 +1,5 @@
 """A request whose write takes effect without a reply."""
 
-from contextlib import suppress
-
-import pytest
-
 from crossfeed.cluster.apply import record_refusal
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.loader import load_config
@@ -24,12 +20,11 @@ class LostReplyStore(SqliteMetadataStore):
         return revisions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/lost-reply-refuses-applied-file.md")
 def test_stored_request_is_not_reported_as_refused(tmp_path, create_database):
     path = write_config(tmp_path, {"east": create_database()}, {"ids": "SELECT id FROM east.orders"})
     request = DefinitionRequest(extract_definitions(load_config(path)), "the reload")
     metadata = LostReplyStore(tmp_path / "metadata")
-    with suppress(TransientError), record_refusal(metadata, request.origin):
+    with record_refusal(metadata, request.origin):
         store_request(metadata, request)
     state = read_request_state(metadata)
-    assert state.request is None or state.problem is None or state.problem.is_pending
+    assert (state.request, state.problem) == (request, None)

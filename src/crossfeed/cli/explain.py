@@ -9,8 +9,8 @@ from crossfeed.cluster.catalog import (
     add_donors,
     choose_origins,
     compute_sql_digest,
-    compute_table_digests,
     estimate_build,
+    find_reconfigured_mirrors,
     plan_build,
 )
 from crossfeed.cluster.source_catalog import SourceCatalog
@@ -30,9 +30,8 @@ def resolve_definition(config: Config, name: str, catalog: Catalog, sources: Sou
     """Return the stored build that matches `config`, or else a new one, which needs the view's sources."""
     sql_digest = compute_sql_digest(config, name)
     for stored in reversed(catalog.definitions):
-        digests = (sql_digest, compute_table_digests(config, stored.plan))
-        is_unchanged = (stored.sql_digest, stored.table_digests) == digests and not stored.is_frozen
-        if stored.name == name and is_unchanged:
+        is_unchanged = (stored.name, stored.sql_digest) == (name, sql_digest) and not stored.is_frozen
+        if is_unchanged and not find_reconfigured_mirrors(config, stored):
             return stored
     return plan_build(config, name, catalog.next_build, sources)
 
@@ -62,14 +61,16 @@ def format_view_plans(config: Config, view_name: str | None) -> str:
     sources = SourceCatalog(config, storage.pipeline_id if storage else create_pipeline_id())
     definitions = {name: resolve_definition(config, name, catalog, sources) for name in names}
     added = [
-        estimate_build(config, add_donors(item, catalog.definitions, stored), sources)
+        estimate_build(config, add_donors(config, item, catalog.definitions, stored), sources)
         for item in definitions.values()
         if item not in catalog.definitions
     ]
     for name in config.views.keys() - names if added else ():  # Views that start together share their scans.
         with suppress(CrossfeedError):
             if (item := resolve_definition(config, name, catalog, sources)) not in catalog.definitions:
-                added.append(estimate_build(config, add_donors(item, catalog.definitions, stored), sources))
+                added.append(
+                    estimate_build(config, add_donors(config, item, catalog.definitions, stored), sources)
+                )
     definitions |= {item.name: item for item in choose_origins(config, added, catalog.definitions, stored)}
     reports = {view.build: view.access for view in status.views} if status else {}
     sections = []

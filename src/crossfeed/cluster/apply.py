@@ -16,6 +16,7 @@ from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.storage.definition_records import (
     DefinitionProblem,
     DefinitionRequest,
+    UnknownOutcomeError,
     read_request_state,
     store_problem,
     store_request,
@@ -33,6 +34,8 @@ def record_refusal(metadata: MetadataStore, origin: str) -> Iterator[None]:
     """Store the error that ends the block, for `crossfeed status`, and raise it."""
     try:
         yield
+    except UnknownOutcomeError:
+        raise
     except CrossfeedError as error:
         with suppress(CrossfeedError):
             store_problem(metadata, DefinitionProblem(origin, str(error)))
@@ -47,7 +50,7 @@ def apply_coordinator_file(watcher: ConfigWatcher, storage: PipelineStorage, ori
         # A signal that only rotates a password must not undo what has been applied from another file.
         is_outdated = (
             applied is not None
-            and applied.definitions != definitions == extract_definitions(watcher.file_config)
+            and applied.definitions != definitions == watcher.file_definitions
             and definitions.compute_digest() in applied.replaced_digests
         )
         if is_outdated:
@@ -57,6 +60,7 @@ def apply_coordinator_file(watcher: ConfigWatcher, storage: PipelineStorage, ori
                 check_config(config, storage)
             store_request(storage.metadata, DefinitionRequest(definitions, origin))
         watcher.adopt_file(config)
+        watcher.file_definitions = definitions
 
 
 class SupervisorConfig:

@@ -15,6 +15,7 @@ from crossfeed.cluster.source_types import find_retyped_mirrors, update_source_t
 from crossfeed.cluster.table_growth import find_outgrown_builds, measure_row_counts, update_estimates
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.pipeline import Config
+from crossfeed.config.sources import PostgresConfig, TableConfig
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.cell_errors import get_value_column_name
 from crossfeed.model.errors import ConfigError, CrossfeedError
@@ -62,17 +63,23 @@ def _compute_sql_digests(config: Config) -> dict[str, str]:
     return {name: _compute_digest(item.canonical_sql) for name, item in references.items()}
 
 
-def compute_column_digests(config: Config, table: TableSchema) -> dict[str, str]:
-    """Return, by column name, a digest of the configuration that decides its values. URLs are not in it."""
+def compute_column_digests(
+    config: Config, table: TableSchema, shard_count: int | None = None, is_declared: bool | None = None
+) -> dict[str, str]:
+    """Return, by column name, a digest of the configuration that decides its values. URLs are not in it.
+
+    `shard_count` and `is_declared`, which says whether the table has a section, default to those in `config`.
+    """
     source = config.sources.get(table.source)
     section = getattr(source, "tables", {}).get(table.name)
     settings = section.model_dump(exclude_defaults=True) if section else {}
-    is_declared = section is not None and settings.keys() != {"null_on_error"}
+    if is_declared is None:
+        is_declared = section is not None and settings.keys() != {"null_on_error"}
     columns = settings.pop("columns", {})
     for name in settings.pop("null_on_error", ()):
         name = match_name(name, table.arrow_schema.names)
         columns[name] = [columns.get(name), "null_on_error"]
-    shared = [source.type, len(source.urls), is_declared, settings] if source else None
+    shared = [source.type, shard_count or len(source.urls), is_declared, settings] if source else None
     return {
         column.name: _compute_digest([shared, columns.get(column.name)]) for column in table.value_columns
     }
@@ -82,10 +89,48 @@ def compute_table_digests(config: Config, plan: Plan) -> tuple[dict[str, str], .
     return tuple(compute_column_digests(config, mirror.table) for mirror in plan.mirrors)
 
 
+def _update_digests(config: Config, mirror: Mirror, digests: dict[str, str]) -> dict[str, str]:
+    """Replace each of the stored `digests` by the current one, if the column's values are the same.
+
+    They depend neither on the number of shards, nor on whether a PostgreSQL table has a section.
+    """
+    current = compute_column_digests(config, mirror.table)
+    if digests == current:
+        return digests
+    is_optional = isinstance(config.sources.get(mirror.table.source), PostgresConfig)
+    equivalent = {
+        item
+        for is_declared in ((False, True) if is_optional else (None,))
+        for item in compute_column_digests(config, mirror.table, mirror.shard_count, is_declared).items()
+    }
+    return {name: current[name] if (name, value) in equivalent else value for name, value in digests.items()}
+
+
+def _matches_source(config: Config, mirror: Mirror) -> bool:
+    """Compare what the digests omit: the shards, and a section in another letter case than its table."""
+    table, source = mirror.table, config.sources.get(mirror.table.source)
+    if source is None or len(source.urls) != mirror.shard_count:
+        return False
+    if (section_name := match_name(table.name, source.tables)) == table.name:
+        return True
+    section = source.tables[section_name] if section_name else TableConfig()
+
+    def select_columns(names: Iterable[str]) -> set[str]:
+        return {name.lower() for name in names} & {name.lower() for name in table.value_names}
+
+    key_names = getattr(section, "primary_key", table.primary_key)
+    has_same_key = {name.lower() for name in key_names} == select_columns(table.primary_key)
+    return has_same_key and select_columns(section.null_on_error) == select_columns(table.null_on_error)
+
+
 def find_reconfigured_mirrors(config: Config, definition: ViewDefinition) -> list[Mirror]:
     """Return the mirrors that `config` declares differently than when `definition` was planned."""
-    pairs = zip(definition.plan.mirrors, definition.table_digests, strict=True)
-    return [mirror for mirror, digests in pairs if digests != compute_column_digests(config, mirror.table)]
+    return [
+        mirror
+        for mirror, digests in zip(definition.plan.mirrors, definition.table_digests, strict=True)
+        if _update_digests(config, mirror, digests) != compute_column_digests(config, mirror.table)
+        or not _matches_source(config, mirror)
+    ]
 
 
 def _freeze(definition: ViewDefinition, mirror: Mirror, cause: str) -> ViewDefinition:
@@ -144,18 +189,20 @@ def _describe_alteration(planned: TableSchema, actual: TableSchema) -> str | Non
 
 
 def _choose_donors(
-    mirror: Mirror, digests: dict[str, str], candidates: Iterable[ViewDefinition], stored: ViewSnapshot
+    config: Config, mirror: Mirror, candidates: Iterable[ViewDefinition], stored: ViewSnapshot
 ) -> tuple[Donor, ...]:
     """Cover the columns of `mirror` greedily with full mirrors. Those that are still captured come first."""
-    key = mirror.table.key_names
+    key, digests = mirror.table.key_names, compute_column_digests(config, mirror.table)
     missing = {column.name for column in mirror.table.columns}.difference(key)
     offers = []
     for candidate in candidates:
         other = candidate.find_mirror(mirror.table)
         if not other or other.name in stored.records[candidate.build].partial_mirrors:
             continue
-        if (other.table.key_names, other.shard_count) == (key, mirror.shard_count):
+        # A mirror with fewer shards is frozen, so repair fetches the rows of the others.
+        if other.table.key_names == key and other.shard_count <= mirror.shard_count:
             other_digests = candidate.table_digests[candidate.plan.mirrors.index(other)]
+            other_digests = _update_digests(config, other, other_digests)
             # A column comes together with its error column.
             names = {
                 column.name
@@ -290,7 +337,7 @@ class _Reconciliation:
 
     def _add_build(self, definition: ViewDefinition) -> None:
         self._sources.check_prerequisites([definition])
-        definition = add_donors(definition, self._definitions, self._stored)
+        definition = add_donors(self._config, definition, self._definitions, self._stored)
         self._added[definition.name] = estimate_build(self._config, definition, self._sources)
 
     def _replan_build(self, definition: ViewDefinition) -> ViewDefinition:
@@ -353,15 +400,15 @@ def plan_build(config: Config, name: str, build: int, sources: SourceCatalog) ->
 
 
 def add_donors(
-    definition: ViewDefinition, existing: Iterable[ViewDefinition], stored: ViewSnapshot
+    config: Config, definition: ViewDefinition, existing: Iterable[ViewDefinition], stored: ViewSnapshot
 ) -> ViewDefinition:
     if definition.name in stored.catalog.reloaded_views:
         return definition
     candidates = {item.name: item for item in existing if stored.is_published(item.build)}.values()
     donors = {
         mirror.name: chosen
-        for mirror, digests in zip(definition.plan.mirrors, definition.table_digests, strict=True)
-        if (chosen := _choose_donors(mirror, digests, candidates, stored))
+        for mirror in definition.plan.mirrors
+        if (chosen := _choose_donors(config, mirror, candidates, stored))
     }
     return replace(definition, donors=donors)
 
@@ -403,7 +450,7 @@ def choose_origins(
     """Give each mirror of the estimated builds in `added` its first access path and its donors."""
 
     def choose_for_build(definition: ViewDefinition, scanned_tables: set[str]) -> ViewDefinition:
-        definition = add_donors(definition, existing, stored)
+        definition = add_donors(config, definition, existing, stored)
         copied_tables = {
             m.table.label for m in definition.plan.mirrors if not definition.get_scanned_table(m)
         }

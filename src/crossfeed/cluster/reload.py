@@ -20,7 +20,7 @@ from crossfeed.config.definitions import Definitions, extract_definitions, merge
 from crossfeed.config.loader import load_config
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError
-from crossfeed.storage.definition_records import AppliedDefinitions
+from crossfeed.storage.definition_records import AppliedDefinitions, UnknownOutcomeError
 
 SUPERVISED_VARIABLE = "CROSSFEED_SUPERVISED"
 START_MESSAGE = "start"
@@ -36,6 +36,7 @@ class ConfigWatcher:
     Attributes:
         file_config: The contents of this process's file, as last accepted.
         config: `file_config` with the applied definitions, once it has been given any.
+        file_definitions: Those in the file when it was last read. `file_config` may keep earlier sections.
     """
 
     def __init__(self, path: Path) -> None:
@@ -53,6 +54,7 @@ class ConfigWatcher:
         else:
             signal.signal(signal.SIGHUP, lambda number, frame: self._signals.put(number))
             self.config = self.file_config = load_config(path)
+        self.file_definitions = extract_definitions(self.file_config)
 
     def wait_for_start(self) -> None:
         """Wait until the supervisor, if there is one, has prepared the storage."""
@@ -66,6 +68,8 @@ class ConfigWatcher:
             while self._signals.get():
                 try:
                     reload_config()
+                except UnknownOutcomeError as error:
+                    _logger.error("the outcome of the reload is unknown: %s", error)
                 except Exception as error:
                     trace = None if isinstance(error, CrossfeedError) else error
                     _logger.error("the configuration was not reloaded: %s", error, exc_info=trace)
@@ -96,7 +100,8 @@ class ConfigWatcher:
             _logger.warning("this node keeps the sources' previous URLs: %s", error)
             return self.file_config
         sections = {name: getattr(loaded, name) for name in _RELOADABLE_SECTIONS}
-        if extract_definitions(loaded) != definitions:
+        self.file_definitions = extract_definitions(loaded)
+        if self.file_definitions != definitions:
             sections = {name: getattr(self.file_config, name) | value for name, value in sections.items()}
         return self.file_config.model_copy(update=sections)
 

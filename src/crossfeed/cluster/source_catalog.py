@@ -18,6 +18,7 @@ from crossfeed.model.schema import TableDescription, TableProfile, TableSchema
 from crossfeed.model.types import covers_source_type
 from crossfeed.sources.base import Source
 from crossfeed.sources.identity import check_distinct_shards
+from crossfeed.sources.rate_limit import RateLimiter
 from crossfeed.sources.registry import create_source
 from crossfeed.storage.records import (
     ShardId,
@@ -26,6 +27,7 @@ from crossfeed.storage.records import (
 
 ResultT = TypeVar("ResultT")
 _THREAD_COUNT = 32
+_RATE_LIMITERS: dict[tuple[str, ShardId, float | None], RateLimiter] = {}
 
 
 def merge_columns(tables: Iterable[TableSchema]) -> list[TableSchema]:
@@ -62,19 +64,28 @@ def merge_tables(definitions: Iterable[ViewDefinition]) -> dict[ShardId, list[Ta
 class SourceCatalog:
     """Read-only access to the schemas and settings of the configured sources.
 
-    `min_row_counts`, by table label, correct the sources' statistics, which can be out of date.
+    `min_row_counts`, by table label, correct the sources' statistics, which can be out of date. All
+    catalogs of a process with the same `budget_share` of `max_queries_per_second` share that budget.
     """
 
     def __init__(
-        self, config: Config, pipeline_id: str, min_row_counts: dict[str, int] | None = None
+        self,
+        config: Config,
+        pipeline_id: str,
+        min_row_counts: dict[str, int] | None = None,
+        budget_share: float = 1.0,
     ) -> None:
+        self._budget_share = budget_share
         self._min_row_counts = min_row_counts or {}
         self._config = config
         self._pipeline_id = pipeline_id
         self._descriptions: dict[tuple[str, tuple[str, ...]], TableDescription] = {}
 
     def create_source(self, shard_id: ShardId) -> Source:
-        return create_source(*shard_id, self._config.sources[shard_id.source], self._pipeline_id)
+        config = self._config.sources[shard_id.source]
+        rate = config.max_queries_per_second and config.max_queries_per_second * self._budget_share
+        limiter = _RATE_LIMITERS.setdefault((self._pipeline_id, shard_id, rate), RateLimiter(rate))
+        return create_source(*shard_id, config, self._pipeline_id, rate_limiter=limiter)
 
     def describe_table(self, typed_source_name: str, name_parts: Sequence[str]) -> TableDescription:
         """Describe the union of a table's shards, which must all have the same schema."""

@@ -19,7 +19,12 @@ _CONNECTOR_CLASSES = {
 
 
 def create_source(
-    source_name: str, shard: int, config: SourceConfig, pipeline_id: str, meter: EgressMeter | None = None
+    source_name: str,
+    shard: int,
+    config: SourceConfig,
+    pipeline_id: str,
+    meter: EgressMeter | None = None,
+    rate_limiter: RateLimiter | None = None,
 ) -> Source:
     """Return the connector for `config.urls[shard]`."""
     check_url_is_known(source_name, config, shard)
@@ -28,7 +33,7 @@ def create_source(
         shard,
         config,
         pipeline_id,
-        RateLimiter(config.max_queries_per_second),
+        rate_limiter or RateLimiter(config.max_queries_per_second),
         meter or EgressMeter(),
     )
     return pkgutil.resolve_name(_CONNECTOR_CLASSES[config.type])(context)

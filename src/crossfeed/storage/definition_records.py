@@ -16,6 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from crossfeed.config.definitions import Definitions
+from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
 
@@ -23,6 +24,11 @@ DEFINITIONS_PREFIX = "definitions/"
 _REQUEST_KEY = f"{DEFINITIONS_PREFIX}request"
 _PROBLEM_KEY = f"{DEFINITIONS_PREFIX}problem"
 _MAX_REPLACED_DIGEST_COUNT = 1000
+_STORE_TIMEOUT, _RETRY_DELAY = 30.0, 0.1
+
+
+class UnknownOutcomeError(TransientError):
+    """The metadata store has stopped answering during the write of a request."""
 
 
 class DefinitionRequest(msgspec.Struct, frozen=True):
@@ -94,7 +100,20 @@ def read_request_state(metadata: MetadataStore) -> RequestState:
 
 
 def store_request(metadata: MetadataStore, request: DefinitionRequest) -> None:
-    OwnedRecord.acquire(metadata, _REQUEST_KEY, DefinitionRequest, lambda stored: request)
+    """Raises `UnknownOutcomeError` if a write may have taken effect. Storing a request twice is harmless."""
+    metadata.get(_REQUEST_KEY)  # A store that is down has certainly not changed.
+    deadline = time.monotonic() + _STORE_TIMEOUT
+    while True:
+        try:
+            OwnedRecord.acquire(metadata, _REQUEST_KEY, DefinitionRequest, lambda stored: request)
+            return
+        except TransientError as error:
+            if time.monotonic() > deadline:
+                raise UnknownOutcomeError(
+                    f"the request may or may not have been stored: {error.message}",
+                    "Once the metadata store answers, `crossfeed apply --dry-run` shows what differs.",
+                ) from error
+            time.sleep(_RETRY_DELAY)
 
 
 def store_problem(metadata: MetadataStore, problem: DefinitionProblem) -> None:

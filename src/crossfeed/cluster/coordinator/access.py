@@ -11,8 +11,10 @@ delay. Until then a source whose changes need lookups is *held*: the view advanc
 """
 
 import asyncio
+import functools
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -43,6 +45,13 @@ from crossfeed.storage.records import (
 )
 
 _ESTIMATE_REFRESH_INTERVAL = 600.0
+_ESTIMATE_BUDGET_SHARE = 0.2
+
+
+@functools.cache
+def _get_estimate_executor(source_name: str) -> ThreadPoolExecutor:
+    """Estimates that wait for a source's budget must not occupy the threads that commit versions."""
+    return ThreadPoolExecutor(1, f"estimates of {source_name}")
 
 
 @dataclass(frozen=True)
@@ -80,15 +89,18 @@ class AccessController:
                     continue
                 if mirror not in reconfigured and (can_shrink_mirrors(source) or estimate.path == "lookup"):
                     with suppress(CrossfeedError):
-                        sources, references = (
-                            SourceCatalog(config, pipeline_id),
-                            self._definition.table_references,
-                        )
-                        current = await asyncio.to_thread(sources.estimate_table, mirror, references[name])
+                        sources = SourceCatalog(config, pipeline_id, budget_share=_ESTIMATE_BUDGET_SHARE)
+                        arguments = (sources.estimate_table, mirror, self._definition.table_references[name])
+                        executor = _get_estimate_executor(mirror.table.source)
+                        current = await asyncio.wrap_future(executor.submit(*arguments))
                         estimate = replace(estimate, row_count=current.row_count, profile=current.profile)
                 controller.model = CostModel(mirror, estimate, source)
-            while config is get_config() and time.monotonic() < deadline:
+            while self._has_same_sources(config, get_config()) and time.monotonic() < deadline:
                 await asyncio.sleep(DECISION_INTERVAL)
+
+    def _has_same_sources(self, config: Config, other: Config) -> bool:
+        names = (mirror.table.source for mirror in self._definition.plan.mirrors)
+        return config is other or all(config.sources.get(name) == other.sources.get(name) for name in names)
 
     def update_paths(self, record: ViewRecord, captures: Mapping[ShardId, CaptureRecord]) -> ViewRecord:
         """Return the record from which the next version starts."""

@@ -50,8 +50,9 @@ class DonorState:
         return not is_in_repair and self.get_mirror_name(mirror) not in incomplete
 
     def has_reached(self, mirror: Mirror, backfills: Sequence[Backfill]) -> bool:
-        cursors = map(self.record.get_cursor, list_shards(mirror))
-        return all(
+        shard_ids = list_shards(mirror)
+        cursors = map(self.record.get_cursor, shard_ids)
+        return {cursor.shard_id for cursor in self.record.cursors}.issuperset(shard_ids) and all(
             cursor.sequence >= backfill.start_sequence
             and cursor.position.log_offset >= backfill.start.position.log_offset
             for cursor, backfill in zip(cursors, backfills, strict=True)

@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from crossfeed.cluster.catalog import compute_sql_digest, compute_table_digests
+from crossfeed.cluster.catalog import compute_sql_digest, find_reconfigured_mirrors
 from crossfeed.cluster.source_catalog import SourceCatalog
 from crossfeed.cluster.verification.database import open_scratch_database
 from crossfeed.cluster.verification.join_check import compare_with_join
@@ -56,7 +56,7 @@ def find_published_definition(config: Config, storage: PipelineStorage, view_nam
     for definition in reversed(views.catalog.definitions):
         if (
             (definition.name, definition.sql_digest) == (view_name, sql_digest)
-            and definition.table_digests == compute_table_digests(config, definition.plan)
+            and not find_reconfigured_mirrors(config, definition)
             and not definition.is_frozen
             and views.is_published(definition.build)
         ):

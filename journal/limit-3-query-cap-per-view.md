@@ -1,0 +1,10 @@
+# LIMIT-3: each view had its own query budget in the coordinator
+
+The independent tester of MongoDB counted 99 queries in a second under a cap of 20. Each of 12 views refreshed its estimates through a
+connector with a new rate limiter, and did so at every apply.
+
+All connectors that a process creates for planning now share one limiter per shard. The refresh has a fifth of the cap, runs on a thread of its
+own, and follows an apply only if one of the view's sources has changed. What remains: these budgets are beside capture's. Routing them
+through capture would not work for a new source, whose capture starts after its views are planned.
+
+Cost: planning many views of a capped source takes longer. Test: `test_catalogs_of_a_process_share_the_query_budget`.
