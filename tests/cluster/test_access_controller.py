@@ -179,3 +179,25 @@ def test_source_is_held_until_its_log_reaches_the_new_history(tmp_path, monkeypa
         assert not controller.try_hold_sources(build.record)
     build.report_history(ERP, (1, 100))
     assert not controller.list_held_sources()
+
+
+def test_source_whose_lookup_has_failed_is_held_between_attempts(build, monkeypatch):
+    build.publish()
+    attempted_at = time.monotonic()
+    assert not build.controller.try_postpone_lookups(build.record, attempted_at)
+    build.membership.lookup_failures["erp.orders"] = (time.monotonic(), "the table is locked")
+    assert build.controller.try_postpone_lookups(build.record, attempted_at)
+    monkeypatch.setattr(time, "monotonic", lambda: attempted_at)
+    assert build.controller.list_held_sources() == {"erp"}
+    monkeypatch.setattr(time, "monotonic", lambda: attempted_at + 600)
+    assert not build.controller.list_held_sources()
+
+
+def test_mirror_is_widened_only_if_its_log_is_within_the_history(build):
+    build.publish()
+    build.report_history(ERP, (1, 150))
+    assert not build.controller.list_outrun_mirrors(build.record), "a repair would also wait for the log"
+    build.captures[ERP] = replace(build.captures[ERP], checkpoint=Checkpoint(Position(1, 200)))
+    build.report_history(ERP, (1, 150))
+    mirrors = build.controller.list_outrun_mirrors(build.record)
+    assert build.controller.widen_for_repair(build.record, mirrors).partial_mirrors.keys() == {"crm_tiers"}

@@ -1,5 +1,6 @@
 """Default settings, a PostgreSQL log that is 10 minutes late, and a new capture session."""
 
+import psycopg
 import pytest
 
 from crossfeed.cli.explain import format_view_plans
@@ -89,3 +90,15 @@ def test_other_source_advances_while_the_history_is_missing(shop, event):
     pipeline.wait_for(lambda: shop.execute(_HOLDERS_SQL))
     shop.proxy.set_delay(0)
     shop.wait_for_prices(price + 2, price + 200)
+
+
+def test_other_source_advances_while_a_looked_up_table_is_locked(shop):
+    [(price, _)] = shop.pipeline.query("SELECT * FROM prices")
+    with psycopg.connect(shop.url) as migration:
+        migration.execute("LOCK TABLE items")
+        shop.execute("UPDATE picks SET code = code + 1000")
+        [(lsn,)] = shop.execute("SELECT pg_current_wal_flush_lsn() - '0/0'")
+        shop.pipeline.wait_for(lambda: shop.pipeline.read_capture("shop").checkpoint.position.offset >= lsn)
+        shop.depot.execute("UPDATE picks SET code = 5000")
+        shop.wait_for_prices(price, 5000)
+    shop.wait_for_prices(price + 1000, 5000)

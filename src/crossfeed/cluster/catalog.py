@@ -43,6 +43,8 @@ from crossfeed.storage.records import (
     ShardId,
     ViewDefinition,
     ViewSnapshot,
+    read_capture_records,
+    read_catalog,
     read_view_snapshot,
 )
 
@@ -524,6 +526,20 @@ def is_planned_from(catalog: Catalog, config: Config) -> bool:
     return has_same_sql and not any(find_reconfigured_mirrors(config, item) for item in newest.values())
 
 
+def _check_removed_shards(config: Config, storage: PipelineStorage) -> None:
+    """URLs are not stored, so no capture could release the slot of a shard that has left the file."""
+    applied = read_catalog(storage.metadata).applied
+    for (name, shard), record in read_capture_records(storage.metadata).items():
+        was_configured = applied is None or shard < applied.definitions.shard_counts.get(name, 0)
+        is_configured = name in config.sources and shard < len(config.sources[name].urls)
+        if was_configured and not is_configured and record.checkpoint and record.source_type == "postgres":
+            raise ConfigError(
+                f"source {name!r} shard {shard} has left the file, and its replication slot would retain WAL",
+                "Put it back, start, and remove it while Crossfeed runs. That also works for a server that "
+                "no longer exists.",
+            )
+
+
 def store_catalog(config: Config, storage: PipelineStorage) -> str:
     """Apply `config` before any node starts, so that an error changes no source. Return the request's id."""
     request = DefinitionRequest(extract_definitions(config), "the start of `crossfeed run`")
@@ -532,6 +548,7 @@ def store_catalog(config: Config, storage: PipelineStorage) -> str:
         catalog = reconcile_catalog(config, storage.pipeline_id, read_view_snapshot(storage.metadata))
         return replace(catalog, applied=accept_request(catalog.applied, request))
 
+    _check_removed_shards(config, storage)
     earlier_request_revision = read_request_state(storage.metadata).request_revision
     OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, reconcile)
     finish_request(storage.metadata, earlier_request_revision, None)

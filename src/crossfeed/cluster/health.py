@@ -14,7 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from crossfeed.model.concurrency import map_concurrently
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import CrossfeedError
+from crossfeed.sources.base import Source
 from crossfeed.storage.object_store import create_directory
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import PIPELINE_KEY
@@ -51,6 +52,11 @@ def measure_delay(storage: PipelineStorage, directory: Path | None = None) -> fl
     return delay + _time_operation(transfer_object)
 
 
+def measure_source_delay(source: Source) -> float:
+    """Return the delay of connecting to `source`, and of one query."""
+    return _time_operation(lambda: source.fetch_identity([]))
+
+
 def _time_operation(operation: Callable[[], object]) -> float:
     """Return the delay of `operation`, which is `_TIMEOUT` if it fails."""
     started_at, cpu_seconds = time.monotonic(), time.process_time()
@@ -58,7 +64,7 @@ def _time_operation(operation: Callable[[], object]) -> float:
         ThreadPoolExecutor(1).submit(operation).result(_TIMEOUT)
     except TimeoutError:
         pass
-    except (TransientError, OSError):
+    except (CrossfeedError, OSError):
         return _TIMEOUT
     return max(0.0, time.monotonic() - started_at - (time.process_time() - cpu_seconds))
 

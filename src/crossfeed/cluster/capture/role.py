@@ -29,6 +29,7 @@ from crossfeed.cluster.capture.session import CaptureSession, UnreadableStateErr
 from crossfeed.cluster.capture.suspensions import Suspensions
 from crossfeed.cluster.catalog import find_reconfigured_mirrors
 from crossfeed.cluster.connection import Connection
+from crossfeed.cluster.health import measure_source_delay
 from crossfeed.cluster.lease import HANDOVER_DELAY, Lease
 from crossfeed.cluster.messages import CaptureReport, HeadRead, Message, ReadHead, ReadViews, ViewsRead
 from crossfeed.cluster.node import CoordinatorLink, Node, RepeatedErrorLog
@@ -100,7 +101,7 @@ class _ActiveCapture:
         self._lookups = lookups
         self._heads = heads
         self._config = self._seen_config = node.config
-        self._source = self._create_source()
+        self._source = self._last_opened_source = self._create_source()
         self._suspensions = Suspensions()
         self._repair_groups = RepairGroups(shard_id)
         self._gap_backoff = Backoff(*_GAP_BACKOFF_DELAYS)
@@ -264,12 +265,28 @@ class _ActiveCapture:
         )
         self._lookups.session, self._state_unreadable_since = session, None
         try:
+            self._release_previous_database(database_id)
             store_database_id(self._source, database_id, self._record)
             yield session
         finally:
             session.close()
             self._lookups.session = None
             self._source.context.waits.clear()
+
+    def _release_previous_database(self, database_id: str) -> None:
+        """Once a session has opened in another database, nothing reads the previous one's log."""
+
+        def drop_log(source: Source) -> None:
+            try:
+                if source.fetch_identity([]).database_id == previous_id:  # It may lead to the new one.
+                    source.drop()
+            except CrossfeedError as error:
+                _logger.error("%s may still hold this pipeline's replication slot: %s", previous_id, error)
+
+        previous, previous_id = self._last_opened_source, self._record.value.database_id
+        if previous.context.url != self._source.context.url and previous_id not in ("", database_id):
+            threading.Thread(target=drop_log, args=(previous,), daemon=True).start()
+        self._last_opened_source = self._source
 
     def _get_tables(self, views: ViewSnapshot) -> list[TableSchema]:
         if definition := self._find_conflict(self._config, views):
@@ -444,6 +461,12 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
         _logger.warning("handing over, because this process cannot reach the coordinator")
         lease.abandon()
 
+    def measure_delay() -> float:
+        """A slow route to the source delays capture as a slow host does."""
+        config = watcher.config if _has_shard(watcher.config, shard_id) else node.config
+        source = create_source(*shard_id, config.sources[shard_id.source], node.storage.pipeline_id)
+        return max(measure_source_delay(source), node.measure_delay())
+
     def capture_while_elected() -> None:
         nonlocal last_report
         while True:
@@ -452,7 +475,7 @@ async def run_capture(node: Node, watcher: ConfigWatcher, shard_id: ShardId) -> 
                 f"leases/{shard_id.key}",
                 time_scale=node.config.polling_scale,
                 store=node.storage.objects,
-                measure_delay=node.measure_delay,
+                measure_delay=measure_delay,
             )
             handover = asyncio.run_coroutine_threadsafe(hand_over_if_partitioned(lease), loop)
             try:

@@ -8,6 +8,8 @@ A mirror moves between paths without stopping the view, and each version on the 
 
 A history that capture holds starts anew with each session, and a late log reaches that start only after its
 delay. Until then a source whose changes need lookups is *held*: the view advances in its other sources.
+So is a source whose lookups fail, between two attempts. A mirror whose versions keep taking longer than the
+history lasts is widened by a repair, which needs no history.
 """
 
 import asyncio
@@ -138,7 +140,31 @@ class AccessController:
         )
 
     def list_held_sources(self) -> set[str]:
-        return {item.model.mirror.table.source for item in self._controllers.values() if item.update_hold()}
+        held = (
+            item for item in self._controllers.values() if item.update_hold() or item.are_lookups_postponed()
+        )
+        return {item.model.mirror.table.source for item in held}
+
+    def try_postpone_lookups(self, failed: ViewRecord, attempted_at: float) -> bool:
+        """Like `try_hold_sources`, for a lookup that has failed although its history exists."""
+        mirrors, held = self._definition.plan.mirrors, self.list_held_sources()
+        if failed.version is None or len({mirror.table.source for mirror in mirrors} - held) < 2:
+            return False
+        return any(
+            self._controllers[mirror.name].try_postpone_lookups(failed, attempted_at)
+            for mirror in filter(failed.needs_lookups, mirrors)
+            if mirror.table.source not in held
+        )
+
+    def list_outrun_mirrors(self, failed: ViewRecord) -> list[Mirror]:
+        """Return the mirrors whose source's history has passed the version `failed` while that ran."""
+        mirrors = filter(failed.needs_lookups, self._definition.plan.mirrors)
+        return [mirror for mirror in mirrors if self._controllers[mirror.name].has_outrun_history(failed)]
+
+    def widen_for_repair(self, record: ViewRecord, mirrors: Sequence[Mirror]) -> ViewRecord:
+        for mirror in mirrors:
+            record = self._controllers[mirror.name].widen_for_repair(record)
+        return record
 
     def plan_steps(
         self, base: ViewRecord, record: ViewRecord, step_count: int, is_netted: bool = False

@@ -17,6 +17,7 @@ from crossfeed.cluster.coordinator.attempts import PlannedVersion, VersionChain
 from crossfeed.cluster.coordinator.gaps import Gap
 from crossfeed.cluster.coordinator.lost_objects import LostObjectDetector
 from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.cluster.coordinator.mirror_access import OUTRUN_HISTORY_CAUSE
 from crossfeed.cluster.coordinator.pacing import VersionPacer, VersionQueue
 from crossfeed.cluster.coordinator.placement import get_single_range_limit
 from crossfeed.cluster.coordinator.replica_set import ReplicaSet, ReplicaState
@@ -40,7 +41,7 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import CrossfeedError, DataError, TransientError, UnreadableObjectError
 from crossfeed.model.positions import LogOffset
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord, read_log_ends
+from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord, list_shards, read_log_ends
 
 _IDLE_CHECK_INTERVAL = 0.25
 _TRANSIENT_RETRY_DELAY = 0.1
@@ -244,17 +245,16 @@ class ViewMaintainer:
                 self._latest = self.store.record
                 return True
         if runners is None:
-            cause = "workers are loading the view" if self._membership.workers else "no worker is running"
+            # After a failed step the replicas roll back, which must not hide why it failed.
+            cause = self._state.failure or "workers are loading the view"
+            cause = cause if self._membership.workers else "no worker is running"
             self._set_state(self._state.record_delay(str(self._replicas.error or cause), now))
             return False
         schedule = await self._create_schedule(scheduler, len(runners))
         try:
             return await self._commit_schedule(schedule, scheduler, runners)
         except TransientError:
-            if not (
-                self._access.has_history(schedule.record) or self._access.try_hold_sources(schedule.record)
-            ):
-                await asyncio.sleep(max(_MISSING_HISTORY_RETRY_DELAY, time.monotonic() - now))
+            await self._handle_lookup_failure(schedule.record, now)
             raise
         except DataError as error:
             unfinished = scheduler.find_unfinished_logs(schedule.record)
@@ -262,6 +262,23 @@ class ViewMaintainer:
                 self._set_state(self._state.postpone_next_repair(now))
                 await self._request_repairs(dict.fromkeys(unfinished, Gap(str(error))))
             raise
+
+    async def _handle_lookup_failure(self, failed: ViewRecord, attempted_at: float) -> None:
+        """Get around any lookup for which the version `failed` may have failed."""
+        if self._access.has_history(failed):
+            self._access.try_postpone_lookups(failed, attempted_at)
+            return
+        if self._access.try_hold_sources(failed):
+            return
+        mirrors = self._access.list_outrun_mirrors(failed) if self._latest.cursors else []
+        self._set_state(self._state.record_missing_history(is_outrun=bool(mirrors)))
+        if self._state.is_widening_due(attempted_at):
+            self._set_state(self._state.postpone_next_repair(attempted_at))
+            shard_ids = [shard_id for mirror in mirrors for shard_id in list_shards(mirror)]
+            widened = self._access.widen_for_repair(self._latest, mirrors)
+            await self._request_repairs(dict.fromkeys(shard_ids, Gap(OUTRUN_HISTORY_CAUSE)), widened)
+        else:
+            await asyncio.sleep(max(_MISSING_HISTORY_RETRY_DELAY, time.monotonic() - attempted_at))
 
     async def _prepare_scheduler(self) -> Scheduler | None:
         """Request the repairs that the logs need. Return None unless all of them can be read."""
@@ -307,8 +324,8 @@ class ViewMaintainer:
         is_stopped = donor._state.error is not None or donor._is_superseded()
         return DonorState(donor.definition, donor.store, donor.store.record, is_stopped)
 
-    async def _request_repairs(self, gaps: dict[ShardId, Gap]) -> None:
-        await self.store.commit_record(transitions.request_repairs(self._latest, gaps))
+    async def _request_repairs(self, gaps: dict[ShardId, Gap], record: ViewRecord | None = None) -> None:
+        await self.store.commit_record(transitions.request_repairs(record or self._latest, gaps))
         self._latest = self.store.record
         self._set_state(self._state.end_netting())
 

@@ -76,6 +76,7 @@ class Membership:
         gateways: The objects that each gateway has pinned.
         replica_loads: The replicas, of all views, whose rows are being loaded.
         looked_up_tables: The tables in which a worker has asked for a lookup.
+        lookup_failures: By table label, the monotonic time and the cause of its last failed lookup of keys.
         serving_changed: Set when `query_nodes` or `view_reports` has a new entry.
     """
 
@@ -91,6 +92,7 @@ class Membership:
         self.compactors: list[Connection] = []
         self.view_reports: dict[int, ViewReport] = {}
         self.looked_up_tables: set[TableSchema] = set()
+        self.lookup_failures: dict[str, tuple[float, str]] = {}
         self.replica_loads: set[tuple[Worker, ReplicaId]] = set()
         self._standby_count = standby_count
         self._shrink_delay = shrink_delay
@@ -264,7 +266,12 @@ class Membership:
     async def relay_lookup(self, request: LookUpRows) -> RowsFound:
         """Capture accepts no connections, since it may run in the source's network."""
         self.looked_up_tables.add(request.table)
-        return await self.capture_connections[request.shard_id].request(request, RowsFound)
+        try:
+            return await self.capture_connections[request.shard_id].request(request, RowsFound)
+        except TransientError as error:
+            if request.page_token is None:
+                self.lookup_failures[request.table.label] = (time.monotonic(), error.message)
+            raise
 
     async def relay_head_request(self, request: ReadHead) -> HeadRead:
         if request.shard_id not in self.capture_connections:

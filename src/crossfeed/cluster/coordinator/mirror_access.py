@@ -13,7 +13,7 @@ from crossfeed.cluster.coordinator.eviction import EvictionSchedule
 from crossfeed.cluster.coordinator.membership import Membership
 from crossfeed.cluster.messages import CaptureReport, MirrorActivity
 from crossfeed.engine.relation import Slice
-from crossfeed.model.access import ACCESS_PATHS, AccessReport, LookupTotals
+from crossfeed.model.access import ACCESS_PATHS, AccessPath, AccessReport, LookupTotals
 from crossfeed.planner.cost_model import CostModel, Observation
 from crossfeed.storage.records import (
     MirrorSize,
@@ -24,8 +24,10 @@ from crossfeed.storage.records import (
 
 _WINDOW_SECONDS = 30.0
 DECISION_INTERVAL = 1.0
+OUTRUN_HISTORY_CAUSE = "a version took longer than the source keeps the history for its lookups"
 SLICE_ROW_COUNT_PER_RANGE = 100_000
 _PAGE_BACKOFF_DELAYS = (2.0, 600.0)
+_MIN_LOOKUP_RETRY_DELAY, _MAX_LOOKUP_RETRY_DELAY = 1.0, 10.0
 _logger = logging.getLogger(__name__)
 
 
@@ -34,6 +36,14 @@ class _Batch(NamedTuple):
     kind: str
     lookups: LookupTotals
     lag_seconds: float
+
+
+class _LookupOutage(NamedTuple):
+    """Lookups have failed since `started_at`, and are next tried at `retry_at`. Times are monotonic."""
+
+    started_at: float
+    retry_at: float
+    cause: str
 
 
 class MirrorController:
@@ -48,6 +58,7 @@ class MirrorController:
         self._page_backoff = Backoff(*_PAGE_BACKOFF_DELAYS)
         self._page_requested_at: float | None = None
         self._held_at: float | None = None
+        self._lookup_outage: _LookupOutage | None = None
         self._warnings: tuple[str, ...] = ()
 
     def request_history(self, record: ViewRecord) -> ViewRecord:
@@ -95,6 +106,38 @@ class MirrorController:
             self._held_at is not None and time.monotonic() - self._held_at < self.model.config.max_log_delay
         )
 
+    def try_postpone_lookups(self, failed: ViewRecord, attempted_at: float) -> bool:
+        """Hold the source for a while if a lookup has failed since `attempted_at`, as on a locked table."""
+        failed_at, cause = self._membership.lookup_failures.get(self._mirror.table.label, (0.0, ""))
+        if not cause or failed_at < attempted_at or not self.has_history(failed):
+            return False
+        now = time.monotonic()
+        # The other sources wait during each attempt, so they get a multiple of that time in between.
+        delay = max(min(3 * (now - attempted_at), _MAX_LOOKUP_RETRY_DELAY), _MIN_LOOKUP_RETRY_DELAY)
+        outage = self._lookup_outage
+        started_at = outage.started_at if outage and attempted_at < outage.retry_at + _WINDOW_SECONDS else now
+        self._lookup_outage = _LookupOutage(started_at, now + delay, cause)
+        return self.are_lookups_postponed()
+
+    def are_lookups_postponed(self) -> bool:
+        """After `max_log_delay` the view stops with the cause."""
+        if (outage := self._lookup_outage) is None:
+            return False
+        return time.monotonic() < min(outage.retry_at, outage.started_at + self.model.config.max_log_delay)
+
+    def has_outrun_history(self, failed: ViewRecord) -> bool:
+        """Return whether the history has passed the version `failed`, although the log is within it."""
+        reports = (self._membership.captures[shard_id] for shard_id in self._shard_ids)
+        return not self.has_history(failed) and all(map(_has_reached_history, reports))
+
+    def widen_for_repair(self, record: ViewRecord) -> ViewRecord:
+        """Return `record` on the widest path that its log allows. A repair must fetch the missing rows."""
+        path: AccessPath = "prefilter" if self._mirror.table.predicate else "mirror"
+        peak_row_count = record.partial_mirrors[self._mirror.name].peak_row_count
+        state = PartialMirror(path, self.model.estimate.needs_lookups(path), peak_row_count)
+        reasons = record.path_reasons | {self._mirror.name: OUTRUN_HISTORY_CAUSE}
+        return self._store_state(replace(record, path_reasons=reasons), state)
+
     def choose_evicted_slice(self, record: ViewRecord) -> Slice | None:
         budget = 0 if self.model.config.access == "prefilter" else self.model.config.max_mirror_bytes
         slice_row_count = SLICE_ROW_COUNT_PER_RANGE * self._membership.range_count
@@ -114,6 +157,8 @@ class MirrorController:
         if record.version is None:
             return record
         lookups = sum((item.lookups for item in activities if item.lookups), LookupTotals())
+        if lookups.key_count:
+            self._lookup_outage = None
         kind = "scan" if is_scanning else "lookup" if lookups.key_count else "local"
         self._batches.append(_Batch(time.monotonic(), kind, lookups, self._get_source_lag()))
         if not (state := record.partial_mirrors.get(name)):
@@ -199,6 +244,8 @@ class MirrorController:
             warnings.append(
                 "its source's changes need lookups, and wait until the log reaches a held snapshot"
             )
+        if self._lookup_outage and time.monotonic() < self._lookup_outage.retry_at + _WINDOW_SECONDS:
+            warnings.append(f"its source's changes wait for a lookup: {self._lookup_outage.cause}")
         for warning in set(warnings).difference(self._warnings):
             _logger.warning("view %r, mirror of %s: %s", record.name, self._mirror.table.label, warning)
         self._warnings = tuple(warnings)

@@ -30,6 +30,7 @@ from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord
 
 _DATA_ERROR_RETRY_DELAY = 3.0
 _DELAY_REPORT_SECONDS = 10.0
+_MAX_OUTRUN_COUNT = 3
 _FIRST_REPAIR_DELAY, _MAX_REPAIR_DELAY = 60.0, 3600.0
 
 
@@ -40,6 +41,8 @@ class BuildState:
     Attributes:
         error: Why the build is stopped, as users see it.
         move_count: How often the current version has left a slow worker.
+        failure: Why its last attempt failed.
+        outrun_count: How many attempts in a row have taken longer than a source's history lasts.
     """
 
     error: str | None = None
@@ -49,6 +52,8 @@ class BuildState:
     move_count: int = 0
     repair_delay: float = 0.0
     repair_due_at: float = float("-inf")
+    failure: str | None = None
+    outrun_count: int = 0
 
     def record_success(self, record: ViewRecord) -> "BuildState":
         error = record.errors.describe_blocking()
@@ -64,7 +69,9 @@ class BuildState:
         return state.record_stop(cause) if now - since >= _DELAY_REPORT_SECONDS else state
 
     def record_transient_error(self, cause: str, has_left_worker: bool, now: float) -> Self:
-        state = dataclasses.replace(self, is_taking_over=False, move_count=self.move_count + has_left_worker)
+        state = dataclasses.replace(
+            self, is_taking_over=False, move_count=self.move_count + has_left_worker, failure=cause
+        )
         return state.record_delay(cause, now)
 
     def record_data_error(self, cause: str, attempt_seconds: float) -> tuple[Self, float]:
@@ -76,6 +83,13 @@ class BuildState:
     def is_repair_due(self, now: float) -> bool:
         """Return whether a repair may follow a `DataError`."""
         return self.is_netting and now >= self.repair_due_at
+
+    def record_missing_history(self, is_outrun: bool) -> Self:
+        return dataclasses.replace(self, outrun_count=self.outrun_count + 1 if is_outrun else 0)
+
+    def is_widening_due(self, now: float) -> bool:
+        """Return whether a repair may widen the mirrors whose history the attempts have outrun."""
+        return self.outrun_count >= _MAX_OUTRUN_COUNT and now >= self.repair_due_at
 
     def postpone_next_repair(self, now: float) -> Self:
         delay = min(max(2 * self.repair_delay, _FIRST_REPAIR_DELAY), _MAX_REPAIR_DELAY)

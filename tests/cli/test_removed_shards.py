@@ -1,0 +1,25 @@
+"""No slot or publication stays in a database that has left the configuration."""
+
+from tests.cli.support import list_replication_objects, run_command, write_config
+from tests.rebuild.support import ObservedPipeline
+
+
+def test_first_shard_is_released_by_a_reload_and_cannot_be_removed_while_stopped(tmp_path, create_database):
+    def write_shards(shard_urls):
+        return write_config(
+            tmp_path, {"east": '", "'.join(shard_urls)}, {"ids": "SELECT id FROM east.orders"}
+        )
+
+    urls = [create_database(), create_database()]
+    pipeline = ObservedPipeline(write_shards(urls), worker_count=1)
+    with pipeline:
+        pipeline.wait_for_status("ids", "fresh")
+    result = run_command("run", write_shards(urls[1:]), "--listen", "127.0.0.1:0")
+    assert (result.returncode, "shard 1 has left the file" in result.stdout) == (2, True)
+    write_shards(urls)
+    with pipeline:
+        pipeline.wait_for_status("ids", "fresh")
+        write_shards(urls[1:])
+        assert pipeline.reload()
+        pipeline.wait_for(lambda: pipeline.query("SELECT count(*) FROM ids") == [(2,)])
+        pipeline.wait_for(lambda: [len(list_replication_objects(url)) for url in urls] == [0, 2])
