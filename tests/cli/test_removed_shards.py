@@ -1,6 +1,6 @@
 """No slot or publication stays in a database that has left the configuration."""
 
-from tests.cli.support import list_replication_objects, run_command, write_config
+from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
 from tests.rebuild.support import ObservedPipeline
 
 
@@ -23,3 +23,15 @@ def test_first_shard_is_released_by_a_reload_and_cannot_be_removed_while_stopped
         assert pipeline.reload()
         pipeline.wait_for(lambda: pipeline.query("SELECT count(*) FROM ids") == [(2,)])
         pipeline.wait_for(lambda: [len(list_replication_objects(url)) for url in urls] == [0, 2])
+
+
+def test_slot_is_released_while_all_captured_tables_are_missing(tmp_path, create_database):
+    url = create_database()
+    path = write_config(tmp_path, {"east": url}, {"ids": "SELECT id FROM east.orders"})
+    with ObservedPipeline(path, worker_count=1) as pipeline:
+        pipeline.wait_for_status("ids", "fresh")
+        execute_sql(url, "DROP TABLE orders")
+        pipeline.wait_for(lambda: not list_replication_objects(url))
+        assert len(pipeline.query("SELECT id FROM ids")) == 2
+        execute_sql(url, "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (7)")
+        pipeline.wait_for(lambda: pipeline.query("SELECT id FROM ids") == [(7,)])

@@ -60,7 +60,7 @@ class GatedStore(LocalObjectStore):
         return StepDone(pieces, 1, deferred_data=data)
 
 
-def commit_two_versions(storage):
+def commit_two_versions(storage, run=asyncio.run):
     compile_kernels()
     membership = Membership(RANGE_COUNT, 0, 0.0)
     record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
@@ -83,7 +83,7 @@ def commit_two_versions(storage):
     async def plan_successor(parent):
         return plan_version(parent) if parent.version == 1 else None
 
-    asyncio.run(chain.commit_versions(store.record, plan_version(store.record), plan_successor, lambda: None))
+    run(chain.commit_versions(store.record, plan_version(store.record), plan_successor, lambda: None))
 
 
 def create_storage(directory, failing_part=None):
@@ -111,3 +111,32 @@ def test_failure_discards_only_the_later_versions(tmp_path, failing_part, expect
     with pytest.raises(TransientError):
         commit_two_versions(storage)
     assert read_view_snapshot(storage.metadata).records[1].version == expected_version
+
+
+def test_cancellation_does_not_wait_for_a_blocked_commit(tmp_path):
+    storage, is_blocked, may_commit = create_storage(tmp_path), threading.Event(), threading.Event()
+
+    def block_write(name, data):
+        is_blocked.set()
+        may_commit.wait()
+
+    async def block_successor(request, reply_type):
+        if request.target.sequence == 1:
+            return await run_step(request, reply_type)
+        storage.objects.has_successor.set()
+        return await asyncio.Event().wait()
+
+    async def cancel_chain(coroutine):
+        task = asyncio.create_task(coroutine)
+        await asyncio.to_thread(lambda: is_blocked.wait() and storage.objects.has_successor.wait())
+        task.cancel()
+        done, _ = await asyncio.wait([task], timeout=30)
+        may_commit.set()
+        assert done
+
+    run_step, storage.objects.run_step, storage.objects.put = (
+        storage.objects.run_step,
+        block_successor,
+        block_write,
+    )
+    commit_two_versions(storage, lambda coroutine: asyncio.run(cancel_chain(coroutine)))

@@ -3,19 +3,20 @@
 import os
 import tempfile
 from contextlib import closing
+from pathlib import Path
 
 import duckdb
 import numpy as np
 import pyarrow as pa
 import pytest
 
-from crossfeed.model.errors import CacheCorruptionError
+from crossfeed.model.errors import CacheCorruptionError, LocalDiskError
 from crossfeed.model.private_database import is_corruption_error, open_private_database
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.serving.errors import SqlError
 from crossfeed.serving.wire.results import RowStream
 from crossfeed.sources.comparison import RowComparison
-from crossfeed.storage.temporary_files import open_temporary_file
+from crossfeed.storage.temporary_files import open_temporary_file, translate_full_disk
 from tests.columnar.cache_files import flip_bits, list_cache_files
 
 
@@ -70,3 +71,8 @@ def test_duckdb_detects_a_damaged_spill_file(tmp_path, random):
         flip_bits(max(tmp_path.iterdir(), key=lambda path: path.stat().st_size), random, 20)
         with pytest.raises(duckdb.Error, check=is_corruption_error):
             database.sql("SELECT sum(value) FROM items").fetchall()
+
+
+def test_full_disk_is_a_transient_error():
+    with pytest.raises(LocalDiskError, match="TMPDIR"), translate_full_disk():
+        Path("/dev/full").write_bytes(b"rows")

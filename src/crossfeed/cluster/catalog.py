@@ -147,7 +147,8 @@ def _freeze_altered(
     """Invalidate the mirrors whose table in the shard `source` lacks their key or one of their columns.
 
     A table that cannot be described counts only if it blocks capture, since a MongoDB collection may be
-    dropped and return. If none can, the URL or the credentials are wrong, and nothing is invalidated.
+    dropped and return. If none can, and the database holds no log for this pipeline, the URL or the
+    credentials are wrong, and nothing is invalidated.
     """
     shard_id = ShardId(source.context.source_name, source.context.shard)
     references = {
@@ -162,10 +163,11 @@ def _freeze_altered(
             schemas[name] = source.describe_table(name_parts).schema
         except ConfigError as error:
             errors[name] = error.message
+    is_own_database = bool(schemas) or (is_blocked and _holds_log(source))
     results = []
     for definition in definitions:
         actual = {}
-        for mirror in definition.get_captured_mirrors(shard_id) if schemas else ():
+        for mirror in definition.get_captured_mirrors(shard_id) if is_own_database else ():
             name = mirror.table.name
             if name in schemas and (cause := _describe_alteration(mirror.table, schemas[name])):
                 definition = _freeze(definition, mirror, cause)
@@ -178,6 +180,13 @@ def _freeze_altered(
         actual = {name: table for name, table in actual.items() if name not in definition.invalid_mirrors}
         results.append(update_source_types(definition, actual))
     return results
+
+
+def _holds_log(source: Source) -> bool:
+    try:
+        return source.holds_log()
+    except ConfigError:
+        return False
 
 
 def _describe_alteration(planned: TableSchema, actual: TableSchema) -> str | None:

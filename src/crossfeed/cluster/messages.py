@@ -1,5 +1,6 @@
 """The messages between nodes. Each is MessagePack, optionally followed by Arrow data."""
 
+import re
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -39,6 +40,10 @@ class Attempt(NamedTuple):
 
     def get_object_name(self, build: int, suffix: str) -> str:
         return f"{get_view_key(build)}/{self.epoch}-{self.number}-{suffix}"
+
+    @staticmethod
+    def is_object_name(name: str) -> bool:
+        return re.fullmatch("[0-9]+-[0-9]+-.+", name.rpartition("/")[2]) is not None
 
     @staticmethod
     def parse_object_name(name: str) -> "Attempt":

@@ -371,5 +371,9 @@ class Source(ABC, Generic[ConfigT]):
     def compile_kernels(self) -> None:
         """Compile the decoder's loops before their first use, which takes seconds on a new machine."""
 
+    def holds_log(self) -> bool:
+        """Return whether the source retains its log for this pipeline, until `drop`."""
+        return False
+
     def drop(self) -> None:
         """Remove everything that sessions of this pipeline have created in the source."""

@@ -1,5 +1,6 @@
 """Segments: the objects in which capture stores changes and backfill chunks."""
 
+import re
 from collections.abc import Mapping
 
 import msgspec
@@ -9,6 +10,8 @@ from crossfeed.model.changes import Changes, decode_changes, encode_changes
 from crossfeed.model.positions import Position
 from crossfeed.storage.encoding import Extent, ObjectBuilder, encode_header, read_header, read_table
 from crossfeed.storage.object_store import ObjectStore
+
+_STREAM_NAME_PATTERN = re.compile(r".+/[0-9]{12}-[0-9]+")
 
 
 class SegmentPart(msgspec.Struct, frozen=True):
@@ -64,6 +67,10 @@ class Stream(msgspec.Struct, frozen=True):
         """Return whether the object `name` is registered, or may yet be registered by the current writer."""
         prefix, sequence, _ = parse_stream_name(name)
         return prefix == self.prefix and sequence >= self.first_sequence and name == self.get_name(sequence)
+
+
+def is_stream_name(name: str) -> bool:
+    return _STREAM_NAME_PATTERN.fullmatch(name) is not None
 
 
 def parse_stream_name(name: str) -> tuple[str, int, int]:

@@ -1,14 +1,17 @@
 """Temporary files that never return other bytes than were written."""
 
+import errno
 import io
 import os
 import tempfile
 import zlib
 from array import array
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, BinaryIO, cast
 
-from crossfeed.model.errors import report_corruption
+from crossfeed.model.errors import LocalDiskError, report_corruption
 
 _BLOCK_SIZE = 64 << 10
 
@@ -19,6 +22,20 @@ def open_temporary_file(directory: Path | None = None, max_memory_size: int = _B
     A write always appends. A read raises `CacheCorruptionError` if the disk has changed the bytes.
     """
     return cast(BinaryIO, _VerifiedFile(directory, max_memory_size))
+
+
+@contextmanager
+def translate_full_disk() -> Iterator[None]:
+    """Raise `LocalDiskError` if the block fails because the system's temporary directory is full."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        raise LocalDiskError(
+            f"cannot write a temporary file in {tempfile.gettempdir()}: {error.strerror}",
+            "Free space there, or set TMPDIR to a larger disk.",
+        ) from error
 
 
 class _VerifiedFile(io.BufferedIOBase):

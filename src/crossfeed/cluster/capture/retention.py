@@ -10,7 +10,7 @@ from crossfeed.model.plan import Mirror
 from crossfeed.model.positions import Checkpoint
 from crossfeed.model.schema import TableSchema
 from crossfeed.storage.records import Backfill, CaptureRecord, ShardId, TableGap, ViewDefinition, ViewSnapshot
-from crossfeed.storage.segments import Stream, parse_stream_name
+from crossfeed.storage.segments import Stream, is_stream_name, parse_stream_name
 
 
 @dataclass(frozen=True)
@@ -226,11 +226,12 @@ def is_requested(backfill: Backfill, requests: Collection[BackfillRequest]) -> b
 def find_garbage(record: CaptureRecord, listed_names: Iterable[str]) -> list[str]:
     """Return the names that can never be read again. `record` must be durable, and newer than the listing.
 
-    A later writer's objects are kept, because the caller may have been fenced without knowing it.
+    A later writer's objects are kept, because the caller may have been fenced without knowing it. So are
+    other programs' files.
     """
     streams = [record.log, record.state, *(item.stream for item in record.backfills)]
     return [
         name
-        for name in listed_names
+        for name in filter(is_stream_name, listed_names)
         if parse_stream_name(name)[2] <= record.writer and not any(stream.retains(name) for stream in streams)
     ]

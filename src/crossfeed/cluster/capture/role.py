@@ -56,6 +56,7 @@ from crossfeed.storage.object_store import ObjectStoreError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CaptureRecord, ShardId, ViewDefinition, ViewSnapshot
 from crossfeed.storage.segments import Segment, Stream
+from crossfeed.storage.temporary_files import translate_full_disk
 
 _TRANSIENT_RETRY_DELAY = 0.5
 _PERMANENT_RETRY_DELAY = 10.0
@@ -136,7 +137,8 @@ class _ActiveCapture:
                 self._follow_config(views)
                 started_at = time.monotonic()
                 try:
-                    self._run_session(views)
+                    with translate_full_disk():
+                        self._run_session(views)
                 except FencedError:
                     raise
                 except TableRedefinedError as error:

@@ -143,6 +143,9 @@ class VersionChain:
                     await asyncio.wait([commit], timeout=delay if remaining_count else None)
                     if not commit.done() and (planned := await plan_successor(parent.record)):
                         version = await self._compute_version(attempts, parent.record, planned)
+                except asyncio.CancelledError:
+                    commit.cancel()  # It may wait for the metadata store for as long as that is cut off.
+                    raise
                 finally:
                     await commit
         for runner in self.runners:

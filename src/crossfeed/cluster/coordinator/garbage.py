@@ -41,7 +41,7 @@ class GarbageTracker:
         """Find the dead objects among `names`. The other arguments must be newer than the listing."""
         dead_names = (
             name
-            for name in set(names) - manifest.get_object_names()
+            for name in set(filter(Attempt.is_object_name, names)) - manifest.get_object_names()
             if (attempt := Attempt.parse_object_name(name)).epoch <= self._epoch
             and attempt not in running_attempts
         )

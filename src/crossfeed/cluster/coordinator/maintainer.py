@@ -235,15 +235,17 @@ class ViewMaintainer:
         if self.definition.is_frozen:
             self._replicas.close()
         runners = None if self.definition.is_frozen else self._replicas.find_runners(self._latest.manifest)
-        if (scheduler := await self._prepare_scheduler()) is None:
-            return False
-        if self._latest.version is None:
-            self._progress = scheduler.describe_progress(self._latest)
+        scheduler = await self._prepare_scheduler()
+        if self._latest.version is None and not self.definition.is_frozen:
+            self._progress = scheduler.describe_progress(self._latest) if scheduler else self._progress
+            # Other views' repairs of a table wait for its copy, so that must not wait for another source.
             if await copy_next_mirror(
-                self.definition, self.store, scheduler, self._membership, self._find_donor
+                self.definition, self.store, self._create_scheduler(), self._membership, self._find_donor
             ):
                 self._latest = self.store.record
                 return True
+        if scheduler is None:
+            return False
         if runners is None:
             # After a failed step the replicas roll back, which must not hide why it failed.
             cause = self._state.failure or "workers are loading the view"
@@ -299,8 +301,9 @@ class ViewMaintainer:
         return scheduler
 
     def _create_scheduler(self) -> Scheduler:
-        captures = {key: self._membership.captures[key].record for key in self._shard_ids}
-        history_starts = {key: self._membership.captures[key].history_start for key in self._shard_ids}
+        reports = list(filter(None, map(self._membership.captures.get, self._shard_ids)))
+        captures = {report.shard_id: report.record for report in reports}
+        history_starts = {report.shard_id: report.history_start for report in reports}
         return Scheduler(self.definition, captures, self._builds.segments, history_starts)
 
     async def _create_schedule(self, scheduler: Scheduler, range_count: int) -> Schedule:

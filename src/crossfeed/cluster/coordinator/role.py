@@ -201,7 +201,8 @@ class _ActiveCoordinator:
             for build in removed & read_view_snapshot(self._storage.metadata).records.keys():
                 self._storage.metadata.delete(get_view_key(build))
             names = self._storage.objects.list_names(VIEW_RECORD_PREFIX)
-            self._storage.objects.delete([name for name in names if int(name.split("/")[-2]) in removed])
+            prefixes = set(map(get_view_key, removed))
+            self._storage.objects.delete([name for name in names if name.rpartition("/")[0] in prefixes])
 
         await asyncio.sleep(_DELETION_DELAY)
         try:

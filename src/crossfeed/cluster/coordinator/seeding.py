@@ -71,6 +71,8 @@ async def copy_next_mirror(
         if mirror.name not in definition.donors or mirror.name in store.record.seeds:
             continue
         shard_ids = [] if definition.has_single_origin(mirror) else list_shards(mirror)
+        if not scheduler.captures.keys() >= set(list_shards(mirror)):
+            continue
         found = [scheduler.find_backfill(store.record, mirror, shard_id) for shard_id in shard_ids]
         backfills = [backfill for backfill in found if backfill and backfill.is_stored]
         donors = [donor for item in definition.donors[mirror.name] if (donor := find_donor(item.build))]

@@ -14,6 +14,7 @@ from crossfeed.sources.postgres.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.copy_stream import compile_receive_kernel
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits
 from crossfeed.sources.postgres.kernels import compile_kernels
+from crossfeed.sources.postgres.names import get_object_name
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.profile import profile_table
 from crossfeed.sources.postgres.publication import drop_publication
@@ -71,6 +72,13 @@ class PostgresSource(Source[PostgresConfig]):
         compile_kernels()
         compile_receive_kernel()
         compile_result_kernel()
+
+    def holds_log(self) -> bool:
+        statement = (
+            "SELECT 1 FROM pg_replication_slots WHERE slot_name = %s AND database = current_database()"
+        )
+        with self._connect() as connection:
+            return bool(connection.query(statement, [get_object_name(self.context)]))
 
     def drop(self) -> None:
         with self._connect() as connection:

@@ -1,0 +1,13 @@
+# SEC-6: slots that nothing released
+
+Known from the manual, apart from the removed shard. Each case retained WAL until an operator noticed.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A source or shard leaves the file of a stopped pipeline | URLs are not stored, so nothing can reach the slot | `crossfeed run` refuses that file. It accepts one whose removal is already applied, so a restart never fails for a server that is gone |
+| All captured tables are dropped | That looked like a wrong URL | A database that has the pipeline's slot is the right one. Its builds are frozen, and capture releases the slot |
+| A shard that is not the last is removed | The later shards move down, and only the last index was released | Once a session has opened in another database, capture drops the slot and publication in the previous one |
+
+The previous URL can lead to the new database, as after a change of DNS, so its identity is checked before the drop.
+Not covered, since the previous URL is unknown or has the same identity: a URL that is replaced while capture is stopped, and a physical clone.
+Tests: `tests/cli/test_removed_shards.py`.
