@@ -1,6 +1,6 @@
 # Leads about the cluster and the storage
 
-The independent testers suspected these from the code. Each test failed before its fix.
+The independent testers suspected these from the code. The first three were then reproduced by their tests, and the last only as a unit.
 
 | Lead | Cause | Fix | Test |
 |---|---|---|---|
@@ -8,6 +8,3 @@ The independent testers suspected these from the code. Each test failed before i
 | A build that waits for one source blocks other views' repairs | No backfill or repair of a table ends until the build has copied its donors, and it copied only while all its sources were up | The copy needs only the shards of its own table | `tests/rebuild/test_waiting_builds.py` |
 | A stray file among the objects ends capture or the coordinator | Garbage collection parsed every listed name | Other names are ignored | `tests/storage/test_stray_files.py` |
 | A full `TMPDIR` ends capture | `OSError` was not handled | It is reported as the cause, and retried | `test_full_disk_is_a_transient_error` |
-
-Two columns of a view whose names are equal in 63 bytes give no wrong rows: the gateway's PostgreSQL refuses the definition, which is
-logged, and only DuckDB's dialect reads the view.

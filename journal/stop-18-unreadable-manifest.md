@@ -9,4 +9,5 @@ store is unreachable or lacks the marker. A manifest, layer, seed or backfill ch
 empty seed, and repair fetches the rows.
 
 Cost: a view whose objects are moved away for more than 15 s is rebuilt from its sources.
-Test: `test_view_with_lost_objects_is_rebuilt_while_others_advance`.
+The first version also made an unpublished build its successor's donor, which ended the coordinator: donors must be published. Such a build now starts again.
+Tests: `tests/rebuild/test_lost_objects.py`, `tests/rebuild/test_lost_capture_objects.py`.

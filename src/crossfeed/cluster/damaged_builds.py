@@ -3,7 +3,7 @@
 The build is frozen, and a copy of its definition succeeds it. The successor's mirrors are seeded from the
 frozen ones, which no log continues. So repair compares every one with its source before the successor is
 published, and all other relations are computed anew. No stored row is trusted, and only those that differ
-are fetched.
+are fetched. A build that has never been published just starts again, under a new number.
 """
 
 from msgspec.structs import replace
@@ -29,15 +29,22 @@ def replace_damaged_builds(views: ViewSnapshot, damaged_builds: set[int]) -> Cat
     """Return the catalog in which each of `damaged_builds` is frozen, and has a successor if it needs one."""
     definitions, next_build = list(views.catalog.definitions), views.catalog.next_build
     newest_builds = {item.name: item.build for item in definitions if not item.is_removed}
+    restarted_builds = set()
     for index, item in enumerate(views.catalog.definitions):
         if item.build not in damaged_builds or item.build not in views.records:
+            continue
+        if not views.is_published(item.build):
+            definitions.append(replace(item, build=next_build))
+            restarted_builds.add(item.build)
+            next_build += 1
             continue
         names = frozenset(mirror.name for mirror in item.plan.mirrors)
         definitions[index] = replace(item, invalid_mirrors=names, freeze_cause=_FREEZE_CAUSE)
         if newest_builds.get(item.name) == item.build and not item.is_frozen:
             definitions.append(_define_successor(item, views.records[item.build].latest, next_build))
             next_build += 1
-    return replace(views.catalog, definitions=tuple(definitions), next_build=next_build)
+    kept = tuple(item for item in definitions if item.build not in restarted_builds)
+    return replace(views.catalog, definitions=kept, next_build=next_build)
 
 
 def _define_successor(definition: ViewDefinition, record: ViewRecord, build: int) -> ViewDefinition:
