@@ -92,3 +92,17 @@ def test_resume_with_a_backlog_replays_the_log_once(lake):
         lake.assert_replicated(replica)
         # A commit file takes two requests.
         assert commit_count < count_requests() - earlier_count < 3 * commit_count
+
+
+@pytest.mark.parametrize("has_json", ["true", "false"])
+def test_struct_statistics_beyond_the_year_9999_are_ignored(lake, has_json):
+    properties = {
+        "delta.checkpoint.writeStatsAsJson": has_json,
+        "delta.checkpoint.writeStatsAsStruct": "true",
+    }
+    valid_to = pa.array([253_402_315_200 * 10**6], pa.timestamp("us", "UTC"))
+    lake.create(pa.table({"id": [1], "valid_to": valid_to}), properties=properties)
+    lake.open_table().create_checkpoint()
+    source = lake.create_source()
+    with source.open_table_reader(source.describe_table(["rates"]).schema) as parts:
+        assert pa.concat_tables(parts)["valid_to"].combine_chunks() == valid_to

@@ -5,10 +5,11 @@ The `deltalake` library can do this too, but outside the query budget, and from 
 
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
-from typing import Any
 
 import msgspec
+import pyarrow as pa
 
 from crossfeed.model.concurrency import map_in_threads
 from crossfeed.sources.delta.actions import Action, Commit, DataFile, decode_actions
@@ -123,11 +124,22 @@ def _read_actions(directory: TableDirectory, path: str) -> list[Action]:
     file = open_parquet_file(directory, DataFile(path))
     columns = [name for name in _CHECKPOINT_COLUMNS if name in file.schema_arrow.names]
     batches = file.iter_batches(columns=columns, use_threads=False)
-    return [_convert_action(row) for batch in batches for row in batch.to_pylist(maps_as_pydicts="lossy")]
+    return [action for batch in batches for action in _convert_actions(batch)]
 
 
-def _convert_action(row: dict[str, Any]) -> Action:
-    """A checkpoint may have a file's statistics only as a struct, where a commit has JSON."""
-    if (add := row.get("add")) and not add.get("stats") and add.get("stats_parsed"):
-        add["stats"] = msgspec.json.encode(add["stats_parsed"], enc_hook=str).decode()
-    return msgspec.convert(row, Action)
+def _convert_actions(batch: pa.RecordBatch) -> Iterator[Action]:
+    """The `_parsed` fields of `add` have the table's own types, whose values Python cannot always hold."""
+    statistics = pa.nulls(batch.num_rows)
+    if "add" in batch.column_names:
+        add = batch["add"]
+        fields = {field.name: add.field(field.name) for field in add.type}
+        statistics = fields.pop("stats_parsed", statistics)
+        fields.pop("partitionValues_parsed", None)
+        add = pa.StructArray.from_arrays(list(fields.values()), list(fields), mask=add.is_null())
+        batch = batch.drop_columns("add").append_column("add", add)
+    for row, parsed in zip(batch.to_pylist(maps_as_pydicts="lossy"), statistics, strict=True):
+        # A checkpoint may have a file's statistics only as a struct, where a commit has JSON.
+        if row.get("add") and not row["add"].get("stats") and parsed.is_valid:
+            with suppress(OverflowError, ValueError):  # An extreme date, or a cut UTF-8 sequence.
+                row["add"]["stats"] = msgspec.json.encode(parsed.as_py(), enc_hook=str).decode()
+        yield msgspec.convert(row, Action)
