@@ -29,7 +29,9 @@ patches:
                 env: [{ name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }]
                 volumeMounts:
                   - { name: config, mountPath: /etc/crossfeed }
+                  - { name: tls, mountPath: /etc/crossfeed-tls }
                   - { name: cache, mountPath: /var/lib/crossfeed }
             volumes:
               - { name: config, configMap: { name: crossfeed } }
+              - { name: tls, secret: { secretName: crossfeed-tls } }
               - { name: cache, emptyDir: {} }

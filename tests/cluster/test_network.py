@@ -7,7 +7,7 @@ import pytest
 from crossfeed.cluster.messages import CompactorHello, Done, FragmentDone, StepDone
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message, wait_for_event
-from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig
+from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig, MetadataConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, DataError, TransientError
 from crossfeed.testbed.proxy import Proxy
@@ -70,6 +70,20 @@ def test_tls_accepts_only_the_cluster_authority(tmp_path):
     for settings in (other | {"tls_ca_file": trusted["tls_ca_file"]}, {}):
         with pytest.raises(TransientError):
             asyncio.run(send_payload(create_network(**trusted), create_network(**settings), 1))
+
+
+def test_listening_off_loopback_needs_tls():
+    with pytest.raises(ConfigError, match="would not be encrypted"):
+        asyncio.run(create_network().listen(Address("0.0.0.0", 0), None, ignore_message))
+
+
+def test_etcd_off_loopback_needs_tls_and_a_login():
+    login = {"user": "crossfeed", "password": "secret"}
+    for url, settings in (("etcd://host:2379", login), ("etcds://host:2379", {})):
+        with pytest.raises(ConfigError, match="trusted_network"):
+            MetadataConfig(urls=["etcd://localhost:2379", url], **settings).check_protection()
+    MetadataConfig(urls=["etcds://host:2379"], **login).check_protection()
+    MetadataConfig(urls=["etcd://127.0.0.1:2379", "etcd://[::1]:2379"]).check_protection()
 
 
 def test_listening_off_loopback_needs_a_secret(monkeypatch):

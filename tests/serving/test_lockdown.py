@@ -270,7 +270,10 @@ def test_wrong_user_or_database_name_gets_the_right_one_as_hint(shared_gateway, 
 def test_listening_off_loopback_needs_users(host):
     with pytest.raises(ConfigError, match="no users"):
         check_listen_address(GatewayConfig(), host)
-    check_listen_address(GatewayConfig(users=USERS), host)
+    with pytest.raises(ConfigError, match="no certificate"):
+        check_listen_address(GatewayConfig(users=USERS), host)
+    for settings in ({"allow_plaintext": True}, {"tls_certificate_file": "a.pem", "tls_key_file": "a.key"}):
+        check_listen_address(GatewayConfig(users=USERS, **settings), host)
     check_listen_address(GatewayConfig(), "127.0.0.1")
 
 

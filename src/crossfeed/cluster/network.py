@@ -39,6 +39,7 @@ class Network:
         secret = config.read_secret()
         self._silence_timeout = config.silence_timeout_seconds
         self._has_secret = bool(secret)
+        self._is_trusted = config.trusted_network
         self._key = f"{pipeline_id}:{secret}".encode()
         self._server_tls = self._create_tls_context(config, ssl.PROTOCOL_TLS_SERVER)
         self._client_tls = self._create_tls_context(config, ssl.PROTOCOL_TLS_CLIENT)
@@ -47,7 +48,7 @@ class Network:
 
     async def listen(self, address: Address, advertised_host: str | None, handler: Handler) -> Address:
         """Accept connections from now on, and return the address at which other nodes reach this one."""
-        self._check_secret(address)
+        self._check_protection(address)
 
         async def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             peer_name = str(Address(*writer.get_extra_info("peername")[:2]))
@@ -75,7 +76,7 @@ class Network:
     async def connect(
         self, address: Address, handler: Handler, handshake_timeout: float | None = None
     ) -> Connection:
-        self._check_secret(address)
+        self._check_protection(address)
         writer = None
         try:
             async with asyncio.timeout(self._silence_timeout):
@@ -95,11 +96,16 @@ class Network:
     def _get_silence_timeout(self) -> float:
         return max(self._silence_timeout, self._accepted_count // _CONNECTIONS_PER_TIMEOUT_SECOND)
 
-    def _check_secret(self, address: Address) -> None:
+    def _check_protection(self, address: Address) -> None:
         if not self._has_secret and not address.is_loopback:
             raise ConfigError(
                 f"{address} is not a loopback address, and no cluster secret is set",
                 f"Set cluster.secret, or the environment variable {SECRET_VARIABLE}, on every node.",
+            )
+        if not (self._client_tls or self._is_trusted or address.is_loopback):
+            raise ConfigError(
+                f"{address} is not a loopback address, and the traffic between nodes would not be encrypted",
+                "Set the TLS files in [cluster], or cluster.trusted_network = true, on every node.",
             )
 
     async def _authenticate_as_server(

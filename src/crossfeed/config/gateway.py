@@ -25,6 +25,7 @@ class GatewayConfig(Section):
         dialect: The default of a session's `crossfeed.dialect`, unless its user has one.
         postgres_directory: The directory with PostgreSQL's `postgres` and `initdb`. Defaults to the system's,
             and then to conda-forge's.
+        allow_plaintext: Allows listening off loopback without a certificate.
         shard_count: The number of shards that query nodes hold. With 0, each gateway holds all rows itself.
         max_gathered_bytes: The uncompressed size of the rows that one query may get from the query nodes.
         threads: The threads that one query may use. Defaults to the number of cores.
@@ -42,6 +43,7 @@ class GatewayConfig(Section):
     postgres_directory: Path | None = None
     tls_certificate_file: Path | None = None
     tls_key_file: Path | None = None
+    allow_plaintext: bool = False
     shard_count: int = Field(default=0, ge=0, le=4096)
     max_gathered_bytes: ByteSize = ByteSize(8 * 2**30)
     threads: int | None = Field(default=None, ge=1)

@@ -4,6 +4,7 @@ import os
 import re
 from pathlib import Path
 from typing import Annotated, Any, Self
+from urllib.parse import urlsplit
 
 from pydantic import AfterValidator, Field, SecretStr, StringConstraints, model_validator
 
@@ -12,6 +13,7 @@ from crossfeed.config.export import ExportConfig
 from crossfeed.config.gateway import GatewayConfig
 from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.sources import SourceConfig
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError
 
 SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
@@ -90,11 +92,24 @@ class MetadataConfig(Section):
             raise ValueError("the TLS files need urls of the form etcds://HOST:PORT")
         return self
 
+    def check_protection(self) -> None:
+        """Raise ConfigError for a member off loopback whose keys others could read or write."""
+        has_login = bool(self.user or self.tls_certificate_file)
+        for url in self.urls:
+            is_protected = url.startswith("etcds:") and has_login
+            if not is_protected and not Address(urlsplit(url).hostname or "", 0).is_loopback:
+                raise ConfigError(
+                    f"{url} is not a loopback address, and is used without TLS or without a login",
+                    "Use etcds:// with a user or a client certificate in [metadata], or set "
+                    "cluster.trusted_network = true.",
+                )
+
 
 class ClusterConfig(Section):
     """Settings shared by all nodes.
 
     Attributes:
+        trusted_network: Allows nodes without TLS, and an etcd without TLS or a login, off loopback.
         standby_count: Warm copies of each worker's state. Defaults to 1 with etcd, otherwise 0.
         silence_timeout_seconds: When a silent node counts as lost. A node with many connections raises it.
         shrink_delay_seconds: How long lost workers are awaited before views are split into fewer ranges.
@@ -107,6 +122,7 @@ class ClusterConfig(Section):
     tls_certificate_file: Path | None = None
     tls_key_file: Path | None = None
     tls_ca_file: Path | None = None
+    trusted_network: bool = False
     standby_count: int | None = Field(default=None, ge=0, le=3)
     silence_timeout_seconds: float = Field(default=3.0, ge=1, le=20)
     shrink_delay_seconds: float = Field(default=300.0, ge=0)

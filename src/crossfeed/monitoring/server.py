@@ -27,6 +27,9 @@ _ASSET_TYPES = {"/page.css": "text/css", "/page.js": "text/javascript"}
 _SECURITY_POLICY = (
     "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; img-src data:"
 )
+_DETAILS_HINT = (
+    "For details, run `crossfeed status`, connect to localhost, or set monitoring.allow_remote_details."
+)
 _logger = logging.getLogger(__name__)
 
 
@@ -106,6 +109,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
             # Otherwise a web site could read the page by resolving its own name to 127.0.0.1.
             return HTTPStatus.FORBIDDEN, _TEXT, b"The Host header must be localhost or a loopback address.\n"
         match path:
+            case "/" | "/status.json" if not self._may_read_details():
+                return HTTPStatus.FORBIDDEN, _TEXT, f"{_DETAILS_HINT}\n".encode()
             case "/" | "/health/fresh" if not monitor.has_recent_sample:
                 return _create_health_response(["the coordinator has taken no recent sample"])
             case "/":
@@ -122,8 +127,17 @@ class _RequestHandler(BaseHTTPRequestHandler):
             case "/health/active":
                 return _create_health_response([] if status.is_running else ["this coordinator is a standby"])
             case "/health/fresh":
-                return _create_health_response(status.list_problems())
+                if (problems := status.list_problems()) and not self._may_read_details():
+                    problems = [f"not every view is fresh. {_DETAILS_HINT}"]
+                return _create_health_response(problems)
         return HTTPStatus.NOT_FOUND, _TEXT, b"Use /, /status.json, /metrics or /health/{live,active,fresh}.\n"
+
+    def _may_read_details(self) -> bool:
+        """Causes quote keys and values of the sources, and the endpoint has neither logins nor TLS."""
+        is_local = Address(self.client_address[0].removeprefix("::ffff:"), 0).is_loopback
+        return (
+            is_local and self._has_loopback_host()
+        ) or self.server.monitor.config.monitoring.allow_remote_details
 
     def _has_loopback_host(self) -> bool:
         header = self.headers.get("Host", "localhost").lower()

@@ -75,6 +75,8 @@ def _list_extra_bucket_urls(config: Config) -> list[str]:
 
 def _open_metadata(config: Config) -> MetadataStore:
     if etcd := config.metadata:
+        if not config.cluster.trusted_network:
+            etcd.check_protection()
         password = etcd.password.get_secret_value() if etcd.password else ""
         credentials = None if etcd.user is None else Credentials(etcd.user, password)
         return EtcdMetadataStore(etcd.urls, etcd.prefix, credentials, create_tls_context(etcd))

@@ -35,15 +35,22 @@ _logger = logging.getLogger(__name__)
 
 
 def check_listen_address(config: GatewayConfig, host: str) -> None:
-    """Raise ConfigError if `host` does not resolve, or would expose the views without a password."""
+    """Raise ConfigError if `host` does not resolve, or would expose the views without a password or TLS."""
     try:
         addresses = socket.getaddrinfo(host or None, 0, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
     except (socket.gaierror, UnicodeError) as error:
         raise ConfigError(f"cannot resolve the listen address {host!r}: {error}") from None
-    if not config.users and not all(is_loopback_address(str(address[4][0])) for address in addresses):
+    if all(is_loopback_address(str(address[4][0])) for address in addresses):
+        return
+    if not config.users:
         raise ConfigError(
             f"the listen address {host!r} is not a loopback address, and the gateway has no users",
             'listen on 127.0.0.1, or add [gateway.users.NAME] with password = "${VARIABLE}"',
+        )
+    if not (config.tls_certificate_file or config.allow_plaintext):
+        raise ConfigError(
+            f"the listen address {host!r} is not a loopback address, and the gateway has no certificate",
+            "set gateway.tls_certificate_file and gateway.tls_key_file, or gateway.allow_plaintext = true",
         )
 
 

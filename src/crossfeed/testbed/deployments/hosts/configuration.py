@@ -48,8 +48,8 @@ def format_config(layout: Layout, local_directory: Path) -> str:
             "local_directory": str(local_directory),
         },
         "metadata": {"urls": [f"etcd://{member.address}" for member in layout.members["etcd"]]},
-        "cluster": {"secret": "testbed-cluster-secret"},
-        "gateway": {"users": {_ANALYST_NAME: {"password": _ANALYST_PASSWORD}}},
+        "cluster": {"secret": "testbed-cluster-secret", "trusted_network": True},
+        "gateway": {"users": {_ANALYST_NAME: {"password": _ANALYST_PASSWORD}}, "allow_plaintext": True},
         "monitoring": {"log_level": "debug", "listen": "127.0.0.1:0"},
     }
     for name, settings in layout.scenario.settings.items():
