@@ -329,3 +329,42 @@ def test_node_starts_while_a_replaced_build_is_in_the_catalog(gateway, storage):
         assert fetch_rows(gateway, "a") == [([2],)]
 
     asyncio.run(run_follower())
+
+
+def test_superseded_build_leaves_the_barrier_of_its_successor(gateway, storage, monkeypatch):
+    set_catalog(storage, "a", "a")
+    Writer(storage, "a", 1).commit_values("[1]")
+    successor = Writer(storage, "a", 2)
+    paused, resumed = ({build: threading.Event() for build in (1, 2)} for _ in range(2))
+    ready_counts = {1: 0, 2: 0}
+
+    class PausedFollower(build_follower.BuildFollower):
+        """Pauses each build between its last update and its exposure."""
+
+        def update_hidden_table(self):
+            is_ready, build = super().update_hidden_table(), self.report.record.build
+            ready_counts[build] += is_ready
+            if ready_counts[build] == 2:
+                paused[build].set()
+                resumed[build].wait()
+            return is_ready
+
+    monkeypatch.setattr("crossfeed.serving.store.follower.BuildFollower", PausedFollower)
+    monkeypatch.setattr("crossfeed.serving.store.follower._CONFIRMATION_TIMEOUT", 0.1)
+
+    async def scenario(follower, wait_for_state):
+        try:
+            await asyncio.to_thread(wait_until, paused[1].is_set)
+            successor.commit_values("[2]", "[3]")
+            await asyncio.to_thread(wait_until, paused[2].is_set)
+            resumed[1].set()
+            await asyncio.to_thread(wait_until, lambda: 1 not in follower.get_pins())
+            successor.commit_values("[4]")
+            with pytest.raises(TransientError, match="behind the committed version"):
+                await follower.wait_for_committed_versions(storage.metadata)
+        finally:
+            for event in resumed.values():
+                event.set()
+        await wait_for_state("a", lambda status: status.version == 3)
+
+    follow(gateway, storage, False, scenario)

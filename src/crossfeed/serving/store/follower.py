@@ -10,8 +10,9 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
 from typing import TypeVar
 
 from crossfeed.cluster.compute_lock import ComputeLock
@@ -37,9 +38,6 @@ _RETRY_DELAY = 0.5
 _CONFIRMATION_TIMEOUT = 30.0
 _SWAP_TIMEOUT = 20.0
 """How long queries wait for a view's published successor to be loaded. Then those of that view fail."""
-# Confirmations skip a view that cannot be queried. Before it becomes queryable it gets this rank, which makes
-# later confirmations wait, and then one more update, which covers the earlier ones.
-_NO_VERSION = (0, 0)
 _logger = logging.getLogger(__name__)
 
 
@@ -76,6 +74,7 @@ class Follower:
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._served_ranks: dict[str, tuple[int, int]] = {}
         self._served_changed = asyncio.Condition()
+        self._barrier_builds: dict[str, set[int]] = defaultdict(set)
         self._swap_deadlines: dict[int, float] = defaultdict(lambda: time.monotonic() + _SWAP_TIMEOUT)
 
     def get_pins(self) -> dict[int, int]:
@@ -153,12 +152,31 @@ class Follower:
         try:
             async with asyncio.timeout(_CONFIRMATION_TIMEOUT), self._served_changed:
                 await self._served_changed.wait_for(
-                    lambda: all(self._served_ranks.get(name, rank) >= rank for name, rank in ranks)
+                    lambda: all(self._is_confirmed(name, rank) for name, rank in ranks)
                 )
         except TimeoutError:
             raise TransientError(
                 "this gateway is behind the committed version", "Use another gateway."
             ) from None
+
+    def _is_confirmed(self, name: str, committed_rank: tuple[int, int]) -> bool:
+        served_rank = self._served_ranks.get(name)
+        return served_rank >= committed_rank if served_rank else not self._barrier_builds[name]
+
+    @asynccontextmanager
+    async def _hold_barrier(self, name: str, build: int) -> AsyncIterator[None]:
+        """Confirmations skip a view that cannot be queried, unless one of its builds holds a barrier.
+
+        A build holds one from before the update that it exposes. That update covers the records of earlier
+        confirmations, and later ones wait.
+        """
+        self._barrier_builds[name].add(build)
+        try:
+            yield
+        finally:
+            self._barrier_builds[name].remove(build)
+        async with self._served_changed:
+            self._served_changed.notify_all()
 
     async def run(self) -> None:
         started_builds: set[int] = set()
@@ -183,7 +201,7 @@ class Follower:
     async def _expire_swaps(self) -> None:
         """The successor's own task cannot do this during a load."""
         for name, rank in list(self._served_ranks.items()):
-            if rank != _NO_VERSION and rank[0] in self._removed_builds and self._is_swap_overdue(rank[0]):
+            if rank[0] in self._removed_builds and self._is_swap_overdue(rank[0]):
                 async with self._view_locks[name], self._served_changed:
                     if followers := self._list_followers(name):
                         self._declare_pending_view(followers[-1])
@@ -230,16 +248,15 @@ class Follower:
         while not self._is_superseded(build, name):
             self._record_events[build].clear()
             if follower.served:
-                self._served_ranks.setdefault(name, _NO_VERSION)
+                async with self._hold_barrier(name, build):
+                    is_current = await change_view(follower.update_served_table) is not False
             else:
+                is_current = False
                 await change_view(lambda: self._declare_pending_view(follower))
-            is_current = follower.served and await change_view(follower.update_served_table) is not False
             if not is_current and await call(follower.update_hidden_table):
-                self._served_ranks.setdefault(name, _NO_VERSION)
-                if await call(follower.update_hidden_table):
-                    await change_view(follower.expose_hidden_table)
-                if self._served_ranks.get(name) == _NO_VERSION:
-                    del self._served_ranks[name]
+                async with self._hold_barrier(name, build):
+                    if await call(follower.update_hidden_table):
+                        await change_view(follower.expose_hidden_table)
             await asyncio.sleep(_RETRY_DELAY if follower.errors.message else 0)
             interval = max(_STATUS_INTERVAL, _STATUS_INTERVAL_PER_BUILD * len(self._builds))
             await wait_for_event(self._record_events[build], 0 if follower.backlog else interval)
@@ -256,16 +273,13 @@ class Follower:
         records = [item.report.record for item in followers]
         pending = follower.build_pending_status(follower.errors.message, records)
         rank = self._served_ranks.get(pending.name)
-        if rank == _NO_VERSION:  # Another build of the view is about to be exposed.
-            return
         has_ended = rank is not None and rank[0] in self._removed_builds
         has_successor = any(item.report.record.version and not item.errors.message for item in followers)
         if rank and has_ended and has_successor and not self._is_swap_overdue(rank[0]):
             return
         if rank is None or (has_ended and not self._is_only_gateway):
             self._database.set_status(pending)
-            if has_ended:  # Otherwise the event loop may have set `_NO_VERSION` since `rank` was read.
-                self._served_ranks.pop(pending.name, None)
+            self._served_ranks.pop(pending.name, None)
         elif has_ended:
             status = self._database.get_latest_views()[pending.name].status
             cause = f"the view is being replaced: {pending.message}"
