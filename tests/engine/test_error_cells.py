@@ -84,6 +84,13 @@ CASES = {
     "unnested list": ("SELECT unnest(range(x)) AS i FROM db.orders", "orders.x", True),
     "column beside a list": ("SELECT x, unnest(range(y)) AS i FROM db.orders", "orders.x", True),
     "column beside an empty list": ("SELECT x, unnest(range(y - 1)) AS i FROM db.orders", "orders.x", False),
+    "branch that is taken": ("SELECT CASE WHEN y = 1 THEN x END AS c FROM db.orders", "orders.x", True),
+    "branch that is not taken": ("SELECT CASE WHEN y > 5 THEN x END AS c FROM db.orders", "orders.x", False),
+    "unused default": ("SELECT id FROM db.orders WHERE coalesce(y, x) = 1", "orders.x", False),
+    "first operand of coalesce": ("SELECT coalesce(x, y) AS c FROM db.orders", "orders.x", True),
+    "operand of TRY": ("SELECT coalesce(TRY(x + 1), y) AS c FROM db.orders", "orders.x", True),
+    "unused branch of a dimension": (f"SELECT if(o.y > 5, r.x, o.x) AS c {RATED}", "rates.x", False),
+    "argument that FILTER excludes": ("SELECT sum(x) FILTER (y > 5) AS s FROM db.orders", "orders.x", False),
     "subquery": ("SELECT id FROM db.orders WHERE y NOT IN (SELECT x FROM db.rates)", "rates.x", True),
 }
 

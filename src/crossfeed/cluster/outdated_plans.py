@@ -4,10 +4,15 @@ Such a build runs until a new one, which copies its mirrors, replaces it. Raise 
 release that changes what a plan for some SQL means, and add the test for that kind of plan here.
 """
 
+import math
+import re
+
 from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.model.operations import UnionAll
 from crossfeed.storage.records import ViewDefinition
 
 PLANNER_VERSION = 1
+_MAX_ID_FACTOR = 1 << 16  # Each nested union multiplied the row ids by its number of inputs.
 
 
 def has_outdated_plan(definition: ViewDefinition) -> bool:
@@ -16,7 +21,9 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
     plan = definition.plan
     columns = [column for mirror in plan.mirrors for column in mirror.table.columns]
     return (
-        " AS JSON)" in repr(plan)  # Conversions changed numbers.
+        any(item.type == "JSON" for item in columns)  # Conversions changed numbers.
+        or math.prod(len(item.inputs) for item in plan.stages if isinstance(item, UnionAll)) > _MAX_ID_FACTOR
+        or bool(plan.binding and re.search(r"TRY\(|DECIMAL\(38", repr(plan)))  # Failures went unnoticed.
         or any(item.source_type and item.source_type.kind == "char" for item in columns)  # Wrong padding.
         or any(join.condition for stage in plan.join_stages for join in stage.joins)  # Repeated rows.
     )

@@ -17,6 +17,18 @@ from crossfeed.model.operations import Accumulator
 _EXACT_CONTEXT = decimal.Context(prec=decimal.MAX_PREC, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
 
 
+def get_difference_type(state_type: pa.DataType) -> pa.DataType:
+    """A sum's change, or one range's part of it, can have more digits than the sum."""
+    return pa.decimal256(76, state_type.scale) if pa.types.is_decimal(state_type) else state_type
+
+
+def convert_to_state(total: pa.Array, state_type: pa.DataType) -> pa.Array:
+    try:
+        return total.cast(state_type)
+    except pa.ArrowInvalid:
+        raise DataError("a sum has more than 38 digits") from None
+
+
 def compute_differences(
     accumulator: Accumulator, arguments: Sequence[pa.Array], is_added: Mask, result_type: pa.DataType
 ) -> pa.Array:
@@ -47,14 +59,9 @@ def add_differences(differences: pa.Array, group_ids: Indexes, group_count: int)
         for group_id, text in zip(group_ids.tolist(), differences.to_pylist(), strict=True):
             totals[group_id] = _EXACT_CONTEXT.add(totals[group_id], decimal.Decimal(text or 0))
         return pa.array(list(map(_format_number, totals)), differences.type)
-    rows = pa.table(
-        {"group": group_ids, "value": differences.cast(pa.decimal256(76, differences.type.scale))}
-    )
+    rows = pa.table({"group": group_ids, "value": differences})
     sums = rows.group_by("group", use_threads=False).aggregate([("value", "sum")]).sort_by("group")
-    try:
-        return sums["value_sum"].combine_chunks().cast(differences.type)
-    except pa.ArrowInvalid:
-        raise DataError("a sum has more than 38 digits") from None
+    return sums["value_sum"].combine_chunks()
 
 
 def sum_exactly(values: Sequence[float | str | None]) -> str:

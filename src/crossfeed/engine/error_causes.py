@@ -3,9 +3,12 @@
 An error cell is NULL. A mirror marks it in the column's companion. A stage's output marks it by a bit in
 `ERROR_MASK_COLUMN`, where `EXISTENCE_BIT` means that it is unknown whether the row exists at all, and keeps
 the row's first cause in `ERROR_CAUSE_COLUMN`. A cause is the fields of a `RowError` in one string.
+
+The columns from `_SHARED_BIT_INDEX` on share one bit. A further field of the stored cause lists those of
+them that have an error. In an earlier release's row, which lacks it, any NULL among them counts as one.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -22,18 +25,37 @@ EXISTENCE_BIT = 1
 CAUSE_TYPE = pa.large_string()
 _SEPARATOR = "\0"
 _MAX_FIELD_LENGTH = 300
+_SHARED_BIT_INDEX = 61
+_CAUSE_PATTERN = r"^((?:[^\x00]*\x00){3}[^\x00]*)\x00"
 
 
 def get_column_bit(column_index: int) -> int:
-    """Columns past the mask's width share its last bit, so any NULL among them may count as an error."""
-    return 2 << min(column_index, 61)
+    return 2 << min(column_index, _SHARED_BIT_INDEX)
+
+
+def append_column_indexes(causes: pa.Array, cell_errors: Sequence[Mask]) -> pa.Array:
+    """Return `causes` as they are stored. `cell_errors` has each column's rows with an error."""
+    entries = [
+        pc.if_else(is_error, f"{index},", "").cast(CAUSE_TYPE)
+        for index, is_error in enumerate(cell_errors)
+        if index >= _SHARED_BIT_INDEX and is_error.any()
+    ]
+    return _join_texts([causes, f"{_SEPARATOR},", *entries], "") if entries else causes
 
 
 def find_error_cells(relation: Relation, layout: RelationLayout, name: str, slots: Indexes) -> Mask:
     """Return which of `slots` have an error in the column `name`."""
     if layout.table:
         return get_validity(relation.read_column(layout.companion_names[name], slots))
-    is_marked = _has_error_bit(relation, get_column_bit(list(layout.stored_names).index(name)), slots)
+    index = list(layout.stored_names).index(name)
+    is_marked = _has_error_bit(relation, get_column_bit(index), slots)
+    if index >= _SHARED_BIT_INDEX and is_marked.any():
+        causes = relation.read_column(ERROR_CAUSE_COLUMN, slots[is_marked])
+        has_list, is_listed = (
+            pc.match_substring_regex(causes, _CAUSE_PATTERN + suffix).to_numpy(zero_copy_only=False)
+            for suffix in ("", f".*,{index},")
+        )
+        is_marked[is_marked] = is_listed | ~has_list
     is_marked[is_marked] = ~get_validity(relation.read_column(layout.stored_names[name], slots[is_marked]))
     return is_marked
 
@@ -42,7 +64,7 @@ def read_cell_causes(relation: Relation, layout: RelationLayout, name: str, slot
     """Return the cause of each error in the column `name`, and NULL for the other `slots`."""
     slots = np.where(find_error_cells(relation, layout, name, slots), slots, -1)
     if not layout.table:
-        return relation.read_column(ERROR_CAUSE_COLUMN, slots)
+        return _read_causes(relation, slots)
     distinct_slots, indexes = np.unique(slots, return_inverse=True)
     codes = relation.read_column(layout.companion_names[name], distinct_slots).dictionary_encode()
     sql_type = next(column.type for column in layout.table.columns if column.name == name)
@@ -56,25 +78,26 @@ def read_existence_causes(relation: Relation, layout: RelationLayout, slots: Ind
     if layout.table or len(relation.error_slots) == 0:
         return pa.nulls(len(slots), CAUSE_TYPE)
     is_unknown = _has_error_bit(relation, EXISTENCE_BIT, slots)
-    return relation.read_column(ERROR_CAUSE_COLUMN, np.where(is_unknown, slots, -1))
+    return _read_causes(relation, np.where(is_unknown, slots, -1))
 
 
 def format_causes(
     relation: Relation, layout: RelationLayout, slots: Indexes, column: str, messages: pa.Array
 ) -> pa.Array:
-    """Return a cause for each of `messages` that is not NULL. It names the row in `slots`, if a mirror's."""
-    if not layout.table:
+    """Return a cause for each of `messages` that is not NULL. It names the source row, if it can."""
+    table, stored_names = layout.origin or (layout.table, layout.stored_names)
+    if not table:
         return _join_texts(["", column, _truncate_texts(messages), ""], _SEPARATOR)
     slots = np.where(get_validity(messages), slots, -1)
     key_parts = [
         _join_texts([name.removeprefix(HIDDEN_COLUMN_PREFIX), _format_values(values)], " = ")
-        for name in layout.table.primary_key
-        for values in [relation.read_column(layout.stored_names[name], slots)]
+        for name in table.primary_key
+        for values in [relation.read_column(stored_names[name], slots)]
     ]
     keys = _join_texts(key_parts, ", ") if key_parts else pa.repeat(pa.scalar("", CAUSE_TYPE), len(slots))
-    if raw_key_name := layout.stored_names.get(RAW_KEY_COLUMN.name):
+    if raw_key_name := stored_names.get(RAW_KEY_COLUMN.name):
         keys = pc.coalesce(relation.read_column(raw_key_name, slots), keys)
-    return _join_texts([layout.table.label, column, *map(_truncate_texts, (messages, keys))], _SEPARATOR)
+    return _join_texts([table.label, column, *map(_truncate_texts, (messages, keys))], _SEPARATOR)
 
 
 def sample_cell_errors(relation: Relation, layout: RelationLayout, names: Iterable[str]) -> ErrorSample:
@@ -95,16 +118,21 @@ def sample_recorded_errors(relation: Relation) -> ErrorSample:
 def sample_deciding_errors(relation: Relation, layout: RelationLayout, names: Iterable[str]) -> ErrorSample:
     """Return the rows of a stage's output whose existence is unknown, or one of whose columns `names` is."""
     if len(slots := relation.list_error_slots()):
-        bits = {EXISTENCE_BIT, *(get_column_bit(list(layout.stored_names).index(name)) for name in names)}
-        slots = slots[_has_error_bit(relation, sum(bits), slots)]
+        masks = [find_error_cells(relation, layout, name, slots) for name in names]
+        slots = slots[np.logical_or.reduce([_has_error_bit(relation, EXISTENCE_BIT, slots), *masks])]
     return _sample_causes(relation, slots)
 
 
 def _sample_causes(relation: Relation, slots: Indexes) -> ErrorSample:
     if len(slots) == 0:
         return ErrorSample()
-    causes = relation.read_column(ERROR_CAUSE_COLUMN, slots[:MAX_EXAMPLE_COUNT])
+    causes = _read_causes(relation, slots[:MAX_EXAMPLE_COUNT])
     return ErrorSample(len(slots), _parse_causes(causes))
+
+
+def _read_causes(relation: Relation, slots: Indexes) -> pa.Array:
+    causes = relation.read_column(ERROR_CAUSE_COLUMN, slots)
+    return pc.replace_substring_regex(causes, _CAUSE_PATTERN + ".*", r"\1")
 
 
 def _has_error_bit(relation: Relation, bit: int, slots: Indexes) -> Mask:

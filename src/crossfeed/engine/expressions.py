@@ -27,6 +27,10 @@ ColumnReader = Callable[[InputColumn], pa.Array]
 
 
 _FAILURE_MESSAGE = "an expression failed"
+# Each failure that `TRY` does not catch costs about two queries to locate.
+_MAX_UNCAUGHT_FAILURE_COUNT = 1000
+_LAZY_OPERATOR_PATTERN = re.compile(r"\b(CASE|COALESCE|IFNULL|IF|AND|OR)\b", re.IGNORECASE)
+_TRY_PATTERN = re.compile(r"\bTRY\(", re.IGNORECASE)
 
 
 def convert_condition(condition: Expression) -> Expression:
@@ -43,7 +47,7 @@ class ExpressionEvaluator:
     """Evaluates expressions over columns, preserving row order. For use by one thread at a time."""
 
     def __init__(self) -> None:
-        self._macro_names: dict[Expression, str] = {}
+        self._macro_names: dict[tuple[Expression, tuple[str, ...]], str] = {}
         self._constants: dict[Expression, pa.Scalar] = {}
 
     @cached_property
@@ -92,8 +96,7 @@ class ExpressionEvaluator:
         with suppress(DataError):
             [values] = self.evaluate([expression], columns.__getitem__, row_count)
             return values, pa.nulls(row_count, pa.large_string())
-        guarded = Expression(f"TRY(struct_pack(value := ({expression.sql})))", expression.arguments)
-        [results] = self.evaluate([guarded], columns.__getitem__, row_count)
+        results = self._evaluate_guarded(expression, columns, row_count)
         is_failed = ~get_validity(results)
         messages = [_FAILURE_MESSAGE] * results.null_count
         # Each of DuckDB's messages costs a query.
@@ -104,6 +107,31 @@ class ExpressionEvaluator:
                 messages[index] = error.message
         return results.flatten()[0], scatter_values(pa.array(messages, pa.large_string()), is_failed)
 
+    def find_independent_rows(
+        self,
+        expression: Expression,
+        columns: Mapping[InputColumn, pa.Array],
+        is_unknown: Mapping[InputColumn, Mask],
+    ) -> Mask:
+        """Return for which rows `expression` succeeds without evaluating an argument that `is_unknown`.
+
+        Such an argument is replaced by a cast that fails. A `TRY` would hide that, so no row is found then.
+        """
+        row_count = len(next(iter(is_unknown.values())))
+        if _TRY_PATTERN.search(expression.sql) or not _LAZY_OPERATOR_PATTERN.search(expression.sql):
+            return np.zeros(row_count, np.bool_)
+        flags = {
+            InputColumn(-1, str(index)): pc.if_else(is_unknown[argument], "unknown", "true")
+            for index, argument in enumerate(expression.arguments)
+        }
+
+        def format_argument(argument: InputColumn) -> str:
+            index = expression.arguments.index(argument)
+            return f"(CASE WHEN CAST(a{len(flags) + index} AS BOOLEAN) THEN a{index} END)"
+
+        checked = Expression(expression.format_sql(format_argument), (*expression.arguments, *flags))
+        return get_validity(self._evaluate_guarded(checked, {**columns, **flags}, row_count))
+
     def compute_sort_keys(self, values: pa.Array, sql_type: str) -> pa.Array:
         """Return `values`, or their ranks if they are the text form of `sql_type`."""
         if get_carried_type(sql_type) == sql_type:
@@ -111,6 +139,33 @@ class ExpressionEvaluator:
         rows = self._connection.from_arrow(pa.table({"text": values, "number": np.arange(len(values))}))
         ranks = rows.project(f"number, dense_rank() OVER (ORDER BY CAST(text AS {sql_type})) AS rank")
         return pc.if_else(values.is_valid(), get_array(ranks.order("number").to_arrow_table(), "rank"), None)
+
+    def _evaluate_guarded(
+        self, expression: Expression, columns: Mapping[InputColumn, pa.Array], row_count: int
+    ) -> pa.Array:
+        """Return a struct with the value for each row, or NULL where `expression` fails.
+
+        `TRY` lets some failures through, such as an unknown time zone. Their rows are found by bisection.
+        """
+        guarded = Expression(f"TRY(struct_pack(value := ({expression.sql})))", expression.arguments)
+        failure_count = 0
+
+        def evaluate_slice(start: int, length: int) -> pa.Array:
+            nonlocal failure_count
+            try:
+                return self.evaluate([guarded], lambda item: columns[item].slice(start, length), length)[0]
+            except DataError:
+                failure_count += length == 1
+                if length == 0 or failure_count > _MAX_UNCAUGHT_FAILURE_COUNT:
+                    raise
+            if length == 1:
+                return pa.nulls(1, evaluate_slice(0, 0).type)
+            half = length // 2
+            return pa.concat_arrays(
+                [evaluate_slice(start, half), evaluate_slice(start + half, length - half)]
+            )
+
+        return evaluate_slice(0, row_count)
 
     def _evaluate_constant(self, expression: Expression) -> pa.Scalar:
         if expression not in self._constants:
@@ -123,11 +178,13 @@ class ExpressionEvaluator:
         names = {argument: f"argument{index}" for index, argument in enumerate(columns)}
         arrays = {names[argument]: array for argument, array in columns.items()}
         try:
-            calls = ", ".join(
-                f"{self._define_macro(item)}({', '.join(names[a] for a in item.arguments)}) AS result{index}"
-                for index, item in enumerate(expressions)
-            )
             relation = self._connection.from_arrow(pa.table(arrays or {"unused": pa.nulls(row_count)}))
+            types = dict(zip(columns, map(str, relation.types), strict=False))
+            calls = ", ".join(
+                f"{macro}({', '.join(names[a] for a in item.arguments)}) AS result{index}"
+                for index, item in enumerate(expressions)
+                for macro in [self._define_macro(item, tuple(types[a] for a in item.arguments))]
+            )
             result = relation.project(calls).to_arrow_table()
         except duckdb.OutOfMemoryException:
             raise
@@ -139,14 +196,17 @@ class ExpressionEvaluator:
             raise DataError(f"{_FAILURE_MESSAGE}: {message.splitlines()[0]}") from None
         return get_arrays(result, result.column_names)
 
-    def _define_macro(self, expression: Expression) -> str:
-        """Return the name of a macro for `expression`, which gives its arguments a scope of their own."""
-        if expression not in self._macro_names:
+    def _define_macro(self, expression: Expression, types: tuple[str, ...]) -> str:
+        """Return the name of a macro for `expression`, which gives its arguments a scope of their own.
+
+        DuckDB binds a macro when it is created. Without `types`, a string literal beside a parameter is text.
+        """
+        if (key := (expression, types)) not in self._macro_names:
             name = f"expression{len(self._macro_names)}"
-            parameters = ", ".join(f"a{index}" for index in range(len(expression.arguments)))
+            parameters = ", ".join(f"a{index} {sql_type}" for index, sql_type in enumerate(types))
             self._connection.execute(f"CREATE MACRO {name}({parameters}) AS ({expression.sql})")
-            self._macro_names[expression] = name
-        return self._macro_names[expression]
+            self._macro_names[key] = name
+        return self._macro_names[key]
 
 
 class PredicateFilter:

@@ -45,6 +45,8 @@ class RelationLayout:
         error_names: The stored columns that are all NULL unless the row has an error.
         table: A mirror's table.
         companion_names: For each column of a mirror that can have errors, its companion's stored name.
+        origin: For a stage that copies rows of one mirror with their primary key: that table, and the stored
+            name of each column of the key.
     """
 
     schema: pa.Schema
@@ -54,6 +56,7 @@ class RelationLayout:
     error_names: tuple[str, ...] = ()
     table: TableSchema | None = None
     companion_names: dict[str, str] = field(default_factory=dict)
+    origin: tuple[TableSchema, dict[str, str]] | None = None
 
     def get_stored_names(self, names: Iterable[str]) -> tuple[str, ...]:
         return tuple(
@@ -93,7 +96,9 @@ def build_layouts(plan: Plan) -> dict[str, RelationLayout]:
         if has_errors and stage is fact_stage:
             layouts[FACT_ERRORS_NAME], has_errors = _build_errors_layout(key_count), False
         layout = _build_stage_layout(stage.columns, key_count, stage.placement == "group", has_errors)
-        layouts[stage.name] = replace(layout, is_replicated=plan.is_replicated(stage.name))
+        layouts[stage.name] = replace(
+            layout, is_replicated=plan.is_replicated(stage.name), origin=_find_origin(stage, layouts)
+        )
         if lineage := _build_lineage_layout(stage, layouts):
             layouts[get_lineage_name(stage.name)] = lineage
     if plan.binding and _can_have_errors(checked := get_checked_stage(plan), layouts):
@@ -137,6 +142,18 @@ def list_conditional_inputs(stage: Stage) -> list[int]:
 
 def _count_keys(stage: Stage, input_indexes: Iterable[int], layouts: Mapping[str, RelationLayout]) -> int:
     return sum(layouts[stage.inputs[index]].key_count for index in input_indexes)
+
+
+def _find_origin(
+    stage: Stage, layouts: Mapping[str, RelationLayout]
+) -> tuple[TableSchema, dict[str, str]] | None:
+    table = layouts[stage.inputs[0]].table
+    copies = {
+        output.expression.arguments[0].name: get_data_name(index)
+        for index, output in enumerate(stage.outputs)
+        if output.expression.is_column
+    }
+    return (table, copies) if table and not stage.joins and set(table.primary_key) <= set(copies) else None
 
 
 def _can_have_errors(stage: Stage, layouts: Mapping[str, RelationLayout]) -> bool:

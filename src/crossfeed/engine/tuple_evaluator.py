@@ -1,9 +1,9 @@
 """Evaluates a stage's conditions and outputs over tuples, with errors as values.
 
-An expression's value is *unknown* if it fails, or if an argument is an error cell or belongs to an input
-whose match is unknown. A tuple is dropped only by a conjunct that is known not to be true. Otherwise it is
-kept, and carries the first cause. So the kept tuples cover every result that correct values could give, and
-if none of them has a cause, they are that result.
+An expression's value is *unknown* if it fails, or if it evaluates an argument that is an error cell or
+belongs to an input whose match is unknown. A tuple is dropped only by a conjunct that is known not to be
+true. Otherwise it is kept, and carries the first cause. So the kept tuples cover every result that correct
+values could give, and if none of them has a cause, they are that result.
 
 A left join's match is unknown if its key, its condition or the matched row's existence is, because the tuple
 might then be padded instead. As in SQL, no conjunct is evaluated after one that has failed.
@@ -23,6 +23,7 @@ from crossfeed.columnar.arrays import Mask, get_validity
 from crossfeed.engine.error_causes import (
     CAUSE_TYPE,
     EXISTENCE_BIT,
+    append_column_indexes,
     format_causes,
     get_column_bit,
     read_cell_causes,
@@ -124,15 +125,17 @@ class TupleEvaluator:
                 condition, "WHERE", tuples, input_causes, is_kept
             )
             causes = pc.coalesce(causes, filter_causes)
-        masks, arrays = get_validity(causes) * EXISTENCE_BIT, []
+        masks, arrays, cell_errors = get_validity(causes) * EXISTENCE_BIT, [], []
         for index, output in enumerate(self._stage.outputs):
-            unknown = self._find_causes(output.expression.arguments, tuples, input_causes)
+            unknown = self._find_argument_causes(output.expression, tuples, input_causes)
             is_known = is_kept & ~get_validity(unknown)
             values, failures = self._evaluate_rows(output.expression, output.column.name, tuples, is_known)
             cell_causes = pc.coalesce(unknown, failures)
-            masks |= get_validity(cell_causes) * get_column_bit(index)
+            cell_errors.append(get_validity(cell_causes))
+            masks |= cell_errors[-1] * get_column_bit(index)
             causes = pc.coalesce(causes, cell_causes)
             arrays.append(values.filter(is_kept).cast(get_arrow_type(output.column.type)))
+        causes = append_column_indexes(causes, cell_errors)
         error_masks = pa.array(masks, mask=masks == 0).filter(is_kept)
         return EvaluatedTuples(take_tuples(tuples, is_kept), arrays, error_masks, causes.filter(is_kept))
 
@@ -169,12 +172,26 @@ class TupleEvaluator:
         is_kept, causes = is_active, _build_null_causes(tuples)
         for conjunct in condition.list_conjuncts():
             values, failures = self._evaluate_rows(convert_condition(conjunct), clause, tuples, is_active)
-            unknown = pc.coalesce(self._find_causes(conjunct.arguments, tuples, input_causes), failures)
+            unknown = pc.coalesce(self._find_argument_causes(conjunct, tuples, input_causes), failures)
             is_true = values.fill_null(False).to_numpy(zero_copy_only=False)
             is_kept = is_kept & (is_true | get_validity(unknown) | ~is_active)
             is_active = is_active & is_kept & ~get_validity(failures)
             causes = pc.coalesce(causes, unknown)
         return is_kept, pc.if_else(is_kept, causes, None)
+
+    def _find_argument_causes(
+        self, expression: Expression, tuples: Tuples, input_causes: Sequence[pa.Array]
+    ) -> pa.Array:
+        """Return, for each tuple, why an argument that `expression` evaluates is unknown."""
+        by_argument = {item: self._find_causes([item], tuples, input_causes) for item in expression.arguments}
+        causes = pc.coalesce(_build_null_causes(tuples), *by_argument.values())
+        if not (has_cause := get_validity(causes)).any():
+            return causes
+        columns = self._reader.read_columns(by_argument, take_tuples(tuples, has_cause))
+        is_unknown = {item: get_validity(array)[has_cause] for item, array in by_argument.items()}
+        is_independent = np.zeros(len(causes), np.bool_)
+        is_independent[has_cause] = self._evaluator.find_independent_rows(expression, columns, is_unknown)
+        return pc.if_else(is_independent, None, causes)
 
     def _find_causes(
         self, columns: Iterable[InputColumn], tuples: Tuples, input_causes: Sequence[pa.Array]
@@ -197,8 +214,9 @@ class TupleEvaluator:
         columns = reader.read_columns(expression.arguments, tuples)
         values, messages = self._evaluator.evaluate_with_failures(expression, columns, len(tuples[0]))
         if messages.null_count < len(messages):
-            indexes = (argument.input_index for argument in expression.arguments)
-            index = next((index for index in indexes if reader.layouts[index].table), 0)
+            indexes = [argument.input_index for argument in expression.arguments]
+            mirrors = [index for index in indexes if reader.layouts[index].table]
+            index = [*mirrors, *(index for index in indexes if reader.layouts[index].origin), 0][0]
             relation, layout = reader.relations[index], reader.layouts[index]
             messages = format_causes(relation, layout, tuples[index], label, messages)
         return scatter_values(values, is_active), scatter_values(messages, is_active)

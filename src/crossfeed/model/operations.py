@@ -54,7 +54,13 @@ class TopRows(BaseOperation, frozen=True):
 
 
 class UnionAll(BaseOperation, frozen=True):
-    """The rows of all inputs, which have the same columns."""
+    """The rows of all inputs, which have the same columns.
+
+    The first column of a row's key is `id * n + b`, where `b` tells the `n` branches of all unions before it
+    apart. `branch_counts` has the `n` of each input. If it is empty, the whole column counts as the id.
+    """
+
+    branch_counts: tuple[int, ...] = ()
 
 
 class Unnest(BaseOperation, frozen=True):

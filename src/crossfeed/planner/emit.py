@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from crossfeed.model.operations import Operation
+from crossfeed.model.operations import Aggregate, Operation, UnionAll
 from crossfeed.model.plan import Expression, InputColumn, Join, Mirror, Output, Plan, Stage
 from crossfeed.model.schema import Column, TableDescription
 from crossfeed.model.types import get_carried_type
@@ -136,12 +136,23 @@ class _Emitter:
                 Column(name, item.type) for name, item in relation.variables.items() if item not in unused
             )
             stage = replace(relation.operation, inputs=inputs, columns=tuple(columns))
+            if isinstance(stage, UnionAll):
+                stage = replace(stage, branch_counts=tuple(map(self._count_branches, inputs)))
         else:
             assert isinstance(relation, Projection)
             outputs = [item for item in relation.source.outputs if relation.variables[item[0]] not in unused]
             stage = self.build_stage(build_pipeline(relation.source.root), outputs, relation.partition_by, "")
             stage = replace(stage, placement="group" if relation.partition_by else "local")
         return self._derived_names.setdefault((relation, unused), self._add_stage(stage))
+
+    def _count_branches(self, relation: str) -> int:
+        """Return how many branches of unions the first column of the key of `relation` tells apart."""
+        stage = next((item for item in self.stages if item.name == relation), None)
+        if stage is None or isinstance(stage, Aggregate):
+            return 1
+        return (
+            sum(stage.branch_counts) if isinstance(stage, UnionAll) else self._count_branches(stage.inputs[0])
+        )
 
     def _add_stage(self, stage: Stage | Operation) -> str:
         """Return the name of an equal stage, which is added if there is none."""

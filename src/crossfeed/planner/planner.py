@@ -42,7 +42,7 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
         queries = parse_views(view_name, view_sql, sandbox)
         query = Binder(queries, record_size, sandbox).bind_view(view_name)
     with name_view_in_errors(view_name):
-        view = LogicalView(query.block, tuple((n, _cast_bare_null(value)) for n, value in query.outputs))
+        view = LogicalView(query.block, tuple((n, _convert_output(value)) for n, value in query.outputs))
         for rewrite_tree in _TREE_RULES:
             view = rewrite_tree(view)
         plan = emit_plan(build_pipeline(view.root), view.outputs)
@@ -56,6 +56,12 @@ def rewrite_plan(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
     return plan
 
 
-def _cast_bare_null(value: Scalar) -> Scalar:
-    """DuckDB's `CREATE TABLE AS` also stores a bare NULL as an INTEGER."""
+def _convert_output(value: Scalar) -> Scalar:
+    """DuckDB's `CREATE TABLE AS` also stores a bare NULL as an INTEGER.
+
+    Readers cast the stored text to JSON, so workers must do that first. PostgreSQL's `json` accepts an
+    unpaired surrogate, and DuckDB's does not.
+    """
+    if value.type == "JSON" and value.variable:
+        return cast_scalar(value, "JSON", is_fallible=True)
     return cast_scalar(value, "INTEGER") if value.type == NULL_TYPE else value

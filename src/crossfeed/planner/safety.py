@@ -6,6 +6,7 @@ anything. Above the terms, only operators whose failures depend on magnitudes al
 condition, and workers then evaluate the expression for every joined row that changes.
 """
 
+import itertools
 import math
 import re
 from collections.abc import Sequence
@@ -25,6 +26,8 @@ _LIMITS = {"TINYINT": 2.0**7, "SMALLINT": 2.0**15, "INTEGER": 2.0**31, "BIGINT":
 _LIMITS |= {f"U{name}": 0.0 for name in _LIMITS} | {"FLOAT": 1e38, "DOUBLE": math.inf}
 _ROUNDING_MARGIN = 0.999
 _ROUNDING_FUNCTIONS = {"abs", "ceil", "ceiling", "floor", "round", "trunc"}
+# `TRY` catches all failures of these. It does not catch an unknown time zone, for example.
+_CAUGHT_FUNCTIONS = {*TOTAL_FUNCTIONS, *_ROUNDING_FUNCTIONS, "+", "-", "*", "/", "//", "%"}
 
 
 class _UnknownOperatorError(Exception):
@@ -96,12 +99,27 @@ class _Analysis:
         if name.startswith("compare_"):
             every_operand = {"class": "OPERATOR", "type": "OPERATOR_COALESCE", "children": operands}
             self._bound_casts(operands, self._find_type(every_operand))
+            self._bound_compared_numbers(operands)
         elif name in (*TOTAL_FUNCTIONS, "operator_cast", "operator_is_null", "operator_is_not_null"):
             for operand in operands:
                 self._bound_node(operand)
         elif name != "operator_try":
             return self._bound_arithmetic(name, operands, sql_type)
+        elif not all(
+            item.get("function_name", "+").lower() in _CAUGHT_FUNCTIONS for item in iterate_nodes(node)
+        ):
+            raise _UnknownOperatorError
         return _UNBOUNDED
+
+    def _bound_compared_numbers(self, operands: Sequence[Node]) -> None:
+        """A comparison of decimals keeps the largest scale, which `coalesce` trades for integer digits."""
+        typed = [(node, name) for node in operands if _find_limit(name := self._find_type(node)) is not None]
+        for (node, own_type), other_type in itertools.product(
+            typed, dict.fromkeys(name for _, name in typed)
+        ):
+            if (common_type := self._sandbox.find_comparison_type(own_type, other_type)) is None:
+                raise _UnknownOperatorError
+            self._bound_cast(node, common_type)
 
     def _bound_arithmetic(self, name: str, operands: Sequence[Node], sql_type: str) -> str:
         if None in map(_find_limit, [sql_type, *map(self._find_type, operands)]):

@@ -13,7 +13,12 @@ import pyarrow as pa
 
 from crossfeed.columnar.arrays import Indexes, get_array, get_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
-from crossfeed.engine.accumulators import add_differences, compute_differences
+from crossfeed.engine.accumulators import (
+    add_differences,
+    compute_differences,
+    convert_to_state,
+    get_difference_type,
+)
 from crossfeed.engine.error_causes import sample_recorded_errors
 from crossfeed.engine.layout import GROUP_HASH_COLUMN
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
@@ -57,7 +62,12 @@ class AggregateOperator(Operator):
         self._accumulators = dict(zip(names[key_count:], aggregate.accumulators, strict=True))
         self._value_names = [name for name, item in self._accumulators.items() if item.function == "value"]
         priorities = [pa.field(_get_priority_name(name), pa.int8()) for name in self._value_names]
-        self._schema = pa.schema([*map(self._relation.schema.field, names), *priorities])
+        self._sum_names = [name for name, item in self._accumulators.items() if item.function == "sum"]
+        fields = [
+            item.with_type(get_difference_type(item.type)) if item.name in self._sum_names else item
+            for item in map(self._relation.schema.field, names)
+        ]
+        self._schema = pa.schema([*fields, *priorities])
 
     def list_inputs(self, step: Step) -> Sequence[str]:
         return self._aggregate.inputs
@@ -147,6 +157,7 @@ class AggregateOperator(Operator):
         columns = {name: get_array(groups, name) for name in layout.stored_names.values()}
         columns |= {relation.key_names[0]: pa.array(row_ids), GROUP_HASH_COLUMN: hash_groups(keys)}
         columns[PARTITION_COLUMN] = assign_group_partitions(keys)
+        columns |= {n: convert_to_state(columns[n], relation.schema.field(n).type) for n in self._sum_names}
         for name, item in self._accumulators.items():
             if item.function == "count":
                 columns[name] = columns[name].fill_null(0)

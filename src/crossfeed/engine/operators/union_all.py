@@ -6,12 +6,17 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.engine.operators.base import LocalOperator
+from crossfeed.engine.operators.base import LocalOperator, RangeState
 from crossfeed.model.deltas import Delta
+from crossfeed.model.operations import UnionAll
 
 
 class UnionAllOperator(LocalOperator):
-    """A row keeps its key, padded with zeros, and with its input's index folded into the first column."""
+    """A row keeps its key, padded with zeros, and with its branch folded into the first column."""
+
+    def __init__(self, operation: UnionAll, state: RangeState) -> None:
+        super().__init__(operation, state)
+        self._branch_counts = operation.branch_counts or (1,) * len(operation.inputs)
 
     def compute_delta(self, deltas: Sequence[Delta | None]) -> Delta:
         schema, key_names = self.relation.schema, self.relation.key_names
@@ -20,7 +25,9 @@ class UnionAllOperator(LocalOperator):
             columns = {name: pa.nulls(rows.num_rows, schema.field(name).type) for name in names}
             columns |= dict.fromkeys(key_names, np.zeros(rows.num_rows, np.int64))
             columns |= dict(zip(rows.column_names, rows.columns, strict=True))
-            columns[key_names[0]] = pc.add(pc.multiply_checked(rows[key_names[0]], len(deltas)), input_index)
+            ids, branches = np.divmod(rows[key_names[0]].to_numpy(), self._branch_counts[input_index])
+            branches += sum(self._branch_counts[:input_index])
+            columns[key_names[0]] = pc.add(pc.multiply_checked(ids, sum(self._branch_counts)), branches)
             return pa.table({name: columns[name] for name in names})
 
         changed = [(index, delta) for index, delta in enumerate(deltas) if delta]

@@ -1,0 +1,120 @@
+"""A valid view advances, and an expression's failure blocks it exactly if a reader would meet it."""
+
+import functools
+
+import pytest
+
+from crossfeed.model.errors import DataError
+from tests.engine.literal_tables import LiteralTables, count_view_rows
+
+JOINED = "FROM db.o JOIN db.d ON d.id = o.ref"
+
+
+def list_blocking_keys(cluster):
+    return [(error.table, error.key) for error in cluster.errors.blocking.examples]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "coalesce(day, '9999-12-31') - day",
+        "year(CASE WHEN id > 1 THEN day ELSE '2000-01-01' END)",
+        "coalesce(day, '9999-12-31') > day",
+        "abs(coalesce(id, '7'))",
+        "greatest(day, '2020-01-01') + 1",
+    ],
+)
+def test_string_literal_takes_the_type_of_a_column(expression):
+    tables = LiteralTables(t=("id BIGINT; day DATE", 2, "VALUES (1, '2026-01-01'), (2, NULL)"))
+    sql = f"SELECT ({expression})::VARCHAR AS value FROM db.t WHERE ({expression}) IS DISTINCT FROM NULL"
+    assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
+
+
+@pytest.mark.parametrize(
+    "condition", ["amount > ratio", "ratio = amount", "amount BETWEEN 0 AND ratio", "amount IN (1, ratio)"]
+)
+@pytest.mark.parametrize("amount", [100, 2 * 10**10])
+def test_comparison_with_a_dimension_blocks_if_its_cast_fails(condition, amount):
+    tables = LiteralTables(
+        o=("id BIGINT; ref BIGINT; amount DECIMAL(18,2)", 10**6, f"VALUES (1, 1, {amount})"),
+        d=("id BIGINT; ratio DECIMAL(38,28)", 1, "VALUES (1, 1.5)"),
+    )
+    cluster = tables.load_view(f"SELECT {condition} AS value {JOINED}")
+    try:
+        cluster.read_view()
+    except DataError:
+        assert cluster.errors.blocking.count == 1
+    else:
+        assert cluster.errors.blocking.count == 0
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "hour(TIMESTAMPTZ '2026-01-01' AT TIME ZONE zone)",
+        "length(('a' LIKE 'a' ESCAPE zone[5:])::VARCHAR)",
+    ],
+    ids=["time-zone", "escape"],
+)
+def test_failure_that_try_does_not_catch_is_an_error_cell(expression):
+    tables = LiteralTables(
+        o=("id BIGINT; ref BIGINT; payer BIGINT", 10**6, "VALUES (1, 1, 7)"),
+        d=("id BIGINT; zone VARCHAR", 9, "SELECT range, if(range = 7, 'Nowhere', 'UTC') FROM range(9)"),
+    )
+    excluded = f"SELECT o.id FROM db.o JOIN (FROM db.d WHERE {expression} >= 0) d ON d.id = o.ref"
+    assert count_view_rows(tables.load_view(excluded)) == {(1,): 1}
+    for value, key in [(expression, ("db.d", "id = 7")), (f"TRY({expression} + o.id)", ("db.o", "id = 1"))]:
+        cluster = tables.load_view(f"SELECT {value} AS value FROM db.o JOIN db.d ON d.id = o.payer")
+        assert list_blocking_keys(cluster) == [key]
+
+
+@pytest.mark.parametrize(
+    ("sql", "key"),
+    [
+        ("SELECT payload FROM db.d", "id = 2"),
+        (f"SELECT payload {JOINED}", "id = 2"),
+        ("SELECT payload FROM db.d WHERE id = 1", None),
+        ("SELECT TRY(payload) AS payload FROM db.d", None),
+    ],
+)
+def test_json_that_duckdb_rejects_is_not_published(sql, key):
+    rows = r"""VALUES (1, '"\ud83d\ude00"'), (2, '"\ud83d"')"""
+    tables = LiteralTables(
+        o=("id BIGINT; ref BIGINT", 10**6, "VALUES (1, 2)"), d=("id BIGINT; payload JSON", 2, "VALUES (1, 1)")
+    )
+    tables.database.execute(
+        f"CREATE OR REPLACE TABLE db.d AS SELECT id::BIGINT AS id, payload FROM ({rows}) t(id, payload)"
+    )
+    assert list_blocking_keys(tables.load_view(sql)) == ([("db.d", key)] if key else [])
+
+
+def test_nested_unions_keep_row_ids_small():
+    tables = LiteralTables(t=("id BIGINT", 100, "FROM range(100)"))
+    sql = functools.reduce("(FROM ({}) WHERE id >= 0) UNION ALL {}".format, ["SELECT id FROM db.t"] * 25)
+    cluster = tables.load_view(sql)
+    assert max(cluster.stored["view"]["id0"].to_pylist()) <= 101 * 25
+    tables.upsert_tables(cluster)
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_only_a_sum_itself_must_fit_38_digits(worker_count):
+    rows = "SELECT range, if(range % 2 = 0, 6e9, -6e9) FROM range(41)"
+    tables = LiteralTables(t=("id BIGINT; balance DECIMAL(38,28)", 41, rows))
+    cluster = tables.load_view("SELECT sum(balance)::BIGINT AS total FROM db.t", worker_count)
+    tables.database.execute("UPDATE db.t SET balance = -balance")
+    tables.upsert_tables(cluster)
+    assert count_view_rows(cluster) == {(-6 * 10**9,): 1}
+    tables.database.execute("UPDATE db.t SET balance = abs(balance)")
+    with pytest.raises(DataError, match="more than 38 digits"):
+        tables.upsert_tables(cluster)
+
+
+@pytest.mark.parametrize(("condition", "is_blocking"), [("absent IS NOT NULL", False), ("bad > 0", True)])
+def test_error_in_a_wide_row_affects_only_its_own_column(condition, is_blocking):
+    tables = LiteralTables(t=("id BIGINT; text VARCHAR; absent INTEGER", 1, "VALUES (1, 'x', NULL)"))
+    branch = (
+        f"SELECT {', '.join(f'id + {n} AS c{n}' for n in range(70))}, text::INTEGER AS bad, absent FROM db.t"
+    )
+    cluster = tables.load_view(f"FROM ({branch} UNION ALL {branch}) WHERE {condition}")
+    assert list_blocking_keys(cluster) == [("db.t", "id = 1")] * is_blocking
