@@ -46,11 +46,13 @@ class Aggregate(BaseOperation, frozen=True):
 class TopRows(BaseOperation, frozen=True):
     """The first `limit` rows for each value of `partition_by`, each followed by its number from 1.
 
-    `order` has the name and the SQL direction of each sort key. Row ids break ties.
+    `order` has the name and the SQL direction of each sort key. Row ids break the remaining ties. If it
+    `has_tie_breaker`, the last key is not the view's own, so any value of it is right, even an error.
     """
 
     order: tuple[tuple[str, str], ...]
     limit: int
+    has_tie_breaker: bool = False
 
 
 class UnionAll(BaseOperation, frozen=True):

@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.plan import Mirror
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableDescription
 from crossfeed.planner.clauses.derived import build_union, check_correlation
 from crossfeed.planner.clauses.joins import FromItem, JoinBinder, UnboundJoin
@@ -49,14 +50,25 @@ class _CommonTable:
 
 
 class Binder:
-    """Binds the checked `queries`, which are keyed by view name."""
+    """Binds the checked `queries`, which are keyed by view name.
 
-    def __init__(self, queries: Mapping[str, Node], describe_table: DescribeTable, sandbox: Sandbox) -> None:
+    Given the `mirrors` of the view's plan, the columns of those break the ties of `row_number()`.
+    """
+
+    def __init__(
+        self,
+        queries: Mapping[str, Node],
+        describe_table: DescribeTable,
+        sandbox: Sandbox,
+        mirrors: Sequence[Mirror] = (),
+    ) -> None:
+        self._read_columns = {(item.table.label, c.name) for item in mirrors for c in item.table.columns}
         self._queries = queries
         self._describe_table = describe_table
         self._sandbox = sandbox
         self._relation_count = 0
         self.rewriter = ExpressionRewriter(sandbox)
+        self.rewriter.unread_variables = set() if mirrors else None
 
     def bind_view(self, view_name: str) -> Query:
         query = self._bind_named_view(view_name)
@@ -175,6 +187,10 @@ class Binder:
             )
             value = Scalar.from_variable(Variable(column.name, sql_type, values[0].is_varchar))
             outputs.append((column.name, replace(value, source_type=source_type)))
+            if (unread := self.rewriter.unread_variables) and any(
+                unread.intersection(v.variables) for v in values
+            ):
+                unread.update(value.variables)
         blocks = (branch.block for branch in branches)
         rows = build_union(
             list(zip(blocks, zip(*converted, strict=True), strict=True)), [v.variables[0] for _, v in outputs]
@@ -228,6 +244,10 @@ class Binder:
         variables = {
             c.name: Variable(c.name, c.type, c.name in table.varchar_columns) for c in table.schema.columns
         }
+        if (unread := self.rewriter.unread_variables) is not None:
+            unread.update(
+                v for n, v in variables.items() if (table.schema.label, n) not in self._read_columns
+            )
         values: dict[str, Scalar | ConfigError] = {
             column.name: replace(Scalar.from_variable(variables[column.name]), source_type=column.source_type)
             for column in table.schema.columns

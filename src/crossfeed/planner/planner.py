@@ -39,13 +39,11 @@ def plan_view(view_name: str, view_sql: Mapping[str, str], describe_table: Descr
         return table
 
     with closing(Sandbox()) as sandbox:
-        queries = parse_views(view_name, view_sql, sandbox)
-        query = Binder(queries, record_size, sandbox).bind_view(view_name)
-    with name_view_in_errors(view_name):
-        view = LogicalView(query.block, tuple((n, _convert_output(value)) for n, value in query.outputs))
-        for rewrite_tree in _TREE_RULES:
-            view = rewrite_tree(view)
-        plan = emit_plan(build_pipeline(view.root), view.outputs)
+        binder = Binder(parse_views(view_name, view_sql, sandbox), record_size, sandbox)
+        plan = _build_plan(view_name, binder)
+        if binder.rewriter.has_ties:
+            binder = Binder(parse_views(view_name, view_sql, sandbox), record_size, sandbox, plan.mirrors)
+            plan = _build_plan(view_name, binder)
     return rewrite_plan(plan, {mirror.name: sizes[mirror.table.label] for mirror in plan.mirrors})
 
 
@@ -54,6 +52,15 @@ def rewrite_plan(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
     for apply_rule in _PLAN_RULES:
         plan = apply_rule(plan, row_counts)
     return plan
+
+
+def _build_plan(view_name: str, binder: Binder) -> Plan:
+    query = binder.bind_view(view_name)
+    with name_view_in_errors(view_name):
+        view = LogicalView(query.block, tuple((n, _convert_output(value)) for n, value in query.outputs))
+        for rewrite_tree in _TREE_RULES:
+            view = rewrite_tree(view)
+        return emit_plan(build_pipeline(view.root), view.outputs)
 
 
 def _convert_output(value: Scalar) -> Scalar:

@@ -134,7 +134,7 @@ def _create_views(
     table_names: dict[str, str] = {}
     with closing(Sandbox()) as sandbox:
         queries = parse_views(definition.name, view_sql, sandbox)
-        binder = Binder(queries, describe_table, sandbox)
+        binder = Binder(queries, describe_table, sandbox, definition.plan.mirrors)
         rewritten = {definition.name: binder.bind_view(definition.name).syntax}
         is_rewritten = binder.rewriter.has_source_types or binder.rewriter.has_order_dependence
         for view_name, query in (rewritten if is_rewritten else queries).items():

@@ -104,7 +104,8 @@ class TopRowsOperator(LocalOperator):
         )
 
     def sample_errors(self) -> ErrorSample:
-        names = [*self._operation.partition_by, *self._order_names]
+        order_names = self._order_names[:-1] if self._operation.has_tie_breaker else self._order_names
+        names = [*self._operation.partition_by, *order_names]
         return sample_deciding_errors(self._input, self._input_layout, names)
 
     def _rank_prefixes(self, changed: Indexes, changed_hashes: np.ndarray, hashes: pa.Array) -> _Ranking:

@@ -81,6 +81,7 @@ def build_top_rows(
     order: Sequence[tuple[Scalar, str]],
     passed: Sequence[Variable],
     limit: int = _UNKNOWN_LIMIT,
+    has_tie_breaker: bool = False,
 ) -> Applied:
     """Return the first rows of each group, with the variables `passed`. Its `indicator` is their number."""
     values: dict[Variable, Scalar] = {}
@@ -89,7 +90,9 @@ def build_top_rows(
     optional = frozenset(passed).difference(values)
     rows = _build_projection(block, values | _pass_variables(passed), partition_by, optional)
     sort_names = tuple((rows.get_name(variable), direction) for variable, direction in sort_keys)
-    operation = TopRows(partition_by=rows.partition_by, order=sort_names, limit=limit)
+    operation = TopRows(
+        partition_by=rows.partition_by, order=sort_names, limit=limit, has_tie_breaker=has_tie_breaker
+    )
     number = Variable("row_number", "BIGINT")
     variables = _name_variables([number], rows.variables)
     return Applied(variables, number, rows.estimated_row_count, operation, (rows,), optional=optional)

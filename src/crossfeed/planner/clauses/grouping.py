@@ -63,6 +63,7 @@ class Grouping:
 
     def __init__(self, state: QueryState, bind_value: Callable[[Node], Bound]) -> None:
         self.key_syntax: list[Node] = []
+        self.keys: list[Bound] = []
         self._state = state
         self._bind_value = bind_value
         self._keys: dict[Variable, Scalar] = {}
@@ -87,6 +88,7 @@ class Grouping:
             result = self._add_first_spelling(bound, [], "min")
         elif bound.value.type in ("FLOAT", "DOUBLE"):
             result = self._restore_sign(bound, result)
+        self.keys.append(result)
         if not is_scalar(node):
             self._subquery_keys[self._state.sandbox.format_expression(node)] = result
         if bound.value.variables:

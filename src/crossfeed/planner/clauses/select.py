@@ -10,6 +10,7 @@ from crossfeed.planner.clauses import subqueries
 from crossfeed.planner.clauses.derived import build_top_rows, build_unnest
 from crossfeed.planner.clauses.grouping import Grouping, is_aggregate, is_scalar
 from crossfeed.planner.clauses.state import Bound, Query, QueryState, iterate_expression, transform_expression
+from crossfeed.planner.clauses.ties import bind_tie_breaker
 from crossfeed.planner.expressions import normalize_call
 from crossfeed.planner.logical import Block
 from crossfeed.planner.restrictions import UNNEST_FUNCTIONS
@@ -84,6 +85,7 @@ class SelectBinder:
         self._domain = state.block
         self._correlation: subqueries.KeyPairs = ()
         self._references: dict[str, Node] = {}
+        self._group_keys: list[Bound] | None = None
 
     def bind_clauses(self, select: Node, enclosing: EnclosingQuery | None) -> Query:
         """Return the query without the names of its outputs, its stub, or the syntax of its `FROM`."""
@@ -113,6 +115,7 @@ class SelectBinder:
             items = list(map(grouping.lower_expression, items))
             having, qualify = (node and grouping.lower_expression(node) for node in (having, qualify))
             grouping.finish()
+            self._group_keys = grouping.keys
             self._add_aliases(items)
             syntax |= {
                 "group_expressions": grouping.key_syntax,
@@ -228,7 +231,13 @@ class SelectBinder:
             order.append((key.value, f"{'DESC' if item['type'] == 'DESCENDING' else 'ASC'} {nulls}"))
             order_syntax.append(item | {"expression": key.syntax})
         values = [*(key.value for key in keys), *(inner for _, inner in self._correlation)]
-        rows = build_top_rows(state.block, values, order, state.block.list_variables())
+        if tie_breaker := bind_tie_breaker(state, [*values, *(key for key, _ in order)], self._group_keys):
+            order.append((tie_breaker.value, "ASC NULLS LAST"))
+            order_syntax += state.build_syntax("row_number() OVER (ORDER BY $1)", tie_breaker.syntax)[
+                "orders"
+            ]
+        passed = state.block.list_variables()
+        rows = build_top_rows(state.block, values, order, passed, has_tie_breaker=bool(tie_breaker))
         state.block = Block((rows,))
         syntax = node | {"partitions": [key.syntax for key in keys], "orders": order_syntax}
         return Bound(Scalar.from_variable(rows.indicator), syntax)

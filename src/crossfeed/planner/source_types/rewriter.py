@@ -61,9 +61,13 @@ class ExpressionRewriter:
         has_source_types: Whether any expression so far has applied an operator to such a column.
         has_order_dependence: Whether DuckDB's own result for the SQL so far can depend on the order of rows.
         erased_nested_types: The types of the structs and lists so far that hold such a column as plain text.
+        has_ties: Whether rows may tie in the order of a `row_number()` so far.
+        unread_variables: Those that need a column which no mirror has. None if the mirrors are not known yet.
     """
 
     def __init__(self, sandbox: Sandbox) -> None:
+        self.has_ties = False
+        self.unread_variables: set[Variable] | None = None
         self._sandbox = sandbox
         self.has_source_types = False
         self.has_order_dependence = False

@@ -1,0 +1,47 @@
+"""Breaks the ties of `row_number()` by the rows' values, so that the plan and `Query.syntax` agree.
+
+The last sort key is a hash of all columns in scope that can be computed from the view's mirrors. Rows
+that still tie differ in nothing that the view reads. Any other column would have to be mirrored for this.
+"""
+
+from collections.abc import Sequence
+
+from crossfeed.planner.clauses.state import Bound, QueryState
+from crossfeed.planner.logical import Block, Scan
+from crossfeed.planner.scalar import Scalar
+from crossfeed.planner.syntax import build_column_reference
+
+
+def bind_tie_breaker(
+    state: QueryState, keys: Sequence[Scalar], group_keys: Sequence[Bound] | None
+) -> Bound | None:
+    """Return the key to sort by after `keys`, if one is needed. `group_keys` are those of a `GROUP BY`."""
+    if _is_identified_by(state.block, keys):
+        return None
+    rewriter = state.rewriter
+    rewriter.has_ties = rewriter.has_order_dependence = True
+    if rewriter.unread_variables is None:
+        return None
+    columns = [
+        Bound(column.value, build_column_reference(*column.path))
+        for column in state.scope.columns
+        if isinstance(column.value, Scalar) and column.value.variables
+    ]
+    columns = [
+        item
+        for item in (columns if group_keys is None else group_keys)
+        if rewriter.unread_variables.isdisjoint(item.value.variables)
+    ]
+    texts = (
+        f"{'TRY' if item.value.is_fallible else ''}(CAST(${number} AS VARCHAR))"
+        for number, item in enumerate(columns, 1)
+    )
+    return state.bind_template(f"hash([{', '.join(texts)}])", *columns) if columns else None
+
+
+def _is_identified_by(block: Block, keys: Sequence[Scalar]) -> bool:
+    variables = {key.variable for key in keys}
+    return all(
+        isinstance(scan, Scan) and scan.table.shard_count == 1 and variables >= set(scan.primary_key) > set()
+        for scan in block.list_all_scans()
+    )
