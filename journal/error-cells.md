@@ -15,7 +15,7 @@ columns. They are retracted, rolled back, compacted and reloaded by the code tha
 A bad cell must not block a view that does not need it. So conditions are evaluated conjunct by conjunct, and a row is
 dropped if any conjunct is known not to be true. That is slower, and is done only for a batch that has an error.
 
-Three cases block more than they must:
+Three cases blocked more than they must (see `stop-34-unneeded-errors.md` for those that remain):
 
 - `CASE` is unknown if any of its arguments is, even one in a branch that is not taken.
 - A bad join key on the right side could match any left row, so it blocks even if the left side is empty.

@@ -91,6 +91,28 @@ CASES = {
     "operand of TRY": ("SELECT coalesce(TRY(x + 1), y) AS c FROM db.orders", "orders.x", True),
     "unused branch of a dimension": (f"SELECT if(o.y > 5, r.x, o.x) AS c {RATED}", "rates.x", False),
     "argument that FILTER excludes": ("SELECT sum(x) FILTER (y > 5) AS s FROM db.orders", "orders.x", False),
+    **{
+        f"{name} for {'an' if is_needed else 'no'} outer row": (
+            f"SELECT {subquery.format(f'db.shipments s WHERE s.ref = o.id + {int(not is_needed)}')} AS c "
+            "FROM db.orders o",
+            "shipments.x",
+            is_needed,
+        )
+        for name, subquery in {
+            "correlated sum": "(SELECT sum(x) FROM {})",
+            "correlated maximum": "(SELECT max(x) FROM {})",
+            "correlated distinct count": "(SELECT count(DISTINCT x) FROM {})",
+            "correlated value": "(SELECT x FROM {})",
+            "correlated condition": "EXISTS (FROM {} AND x > 0)",
+            "correlated HAVING": "EXISTS (SELECT y FROM {} GROUP BY y HAVING sum(x) > 0)",
+        }.items()
+        for is_needed in (False, True)
+    },
+    "correlation key": (
+        "SELECT (SELECT sum(x) FROM db.shipments s WHERE s.ref = o.id + 1) AS c FROM db.orders o",
+        "shipments.ref",
+        True,
+    ),
     "subquery": ("SELECT id FROM db.orders WHERE y NOT IN (SELECT x FROM db.rates)", "rates.x", True),
 }
 

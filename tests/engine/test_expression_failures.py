@@ -118,3 +118,47 @@ def test_error_in_a_wide_row_affects_only_its_own_column(condition, is_blocking)
     )
     cluster = tables.load_view(f"FROM ({branch} UNION ALL {branch}) WHERE {condition}")
     assert list_blocking_keys(cluster) == [("db.t", "id = 1")] * is_blocking
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_correlated_group_blocks_while_an_outer_row_needs_one_of_its_errors(worker_count):
+    tables = LiteralTables(
+        o=("id BIGINT; ref BIGINT", 10**6, "VALUES (1, 0)"),
+        s=(
+            "id BIGINT; ref BIGINT; text VARCHAR",
+            10**6,
+            "SELECT range, range % 2, if(range IN (3, 5), 'x', '1') FROM range(20)",
+        ),
+    )
+    sql = "SELECT (SELECT sum(text::INTEGER) FROM db.s WHERE s.ref = o.ref)::BIGINT AS total FROM db.o"
+    cluster = tables.load_view(sql, worker_count)
+    assert count_view_rows(cluster) == {(10,): 1}
+    for name, assignment, keys in [
+        ("o", "ref = 1", ["id = 3"]),
+        ("s", "text = '2' WHERE id = 3", ["id = 5"]),
+        ("s", "text = '2' WHERE id = 5", []),
+    ]:
+        tables.database.execute(f"UPDATE db.{name} SET {assignment}")
+        tables.upsert_tables(cluster, name)
+        assert list_blocking_keys(cluster) == [("db.s", key) for key in keys]
+    assert count_view_rows(cluster) == {(12,): 1}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a failed join key has no matches on which to test the earlier condition"
+)
+def test_condition_on_both_sides_protects_a_join_key():
+    tables = LiteralTables(
+        o=("id BIGINT; text VARCHAR", 10**6, "VALUES (1, '5'), (9, 'x')"), d=("id BIGINT", 1, "VALUES (5)")
+    )
+    cluster = tables.load_view("SELECT o.id FROM db.o, db.d WHERE o.id < d.id AND o.text::BIGINT = d.id")
+    assert count_view_rows(cluster) == {(1,): 1}
+
+
+@pytest.mark.xfail(strict=True, reason="only the aggregates of correlated subqueries pass errors on")
+def test_error_in_a_group_that_a_join_excludes_does_not_block():
+    tables = LiteralTables(
+        o=("id BIGINT", 10**6, "VALUES (1)"), s=("id BIGINT; text VARCHAR", 2, "VALUES (1, '5'), (2, 'x')")
+    )
+    sql = "SELECT total FROM db.o JOIN (SELECT id, max(text::INT) AS total FROM db.s GROUP BY id) USING (id)"
+    assert count_view_rows(tables.load_view(sql)) == {(5,): 1}

@@ -30,6 +30,11 @@ REFUSALS = [
     ("FROM crm.tiers EXCEPT FROM crm.tiers", "EXCEPT"),
     ("WITH RECURSIVE r AS (FROM crm.tiers UNION FROM r) FROM r", "WITH RECURSIVE"),
     ("FROM crm.tiers WHERE customer_id > ALL (SELECT order_id FROM erp.orders)", "ANY or ALL"),
+    (
+        "SELECT (SELECT count(t.customer_id) FROM erp.orders o WHERE o.customer_id = t.customer_id "
+        "AND o.order_id > t.customer_id) FROM crm.tiers t GROUP BY customer_id",
+        "an aggregate of only the enclosing query's columns",
+    ),
     ("SELECT (SELECT max(status || tier) FROM erp.orders) FROM crm.tiers", "enclosing query"),
     (
         "FROM crm.tiers WHERE EXISTS (FROM erp.orders a JOIN erp.orders b ON a.order_id = b.order_id "

@@ -4,7 +4,7 @@ An error cell is NULL. A mirror marks it in the column's companion. A stage's ou
 `ERROR_MASK_COLUMN`, where `EXISTENCE_BIT` means that it is unknown whether the row exists at all, and keeps
 the row's first cause in `ERROR_CAUSE_COLUMN`. A cause is the fields of a `RowError` in one string.
 
-The columns from `_SHARED_BIT_INDEX` on share one bit. A further field of the stored cause lists those of
+Columns past `OWN_ERROR_BIT_COUNT` share one bit. A further field of the stored cause lists those of
 them that have an error. In an earlier release's row, which lacks it, any NULL among them counts as one.
 """
 
@@ -18,19 +18,18 @@ from crossfeed.columnar.arrays import Indexes, Mask, get_validity
 from crossfeed.engine.layout import ERROR_CAUSE_COLUMN, ERROR_MASK_COLUMN, RelationLayout
 from crossfeed.engine.relation import Relation
 from crossfeed.model.cell_errors import CellError
-from crossfeed.model.row_errors import MAX_EXAMPLE_COUNT, ErrorSample, RowError
+from crossfeed.model.row_errors import MAX_EXAMPLE_COUNT, OWN_ERROR_BIT_COUNT, ErrorSample, RowError
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, RAW_KEY_COLUMN
 
 EXISTENCE_BIT = 1
 CAUSE_TYPE = pa.large_string()
 _SEPARATOR = "\0"
 _MAX_FIELD_LENGTH = 300
-_SHARED_BIT_INDEX = 61
 _CAUSE_PATTERN = r"^((?:[^\x00]*\x00){3}[^\x00]*)\x00"
 
 
 def get_column_bit(column_index: int) -> int:
-    return 2 << min(column_index, _SHARED_BIT_INDEX)
+    return 2 << min(column_index, OWN_ERROR_BIT_COUNT)
 
 
 def append_column_indexes(causes: pa.Array, cell_errors: Sequence[Mask]) -> pa.Array:
@@ -38,7 +37,7 @@ def append_column_indexes(causes: pa.Array, cell_errors: Sequence[Mask]) -> pa.A
     entries = [
         pc.if_else(is_error, f"{index},", "").cast(CAUSE_TYPE)
         for index, is_error in enumerate(cell_errors)
-        if index >= _SHARED_BIT_INDEX and is_error.any()
+        if index >= OWN_ERROR_BIT_COUNT and is_error.any()
     ]
     return _join_texts([causes, f"{_SEPARATOR},", *entries], "") if entries else causes
 
@@ -49,14 +48,14 @@ def find_error_cells(relation: Relation, layout: RelationLayout, name: str, slot
         return get_validity(relation.read_column(layout.companion_names[name], slots))
     index = list(layout.stored_names).index(name)
     is_marked = _has_error_bit(relation, get_column_bit(index), slots)
-    if index >= _SHARED_BIT_INDEX and is_marked.any():
+    if index >= OWN_ERROR_BIT_COUNT and is_marked.any():
         causes = relation.read_column(ERROR_CAUSE_COLUMN, slots[is_marked])
         has_list, is_listed = (
             pc.match_substring_regex(causes, _CAUSE_PATTERN + suffix).to_numpy(zero_copy_only=False)
             for suffix in ("", f".*,{index},")
         )
-        is_marked[is_marked] = is_listed | ~has_list
-    is_marked[is_marked] = ~get_validity(relation.read_column(layout.stored_names[name], slots[is_marked]))
+        is_null = ~get_validity(relation.read_column(layout.stored_names[name], slots[is_marked]))
+        is_marked[is_marked] = np.where(has_list, is_listed, is_null)
     return is_marked
 
 
@@ -121,6 +120,26 @@ def sample_deciding_errors(relation: Relation, layout: RelationLayout, names: It
         masks = [find_error_cells(relation, layout, name, slots) for name in names]
         slots = slots[np.logical_or.reduce([_has_error_bit(relation, EXISTENCE_BIT, slots), *masks])]
     return _sample_causes(relation, slots)
+
+
+def split_group_errors(
+    relation: Relation, layout: RelationLayout, key_names: Sequence[str]
+) -> tuple[ErrorSample, pa.Table]:
+    """Return the errors in the columns `key_names`, and the keys and errors of the other rows that have one.
+
+    Their masks have only `EXISTENCE_BIT`.
+    """
+    slots = relation.list_error_slots()
+    has_key_error = np.logical_or.reduce(
+        [find_error_cells(relation, layout, name, slots) for name in key_names]
+    )
+    others = slots[~has_key_error]
+    rows = relation.read_rows(layout.get_stored_names(key_names), others)
+    rows = rows.append_column(
+        ERROR_MASK_COLUMN, [_has_error_bit(relation, EXISTENCE_BIT, others) * EXISTENCE_BIT]
+    )
+    rows = rows.append_column(ERROR_CAUSE_COLUMN, _read_causes(relation, others))
+    return _sample_causes(relation, slots[has_key_error]), rows
 
 
 def _sample_causes(relation: Relation, slots: Indexes) -> ErrorSample:

@@ -189,7 +189,8 @@ def _build_stage_layout(
 
 def _build_operation_layout(operation: Operation, inputs: Sequence[RelationLayout]) -> RelationLayout:
     if isinstance(operation, Aggregate):
-        return _build_stage_layout(operation.columns, 1, is_grouped=True, has_errors=False)
+        has_errors = operation.defers_errors and bool(inputs[0].error_names)
+        return _build_stage_layout(operation.columns, 1, is_grouped=True, has_errors=has_errors)
     key_count = max(layout.key_count for layout in inputs) + isinstance(operation, Unnest)
     has_errors = any(layout.error_names for layout in inputs)
     return _build_stage_layout(operation.columns, key_count, bool(operation.partition_by), has_errors)

@@ -8,12 +8,16 @@ from crossfeed.model.schema import Column
 
 
 class BaseOperation(msgspec.Struct, frozen=True, tag=True, kw_only=True):
-    """Produces the relation `name`. If `partition_by` is empty, a row stays in its input's partition."""
+    """Produces the relation `name`. If `partition_by` is empty, a row stays in its input's partition.
+
+    Unless it `reports_errors`, it is part of an `Aggregate` whose first input has the same errors.
+    """
 
     name: str = ""
     inputs: tuple[str, ...] = ()
     columns: tuple[Column, ...] = ()
     partition_by: tuple[str, ...] = ()
+    reports_errors: bool = True
 
 
 class Accumulator(msgspec.Struct, frozen=True):
@@ -37,10 +41,14 @@ class Aggregate(BaseOperation, frozen=True):
 
     The first accumulator counts the rows of input 0. A group exists while that is positive. If the aggregate
     `is_global`, its key is one column that is always true, and that group always exists.
+
+    If it `defers_errors`, an error in a row with a known key does not block the view, but marks all
+    accumulators of its group. Those keep their values, so its only reader must be a stage that copies them.
     """
 
     accumulators: tuple[Accumulator, ...]
     is_global: bool = False
+    defers_errors: bool = False
 
 
 class TopRows(BaseOperation, frozen=True):

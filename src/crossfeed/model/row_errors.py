@@ -4,6 +4,8 @@ from collections.abc import Iterable
 
 import msgspec
 
+OWN_ERROR_BIT_COUNT = 61
+"""This many columns of a stage have a bit of their own in a row's error mask."""
 MAX_EXAMPLE_COUNT = 20
 
 

@@ -4,12 +4,16 @@
 
 Each range first adds up its own changed rows, and sends one difference for each group to the group's owner.
 So a hot group costs its owner one row per range and step. The output relation is the only state.
+
+Deferred errors are no differences: a group's cause must name a row that still has one. So every range sends
+all of its errors in every step, and a group that is written gets exactly those.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from crossfeed.columnar.arrays import Indexes, get_array, get_arrays
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
@@ -19,8 +23,8 @@ from crossfeed.engine.accumulators import (
     convert_to_state,
     get_difference_type,
 )
-from crossfeed.engine.error_causes import sample_recorded_errors
-from crossfeed.engine.layout import GROUP_HASH_COLUMN
+from crossfeed.engine.error_causes import get_column_bit, sample_recorded_errors, split_group_errors
+from crossfeed.engine.layout import ERROR_CAUSE_COLUMN, ERROR_MASK_COLUMN, GROUP_HASH_COLUMN
 from crossfeed.engine.operators.base import Operator, OperatorResult, OperatorRun, RangeState
 from crossfeed.engine.partitioning import assign_group_partitions, hash_groups
 from crossfeed.engine.relation import UNCHANGED
@@ -29,7 +33,7 @@ from crossfeed.engine.step import Step, StepContext
 from crossfeed.model.deltas import Delta
 from crossfeed.model.operations import Aggregate
 from crossfeed.model.partitions import PARTITION_COLUMN
-from crossfeed.model.row_errors import ViewErrors
+from crossfeed.model.row_errors import ErrorSample, ViewErrors
 
 # The difference of a `value` accumulator has a priority, and the highest one replaces the others.
 _NO_CHANGE, _STORED, _DELETED, _ADDED = range(4)
@@ -67,7 +71,9 @@ class AggregateOperator(Operator):
             item.with_type(get_difference_type(item.type)) if item.name in self._sum_names else item
             for item in map(self._relation.schema.field, names)
         ]
-        self._schema = pa.schema([*fields, *priorities])
+        has_errors = bool(state.layouts[aggregate.name].error_names)
+        self._error_names = [ERROR_MASK_COLUMN, ERROR_CAUSE_COLUMN] * has_errors
+        self._schema = pa.schema([*fields, *priorities, *map(self._relation.schema.field, self._error_names)])
 
     def list_inputs(self, step: Step) -> Sequence[str]:
         return self._aggregate.inputs
@@ -75,7 +81,8 @@ class AggregateOperator(Operator):
     def run_step(self, context: StepContext, deltas: Sequence[Delta | None]) -> OperatorRun:
         channel, router = (self._aggregate.name, 0), self._state.router
         deliveries: list[Delivery] = []
-        if tables := [self._read_differences(index) for index, delta in enumerate(deltas) if delta]:
+        errors, tables = self._read_errors()
+        if tables := tables + [self._read_differences(index) for index, delta in enumerate(deltas) if delta]:
             differences = self._add_by_group(pa.concat_tables(tables))[0]
             deliveries.append((channel, differences, self._find_owners(differences)))
         received = (yield deliveries)[channel]
@@ -84,8 +91,21 @@ class AggregateOperator(Operator):
             received += [empty_group] if self._find_owners(empty_group)[0] == router.range_index else []
         if received:
             self._update_groups(pa.concat_tables(received), context)
-        errors = sample_recorded_errors(self._state.relations[self._aggregate.inputs[0]])
         return OperatorResult(self._relation.read_delta(), ViewErrors(errors))
+
+    def _read_errors(self) -> tuple[ErrorSample, list[pa.Table]]:
+        """Return the errors that block the view, and any deferred ones in a table of differences."""
+        name, key_names = self._aggregate.inputs[0], self._aggregate.partition_by
+        relation = self._state.relations[name]
+        if not (self._aggregate.reports_errors and len(relation.list_error_slots())):
+            return ErrorSample(), []
+        if not self._error_names:
+            return sample_recorded_errors(relation), []
+        errors, rows = split_group_errors(relation, self._state.layouts[name], key_names)
+        columns = dict(zip([*self._key_names, *self._error_names], rows.columns, strict=True))
+        bits = sum(map(get_column_bit, range(len(key_names), len(self._aggregate.columns))))
+        columns[ERROR_MASK_COLUMN] = pc.bit_wise_or(columns[ERROR_MASK_COLUMN], bits)
+        return errors, [self._build_differences(columns)] if rows.num_rows else []
 
     def _find_owners(self, differences: pa.Table) -> np.ndarray:
         partitions = assign_group_partitions(get_arrays(differences, self._key_names))
@@ -134,6 +154,17 @@ class AggregateOperator(Operator):
                 columns[_get_priority_name(name)] = priorities.take(rows)
             else:
                 columns[name] = add_differences(get_array(differences, name), group_ids, group_count)
+        if self._error_names and differences[ERROR_MASK_COLUMN].null_count < len(group_ids):
+            groups = (
+                differences.select(self._error_names)
+                .append_column("group", [group_ids])
+                .group_by("group", use_threads=False)
+            )
+            errors = groups.aggregate([(ERROR_MASK_COLUMN, "max"), (ERROR_CAUSE_COLUMN, "min")]).sort_by(
+                "group"
+            )
+            columns[ERROR_MASK_COLUMN] = get_array(errors, f"{ERROR_MASK_COLUMN}_max")
+            columns[ERROR_CAUSE_COLUMN] = get_array(errors, f"{ERROR_CAUSE_COLUMN}_min")
         return self._build_differences(columns), group_ids
 
     def _update_groups(self, differences: pa.Table, context: StepContext) -> None:
@@ -143,7 +174,7 @@ class AggregateOperator(Operator):
         _, slots = relation.probe((GROUP_HASH_COLUMN,), [hashes], UNCHANGED)
         stored = relation.read_rows(relation.schema.names, slots)
         priority = pa.array(np.full(len(slots), _STORED, np.int8))
-        state = relation.select_arrays(stored) | dict.fromkeys(
+        state = {name: get_array(stored, name) for name in layout.stored_names.values()} | dict.fromkeys(
             map(_get_priority_name, self._value_names), priority
         )
         groups, group_ids = self._add_by_group(
@@ -154,7 +185,9 @@ class AggregateOperator(Operator):
         row_ids[group_ids[differences.num_rows :]] = stored[relation.key_names[0]].to_numpy()
         row_ids[row_ids == 0] = context.allocate_row_ids(groups.num_rows - len(slots))
         keys = get_arrays(groups, self._key_names)
-        columns = {name: get_array(groups, name) for name in layout.stored_names.values()}
+        columns = {
+            name: get_array(groups, name) for name in (*layout.stored_names.values(), *self._error_names)
+        }
         columns |= {relation.key_names[0]: pa.array(row_ids), GROUP_HASH_COLUMN: hash_groups(keys)}
         columns[PARTITION_COLUMN] = assign_group_partitions(keys)
         columns |= {n: convert_to_state(columns[n], relation.schema.field(n).type) for n in self._sum_names}

@@ -104,6 +104,8 @@ class TopRowsOperator(LocalOperator):
         )
 
     def sample_errors(self) -> ErrorSample:
+        if not self._operation.reports_errors:
+            return ErrorSample()
         order_names = self._order_names[:-1] if self._operation.has_tie_breaker else self._order_names
         names = [*self._operation.partition_by, *order_names]
         return sample_deciding_errors(self._input, self._input_layout, names)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 from crossfeed.model.operations import Accumulator, Aggregate, TopRows, UnionAll, Unnest
+from crossfeed.model.row_errors import OWN_ERROR_BIT_COUNT
 from crossfeed.model.types import get_carried_type
 from crossfeed.planner.emit import make_unique_name
 from crossfeed.planner.logical import Applied, Block, Derived, LeftJoin, LogicalView, Predicate, Projection
@@ -35,13 +36,21 @@ def create_variable(value: Scalar, default_name: str) -> Variable:
 
 
 def build_aggregate(
-    block: Block, keys: Mapping[Variable, Scalar], calls: Mapping[Call, Variable], is_global: bool = False
+    block: Block,
+    keys: Mapping[Variable, Scalar],
+    calls: Mapping[Call, Variable],
+    is_global: bool = False,
+    is_correlated: bool = False,
 ) -> Applied:
-    """Return the groups of `block`. Without `keys` there is one, which may be empty if it `is_global`."""
+    """Return the groups of `block`. Without `keys` there is one, which may be empty if it `is_global`.
+
+    If it `is_correlated`, it has groups that the SQL never computes, whose errors must not block the view.
+    """
     keys = keys or {Variable("all", "BOOLEAN"): TRUE}
     is_projected = all(call.function == "value" for call in calls)  # Most changes alter only the row count.
     calls = {Call("count"): Variable("count", "BIGINT"), **calls}
     values = dict(keys)
+    defers_errors = is_correlated and len(keys) + len(calls) <= OWN_ERROR_BIT_COUNT
     scalars = [item for call in calls for item in (*call.arguments, *dict(call.order))]
     arguments = {scalar: _store_value(values, scalar) for scalar in scalars}
     values |= _pass_variables(block.scans[0].indicator for call in calls if call.function == "value")
@@ -64,15 +73,29 @@ def build_aggregate(
         variables = [arguments[scalar] for scalar in call.arguments]
         if call.function == "value":
             order = [(Scalar.from_variable(arguments[key]), direction) for key, direction in call.order]
-            inputs[input_key := call] = _build_first_rows(rows, list(keys), order, variables)
+            inputs[input_key := call] = _build_first_rows(
+                rows, list(keys), order, variables, not defers_errors
+            )
         elif call.is_distinct:
             distinct_names = tuple(dict.fromkeys([*key_names, *map(rows.get_name, variables)]))
-            operation = Aggregate(partition_by=distinct_names, accumulators=(Accumulator("count"),))
+            operation = Aggregate(
+                partition_by=distinct_names,
+                accumulators=(Accumulator("count"),),
+                reports_errors=not defers_errors,
+            )
             inputs[input_key := call.arguments] = group_rows([rows], [Variable("count", "BIGINT")], operation)
         argument_names = tuple(map(inputs[input_key].get_name, variables))
         accumulators.append(Accumulator(call.function, list(inputs).index(input_key), argument_names))
-    operation = Aggregate(partition_by=key_names, accumulators=tuple(accumulators), is_global=is_global)
-    return replace(group_rows(list(inputs.values()), calls.values(), operation), is_projected=is_projected)
+    operation = Aggregate(
+        partition_by=key_names,
+        accumulators=tuple(accumulators),
+        is_global=is_global,
+        defers_errors=defers_errors,
+    )
+    return replace(
+        group_rows(list(inputs.values()), calls.values(), operation),
+        is_projected=is_projected or defers_errors,
+    )
 
 
 def build_top_rows(
@@ -82,6 +105,7 @@ def build_top_rows(
     passed: Sequence[Variable],
     limit: int = _UNKNOWN_LIMIT,
     has_tie_breaker: bool = False,
+    reports_errors: bool = True,
 ) -> Applied:
     """Return the first rows of each group, with the variables `passed`. Its `indicator` is their number."""
     values: dict[Variable, Scalar] = {}
@@ -91,7 +115,11 @@ def build_top_rows(
     rows = _build_projection(block, values | _pass_variables(passed), partition_by, optional)
     sort_names = tuple((rows.get_name(variable), direction) for variable, direction in sort_keys)
     operation = TopRows(
-        partition_by=rows.partition_by, order=sort_names, limit=limit, has_tie_breaker=has_tie_breaker
+        partition_by=rows.partition_by,
+        order=sort_names,
+        limit=limit,
+        has_tie_breaker=has_tie_breaker,
+        reports_errors=reports_errors,
     )
     number = Variable("row_number", "BIGINT")
     variables = _name_variables([number], rows.variables)
@@ -151,12 +179,15 @@ def _build_first_rows(
     keys: Sequence[Variable],
     order: Sequence[tuple[Scalar, str]],
     passed: Sequence[Variable],
+    reports_errors: bool,
 ) -> Applied:
     key_values = list(map(Scalar.from_variable, keys))
     row, value = map(Scalar.from_variable, [rows.indicator, *passed])
     part = compose_scalar("UBIGINT", "(hash(", row, ", ", value, f") % {_EXTREME_PART_COUNT})")
-    candidates = build_top_rows(Block((rows,)), [*key_values, part], order, passed, 1)
-    return build_top_rows(Block((candidates,)), key_values, order, passed, 1)
+    candidates = build_top_rows(
+        Block((rows,)), [*key_values, part], order, passed, 1, reports_errors=reports_errors
+    )
+    return build_top_rows(Block((candidates,)), key_values, order, passed, 1, reports_errors=reports_errors)
 
 
 def _build_projection(

@@ -58,6 +58,18 @@ def _get_identity(value: Scalar) -> str:
     return value.format_sql(lambda variable: f"\0{id(variable)}")
 
 
+def _check_own_columns(scope: Scope, operands: Sequence[Bound]) -> None:
+    """In SQL, an aggregate that reads only columns of an enclosing query aggregates that query's rows."""
+    outer_values = (
+        [*(c.value for c in scope.outer.columns), *scope.outer.aliases.values()] if scope.outer else []
+    )
+    outer = {variable for value in outer_values if isinstance(value, Scalar) for variable in value.variables}
+    if outer >= {variable for operand in operands for variable in operand.value.variables} > set():
+        raise build_refusal(
+            "an aggregate of only the enclosing query's columns in a subquery", "Move it to that query."
+        )
+
+
 class Grouping:
     """Collects the keys and the aggregates of one `SELECT`. `bind_value` binds over the ungrouped rows."""
 
@@ -98,10 +110,12 @@ class Grouping:
         """Return `node` over the groups, with names for its keys and its aggregates."""
         return transform_expression(node, self._find_replacement)
 
-    def finish(self) -> None:
+    def finish(self, is_correlated: bool) -> None:
         """Make the groups the rows of the query."""
         state = self._state
-        state.block = Block((build_aggregate(state.block, self._keys, self._calls, not self._keys),))
+        state.block = Block(
+            (build_aggregate(state.block, self._keys, self._calls, not self._keys, is_correlated),)
+        )
         columns = []
         for column in state.scope.columns:
             if not isinstance(column.value, Scalar):
@@ -136,8 +150,9 @@ class Grouping:
         arguments = [self._bind_value(operand) for operand in operands]
         if len(arguments) > 1 + name.startswith("arg_"):
             raise build_refusal(f"the aggregate function {name}() with {len(arguments)} arguments")
-        if node["filter"]:
-            condition = self._bind_value(node["filter"])
+        condition = self._bind_value(node["filter"]) if node["filter"] else None
+        _check_own_columns(state.scope, [*arguments, *filter(None, [condition])])
+        if condition:
             arguments = [self._guard_value(condition, v) for v in arguments or [state.bind_template("true")]]
         if len(arguments) == 2:
             condition = state.bind_template("$1 IS NOT NULL AND $2 IS NOT NULL", *arguments)

@@ -114,7 +114,7 @@ class SelectBinder:
             )
             items = list(map(grouping.lower_expression, items))
             having, qualify = (node and grouping.lower_expression(node) for node in (having, qualify))
-            grouping.finish()
+            grouping.finish(is_correlated=bool(self._correlation))
             self._group_keys = grouping.keys
             self._add_aliases(items)
             syntax |= {

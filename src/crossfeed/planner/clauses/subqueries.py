@@ -127,7 +127,7 @@ def rewrite_membership(state: QueryState, operands: Sequence[Bound], query: Quer
 def _join_groups(state: QueryState, block: Block, pairs: KeyPairs, calls: Mapping[Call, Variable]) -> Scalar:
     """Join the groups of `block` by the inner keys of `pairs`. Return whether a row has a match."""
     keys = {create_variable(inner, "key"): inner for _, inner in pairs}
-    groups = build_aggregate(block, keys, calls)
+    groups = build_aggregate(block, keys, calls, is_correlated=bool(pairs))
     joined = [(outer, Scalar.from_variable(key)) for (outer, _), key in zip(pairs, keys, strict=True)]
     state.block = build_left_join(state.block, Block((groups,)), joined)
     return compose_scalar("BOOLEAN", "(", Scalar.from_variable(groups.primary_key[0]), " IS NOT NULL)")
