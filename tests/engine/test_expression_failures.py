@@ -162,3 +162,20 @@ def test_error_in_a_group_that_a_join_excludes_does_not_block():
     )
     sql = "SELECT total FROM db.o JOIN (SELECT id, max(text::INT) AS total FROM db.s GROUP BY id) USING (id)"
     assert count_view_rows(tables.load_view(sql)) == {(5,): 1}
+
+
+def test_excluded_failure_does_not_depend_on_the_order_of_changes():
+    children = ("id BIGINT; ref BIGINT; text VARCHAR", 1000)
+    tables = LiteralTables(
+        o=("id BIGINT", 10**6, "VALUES (1)"),
+        a=(*children, "VALUES (1, 1, '0')"),
+        b=(*children, "VALUES (1, 1, 'x')"),
+    )
+    cluster = tables.load_view(
+        """SELECT o.id FROM db.o LEFT JOIN db.a ON a.ref = o.id LEFT JOIN db.b ON b.ref = o.id
+        WHERE b.text::INTEGER > 0 AND a.text::INTEGER > 0"""
+    )
+    errors = cluster.errors
+    tables.database.execute("UPDATE db.a SET text = '-1'")
+    tables.upsert_tables(cluster, "a")
+    assert cluster.errors == errors

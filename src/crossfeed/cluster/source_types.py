@@ -8,12 +8,13 @@ A plan does not record from which column an output has its type. So an output's 
 only if all of the plan's columns of that enum have gained the same values.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from crossfeed.model.operations import UnionAll
 from crossfeed.model.plan import Mirror, Plan
 from crossfeed.model.schema import Column, TableSchema
 from crossfeed.model.types import SourceType, covers_source_type
@@ -29,6 +30,7 @@ def find_retyped_mirrors(plan: Plan, schemas: Mapping[str, TableSchema]) -> Iter
     for mirror in plan.mirrors:
         for old, new in zip(mirror.table.columns, update_columns(mirror, schemas), strict=True):
             is_ambiguous = old.source_type in output_types and len(changes[old.source_type]) > 1
+            is_ambiguous |= _may_be_united_with_other_enum(plan, old.source_type)
             if old != new and (is_ambiguous or not covers_source_type(new.source_type, old.source_type)):
                 subject = f"column {old.name!r} of table {mirror.table.label}"
                 yield mirror, f"the type or the collation of {subject} has changed"
@@ -63,6 +65,18 @@ def update_columns(mirror: Mirror, schemas: Mapping[str, TableSchema]) -> tuple[
         for column in mirror.table.columns
         for found in [actual_types.get((column.name, column.type), column.source_type)]
     )
+
+
+def _may_be_united_with_other_enum(plan: Plan, source_type: SourceType | None) -> bool:
+    """A `UNION` of enums with equal labels has the type of only one of them."""
+
+    def find_enums(columns: Iterable[Column]) -> set[SourceType]:
+        types = filter(None, (column.source_type for column in columns))
+        return {item for item in types if source_type and item.labels and item.labels == source_type.labels}
+
+    has_union = any(isinstance(stage, UnionAll) for stage in plan.stages)
+    mirrored = find_enums(column for mirror in plan.mirrors for column in mirror.table.columns)
+    return has_union and len(mirrored) > 1 and bool(find_enums(plan.columns))
 
 
 def _collect_changes(plan: Plan, schemas: Mapping[str, TableSchema]) -> _TypeChanges:

@@ -130,6 +130,10 @@ class DeltaJoin:
                 if not join.condition:
                     lost = self._drop_matched(lost, is_added=True, uses_conditions=True)
                 parts.append(self._pad_unmatched(lost, AFTER_STEP))
+            if join.kind == "left":  # Whether a tuple's failure counts must not depend on how it was found.
+                parts[1:] = [
+                    self._drop_excluded(part[0], part, uses_conditions=True)[1] for part in parts[1:]
+                ]
             tuples = concatenate_tuples(parts)
         return tuples
 
