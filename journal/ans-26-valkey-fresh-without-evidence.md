@@ -6,6 +6,9 @@ While no Sentinel answers, the head now counts only if every replica that they k
 a replica can have been promoted. For a replica's URL, the head is its primary's offset. Where that primary cannot be asked, 11 s
 without the primary's PING makes the source unreachable.
 
+The first version took the number of replicas from `num-slaves`. That includes capture itself after ten seconds, so any outage of the
+Sentinels stopped capture. It now comes from `SENTINEL REPLICAS` at the start of a session, and from the replicas that capture has seen since.
+
 Open: a replica whose primary capture cannot reach, and whose stream flows but is late. The stream has no timestamps, so that
 replica looks like a current one. Cost: one more connection, and 2 s at the start of a session if the primary does not answer.
 

@@ -142,6 +142,10 @@ def test_head_is_confirmed_without_sentinels_only_while_every_replica_follows(se
     _, standby, sentinel, url = service
     wait_until(lambda: connect(sentinel).info("sentinel")["master0"]["slaves"] == 1)
     with start_replica(url) as replica:
+        # The Sentinel comes to list capture too.
+        replica.read_until(lambda: connect(sentinel).info("sentinel")["master0"]["slaves"] == 2)
+        replica.reopen()
+        wait_until(lambda: connect(standby).info("replication")["master_link_status"] == "up")
         sentinel.kill()
         for _ in range(10):
             replica.catch_up()

@@ -107,6 +107,7 @@ class SingleServer(ServerGroup):
         self._token = token or ResumeToken(None, None)
         self._upstream = Upstream(self._context, client, self._resources)
         self._has_sentinel_answered = True
+        self._replica_count = self._sentinel_primary.replica_count if self._sentinel_primary else 0
         self._sentinel_executor = ThreadPoolExecutor(1, "sentinel")
         self._sentinel_answer: Future[SentinelPrimary] | None = None
         self._resources.callback(self._sentinel_executor.shutdown, wait=False)
@@ -167,10 +168,10 @@ class SingleServer(ServerGroup):
 
     def _check_replicas(self, info: Mapping[str, str]) -> None:
         """Without a Sentinel, only replicas that still follow the primary show that none has replaced it."""
-        assert self._sentinel_primary
         count = count_replicas(info, _MAX_REPLICA_LAG_SECONDS)
-        if not self._has_sentinel_answered and count < self._sentinel_primary.replica_count:
+        self._replica_count = max(self._replica_count, count)
+        if not self._has_sentinel_answered and count < self._replica_count:
             raise TransientError(
                 f"{self._client.connection.label} may have been replaced: no Sentinel answers, and only "
-                f"{count} of its {self._sentinel_primary.replica_count} replicas follow it."
+                f"{count} of its {self._replica_count} replicas follow it."
             )

@@ -64,7 +64,9 @@ class ValkeySession(SourceSession):
         url = parse_url(context.url, context.label)
         known = token if token and token.url_addresses == url.addresses else ResumeToken(None, None)
         primary = (
-            find_sentinel_primary(context, url, known.sentinel_primary) if url.sentinel_service else None
+            find_sentinel_primary(context, url, known.sentinel_primary, counts_replicas=True)
+            if url.sentinel_service
+            else None
         )
         self._connections = contextlib.ExitStack()
         with contextlib.ExitStack() as on_error:

@@ -83,23 +83,27 @@ def connect_to_primaries(context: ShardContext, token: ResumeToken | None = None
 
 
 def find_sentinel_primary(
-    context: ShardContext, url: SourceUrl, known_primary: SentinelPrimary | None = None
+    context: ShardContext,
+    url: SourceUrl,
+    known_primary: SentinelPrimary | None = None,
+    counts_replicas: bool = False,
 ) -> SentinelPrimary:
     """Ask all Sentinels. One that has missed a failover answers with a lower configuration epoch.
 
     `known_primary` counts as the answer of any that is unreachable. If all answer with lower epochs, they
-    have been recreated.
+    have been recreated. `replica_count` is 0 unless `counts_replicas`, which makes the reply much longer.
     """
     service = url.sentinel_service
     assert service
     known_primary = known_primary if known_primary and known_primary.service == service else None
     request = ("SENTINEL", "MASTER", service)
-    address_request = ("SENTINEL", "GET-MASTER-ADDR-BY-NAME", service)
+    requests = [request, ("SENTINEL", "GET-MASTER-ADDR-BY-NAME", service)]
+    requests += [("SENTINEL", "REPLICAS", service)] if counts_replicas else []
 
     def ask_sentinel(address: Address) -> SentinelPrimary | CrossfeedError:
         try:
             with closing(Connection(context, address, url.sentinel_login, _SENTINEL_TIMEOUT_SECONDS)) as link:
-                reply, announced = link.execute_pipeline([request, address_request])
+                reply, announced, *listings = link.execute_pipeline(requests)
         except CrossfeedError as error:
             return error
         if isinstance(reply, hiredis.ReplyError):
@@ -114,7 +118,10 @@ def find_sentinel_primary(
             host, port = announced
         elif b"failover_in_progress" in fields[b"flags"]:  # The user may not ask, so other Sentinels decide.
             epoch -= 1
-        return SentinelPrimary(epoch, Address(host.decode(), int(port)), service, int(fields[b"num-slaves"]))
+        # Sentinels list capture as a replica too, with the port 0.
+        replicas = (item for listing in listings if isinstance(listing, list) for item in listing)
+        replica_count = sum(item[item.index(b"port") + 1] != b"0" for item in replicas)
+        return SentinelPrimary(epoch, Address(host.decode(), int(port)), service, replica_count)
 
     results = list(map_in_threads(ask_sentinel, url.addresses, len(url.addresses)))
     if answers := [result for result in results if isinstance(result, SentinelPrimary)]:
