@@ -4,7 +4,8 @@ kind: Kustomization
 resources: [nodes.yaml]
 images:
   - { name: crossfeed, newName: REGISTRY/crossfeed, newTag: 0.1.0 }
-# The map's name has a hash of its contents, so an edit restarts every node.
+# The map's name has a hash of its contents, so an edit restarts every node. Edited views and sources take effect
+# only with `crossfeed apply`.
 configMapGenerator:
   - name: crossfeed
     files: [crossfeed.toml]

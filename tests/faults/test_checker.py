@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from crossfeed.model.errors import ConfigError
-from crossfeed.testbed.checks.freshness import check_reported_lags, check_statuses, measure_lags
+from crossfeed.testbed.checks.freshness import check_delays, check_reported_lags, check_statuses, measure_lags
 from crossfeed.testbed.checks.reads import check_final_reads, check_monotonic_reads, check_versions
 from crossfeed.testbed.faults.matrix import FaultSpec
 from crossfeed.testbed.record import Commits
@@ -142,3 +142,15 @@ def test_view_of_an_unreachable_source_must_stop_and_say_so(position, status, wa
 def test_invalid_fault_is_refused_with_the_choices(text):
     with pytest.raises(ConfigError, match="KIND:TARGET"):
         FaultSpec.parse(text, 30)
+
+
+@pytest.mark.parametrize(("seen_at", "expected_count"), [(135, 1), (711, 0)])
+def test_delay_without_an_effect_fails_the_run(seen_at, expected_count):
+    faults = FaultSpec("delay-log", "erp", 600).build_faults(100, 790, 800)
+    reads = [build_read((1, 2), 1), build_read((seen_at, seen_at), 2)]
+    assert count_violations(check_delays(reads, faults, build_commits([0, 110]))) == expected_count
+
+
+def test_view_must_be_stale_within_15_seconds_of_a_silent_source():
+    reads = [build_read((16, 17), 1, status="lagging", contents=Contents("freight", 1, 0, "0", [WARNING]))]
+    assert count_violations(check_statuses(reads, [Fault("blackhole", 0, 60, unreachable_source="erp")])) == 1

@@ -14,6 +14,7 @@ from crossfeed.testbed.faults.matrix import FaultSpec
 from crossfeed.testbed.faults.network import find_missing_prerequisite
 from crossfeed.testbed.freight.tables import FreightSize
 from crossfeed.testbed.load.generator import LoadRates
+from crossfeed.testbed.runner.history import MAX_LAG_SECONDS
 from crossfeed.testbed.servers.process import GuardedProcess
 from tests.waiting import wait_until
 
@@ -43,8 +44,9 @@ def read_logs(directory, group=""):
 
 
 def assert_correct(result, fault_count):
-    """The lag depends on the machine, so its limits are left to `crossfeed fault-test`."""
+    """The limits below the promised 60 s depend on the machine, and are left to `crossfeed fault-test`."""
     assert result.violated_promises <= {"freshness"}, result.format_text()
+    assert max(lag.max_seconds for lag in result.lags) <= MAX_LAG_SECONDS, result.format_text()
     assert len(result.lags) == fault_count + 1
     assert result.checked_sample_count > fault_count
 

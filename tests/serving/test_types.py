@@ -242,3 +242,12 @@ def test_untyped_parameter_is_not_rounded_to_the_column_type(connection):
     assert connection.execute("SELECT count(*) FROM freight WHERE amount = %s", ["1.251"]).fetchone() == (0,)
     with pytest.raises(psycopg.errors.InvalidTextRepresentation):
         connection.execute("SELECT count(*) FROM freight WHERE order_id = %s", ["1.5"])
+
+
+@pytest.mark.parametrize("dialect", ["postgres", "duckdb"])
+def test_nested_infinity_is_a_json_string(shared_gateway, connection, dialect):
+    fields = """low: '-inf'::DOUBLE, rates: ['nan'::FLOAT, 1.5], "NaN": 'a \\"Infinity"', empty: ''"""
+    load_view(shared_gateway.database, "limits", f"SELECT {{{fields}}} AS limits")
+    connection.execute(f"SET crossfeed.dialect = '{dialect}'")
+    expected = {"low": "-Infinity", "rates": ["NaN", 1.5], "NaN": 'a \\"Infinity"', "empty": ""}
+    assert connection.execute("SELECT limits FROM limits").fetchone() == (expected,)

@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 
 from crossfeed.model.types import get_arrow_type, normalize_type
 from crossfeed.serving.sql.values.expression import NATIVE_TYPES, Expression, get_duckdb_type
-from crossfeed.serving.sql.values.text_format import format_text
+from crossfeed.serving.sql.values.text_format import format_json, format_text
 from crossfeed.serving.sql.values.time_zones import get_text_pattern
 from crossfeed.serving.wire import pg_types
 from crossfeed.serving.wire.pg_types import PgType
@@ -30,7 +30,7 @@ _INTERVAL_FIELDS = (
     "CASE WHEN {0} IS NOT NULL THEN struct_pack(months := year({0}) * 12 + month({0}), days := day({0}), "
     "microseconds := hour({0}) * 3600000000 + minute({0}) * 60000000 + microsecond({0})) END"
 )
-_JSON_TEXT = "if(typeof({0}) = 'VARCHAR', {0}::VARCHAR, to_json({0})::VARCHAR)"
+_JSON_TEXT = f"if(typeof({{0}}) IN ('VARCHAR', 'JSON'), {{0}}::VARCHAR, {format_json('{0}')})"
 _TEXT_EXPRESSIONS = {
     pg_types.BOOL: "CASE WHEN {0} THEN 't' WHEN NOT {0} THEN 'f' END",
     pg_types.BYTEA: "'\\x' || lower(hex({0}))",

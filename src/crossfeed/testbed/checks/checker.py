@@ -17,6 +17,7 @@ Every scenario has these checks:
 | `true_lag` | No commit that a position lacks is older than `lag_seconds`, or than 10 s if it is `fresh`. |
 | `staleness` | While a source is unreachable, its views are stale, warn, answer and do not advance. |
 | `log_release` | PostgreSQL retains at most 120 s of WAL while it and the object store are reachable. |
+| `fault_effect` | A delayed log has been as late as the fault says. |
 | `recovery` | No node with a working disk exits, and every gateway becomes fresh again. |
 
 `checks = "clients"` also adds:
@@ -41,7 +42,13 @@ from msgspec.structs import replace
 
 from crossfeed.testbed.checks.answers import check_answers, check_waits, select_answers
 from crossfeed.testbed.checks.egress import check_egress
-from crossfeed.testbed.checks.freshness import FaultLag, check_reported_lags, check_statuses, measure_lags
+from crossfeed.testbed.checks.freshness import (
+    FaultLag,
+    check_delays,
+    check_reported_lags,
+    check_statuses,
+    measure_lags,
+)
 from crossfeed.testbed.checks.reads import (
     check_availability,
     check_final_reads,
@@ -126,6 +133,7 @@ def check_history(scenario: Scenario, history: History, oracle: BaseOracle) -> C
         *result.violations,
         *check_reported_lags(successful_reads, oracle.commits, history.faults),
         *check_statuses(successful_reads, history.faults),
+        *check_delays(successful_reads, history.faults, oracle.commits),
         *(replace(item, message=f"export: {item.message}") for item in (export.violations if export else ())),
         *client_violations,
     ]

@@ -12,7 +12,10 @@ from crossfeed.testbed.runner.history import MAX_LAG_SECONDS, Fault, Read, Viola
 from crossfeed.testbed.runner.lag import collect_observations, find_seen_times
 
 STALE_DETECTION_SECONDS = 30.0
-"""How long after a source becomes unreachable its views must be stale: half of the promised lag."""
+"""How long after the storage fails every view must be stale: half of the promised lag."""
+
+_SOURCE_DETECTION_SECONDS = 15.0
+"""The same for an unreachable source, for which the manual says about 10 s."""
 
 _LAG_TOLERANCE_SECONDS = 1.0
 _MAX_FRESH_LAG_SECONDS = 10.0
@@ -99,9 +102,10 @@ def check_reported_lags(
 
 
 def check_statuses(reads: Sequence[Read], faults: Sequence[Fault]) -> Iterator[Violation]:
-    """Check each fault of a source or the storage from `STALE_DETECTION_SECONDS` on. None may overlap."""
+    """Check each fault of a source or the storage, once it must have been detected. None may overlap."""
     for fault in faults:
-        start_time = fault.started_at + STALE_DETECTION_SECONDS
+        delay = _SOURCE_DETECTION_SECONDS if fault.unreachable_source else STALE_DETECTION_SECONDS
+        start_time = fault.started_at + delay
         if not fault.affects_status or start_time >= fault.ended_at:
             continue
         selected = [r for r in reads if r.invoked_at >= start_time and r.completed_at <= fault.ended_at]
@@ -111,6 +115,21 @@ def check_statuses(reads: Sequence[Read], faults: Sequence[Fault]) -> Iterator[V
         for read in selected:
             for message in _find_status_errors(read, fault, stopped_versions):
                 yield Violation.from_read("staleness", read, f"{fault.name}: {message}")
+
+
+def check_delays(
+    reads: Sequence[Read], faults: Sequence[Fault], commits: Mapping[str, Commits]
+) -> Iterator[Violation]:
+    """A run proves nothing about a late log if the pipeline has got the commits in another way."""
+    for fault in (item for item in faults if item.delayed_source):
+        source_commits = commits[fault.delayed_source or ""]
+        starts, lags = source_commits.times, []
+        is_delayed = (starts > fault.started_at) & (starts < fault.ended_at - fault.delay_seconds)
+        for observations in collect_observations(reads).values():
+            if is_delayed.any() and any(source == fault.delayed_source for source, _ in observations):
+                lags.append(float((find_seen_times(source_commits, observations) - starts)[is_delayed].max()))
+        if lags and max(lags) < fault.delay_seconds - _LAG_TOLERANCE_SECONDS:
+            yield Violation("fault_effect", f"{fault.name}: the log was at most {max(lags):.1f} s late")
 
 
 def _compute_offer_times(starts: np.ndarray, fault: Fault, source: str, view_sources: set[str]) -> np.ndarray:

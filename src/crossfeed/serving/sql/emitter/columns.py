@@ -8,6 +8,7 @@ from crossfeed.model.schema import Column
 from crossfeed.model.types import quote_identifier
 from crossfeed.serving.sql.values.comparison import convert_to_text_numeric
 from crossfeed.serving.sql.values.expression import Expression, build_decimal, get_duckdb_type
+from crossfeed.serving.sql.values.text_format import format_json
 from crossfeed.serving.wire.pg_types import JSON, NUMERIC, PgType, describe_column
 
 _DECIMAL_TYPE = re.compile(r"DECIMAL\((\d+), ?(\d+)\)")
@@ -35,5 +36,5 @@ def _convert_value(sql: str, stored_type: str, pg_type: PgType) -> Expression:
         element = convert_to_text_numeric(_convert_value("element", stored_type.rpartition("[")[0], NUMERIC))
         return Expression(f"list_transform({sql}, lambda element: {element.sql})", pg_type)
     if pg_type is JSON and stored_type != "JSON":
-        sql = f"to_json({sql})"
+        sql = format_json(sql)
     return Expression(f"CAST({sql} AS {duckdb_type})", pg_type)

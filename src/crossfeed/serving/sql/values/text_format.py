@@ -67,6 +67,14 @@ def format_text(value: Expression) -> str:
     return sql if value.duckdb_type == "VARCHAR" else f"CAST({sql} AS VARCHAR)"
 
 
+def format_json(sql: str) -> str:
+    """Return the JSON text of a nested value. Like PostgreSQL, and unlike DuckDB, quote NaN and infinity."""
+    pattern = r"""'("(?:[^"\\]|\\.)*")|(NaN|-?Infinity)'"""
+    # Each string is followed by a mark and an empty string, and each such word is quoted after a mark.
+    marked = rf"""regexp_replace(CAST(to_json({sql}) AS VARCHAR), {pattern}, '\1' || chr(1) || '"\2"', 'g')"""
+    return f"""replace(replace({marked}, chr(1) || '""', ''), chr(1), '')"""
+
+
 def parse_text(sql: str, pg_type: PgType) -> Expression:
     """Invert `format_text`. This is no input function: `sql` must give text that PostgreSQL has output."""
     duckdb_type = get_duckdb_type(pg_type)
