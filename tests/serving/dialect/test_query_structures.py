@@ -184,3 +184,13 @@ def test_distinct_count_by_a_constant(reference, sharded_gateway):
     labeled = "WITH labeled AS (SELECT 'web' AS channel, i4 FROM typed)"
     query = f"{labeled} SELECT channel, count(DISTINCT i4) FROM labeled GROUP BY channel"
     check_equal_answers(reference, sharded_gateway, [query])
+
+
+def test_group_that_having_removes_by_its_key_causes_no_error(reference, any_gateway):
+    queries = [
+        r"SELECT t, sum(t::int) FROM typed GROUP BY t HAVING t ~ '^\d+$' AND count(*) > 0",
+        "SELECT i4 + 1, sum(100 / i4) FROM typed GROUP BY 1 HAVING i4 + 1 <> 1",
+        "SELECT i4, count(*) FROM typed GROUP BY ROLLUP (i4) HAVING i4 IS NULL",
+        "SELECT unnest(ia) FROM typed GROUP BY 1 HAVING true",
+    ]
+    check_equal_answers(reference, any_gateway, queries)

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from crossfeed.serving.sql.analysis import tree
+from crossfeed.serving.sql.analysis.catalog import Volatility
 from crossfeed.serving.sql.emitter import operations
 from crossfeed.serving.sql.emitter.rows import (
     DerivedTable,
@@ -56,7 +57,9 @@ class QueryEmitter(ScalarEmitter):
     def _emit_select(self, select: tree.Select) -> Rows:
         ctes = list(map(self._emit_cte, select.ctes))
         sources = list(map(self._emit_source, select.sources))
-        where_sql = f" WHERE {self._emit_scalar(select.condition).sql}" if select.condition else ""
+        conditions = [self._emit_scalar(select.condition).sql] if select.condition else []
+        conditions += self._emit_key_conditions(select)
+        where_sql = f" WHERE {' AND '.join(conditions)}" if conditions else ""
         grouping = self._start_grouping(select, sources) if select.group_alias else None
         having_sql = f" WHERE {self._emit_scalar(select.having).sql}" if select.having else ""
         keys = [*select.distinct_keys, *(key.value for key in select.order)]
@@ -92,6 +95,17 @@ class QueryEmitter(ScalarEmitter):
         keywords = "WITH RECURSIVE" if any(cte.is_recursive for cte in select.ctes) else "WITH"
         with_sql = f"{keywords} {_join_late(ctes)} "
         return Rows(rows.values[: len(select.outputs)], rows.clauses_sql, with_sql if ctes else "")
+
+    def _emit_key_conditions(self, select: tree.Select) -> list[str]:
+        """Like PostgreSQL, apply the parts of HAVING that read only keys before any aggregate can fail."""
+        nodes = [node for node in _split_conjunction(select.having) if _is_plain_value(node)]
+        if select.grouping_sets or not (
+            nodes and select.group_keys and all(map(_is_plain_value, select.group_keys))
+        ):
+            return []
+        assert select.group_alias
+        self._sources[select.group_alias] = list(map(self._emit_scalar, select.group_keys))
+        return [self._emit_scalar(node).sql for node in nodes]
 
     def _start_grouping(self, select: tree.Select, sources: list[_LateSql]) -> Grouping:
         """Emit the group keys. Set-returning calls in them are appended to `sources`."""
@@ -357,6 +371,25 @@ def _list_aliases(sources: Sequence[tree.Source]) -> list[str]:
             _list_aliases([source.left, source.right]) if isinstance(source, tree.Join) else [source.alias]
         )
     return aliases
+
+
+def _split_conjunction(node: tree.Scalar | None) -> list[tree.Scalar]:
+    if isinstance(node, tree.Operation) and node.kind is tree.OperationKind.AND:
+        return [part for argument in node.arguments for part in _split_conjunction(argument)]
+    return [node] if node else []
+
+
+def _is_plain_value(node: tree.Scalar) -> bool:
+    """Return whether `node` has no aggregate, subquery, volatile call or set-returning call."""
+    if isinstance(node, tree.FunctionCall) and (
+        node.function.returns_set or node.function.volatility is Volatility.VOLATILE
+    ):
+        return False
+    if isinstance(node, tree.Binding) and not _is_plain_value(node.body):
+        return False
+    if isinstance(node, tree.Application):
+        return all(map(_is_plain_value, node.arguments))
+    return not isinstance(node, tree.Aggregate | tree.GroupingMask | tree.Subquery)
 
 
 def _reads_only_tables(source: tree.Source) -> bool:

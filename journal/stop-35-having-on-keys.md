@@ -1,0 +1,16 @@
+# STOP-35: a cast failed in a group that HAVING removes
+
+**Found by:** the project's manual, which listed it as a limit.
+
+**Symptom:** `sum(code::int) ... GROUP BY code HAVING code ~ '^\d+$'` failed on the other codes.
+
+**Cause:** PostgreSQL moves a condition on group keys to WHERE. The translation applied it after the aggregates.
+
+**Fix:** Each part of HAVING without an aggregate, a subquery or a volatile call is also emitted in WHERE, unless there
+are grouping sets.
+
+**Cost and limits:** In DuckDB's dialect, query nodes still aggregate every group first (expected failure in
+tests/serving/test_open_query_bugs.py). A related note in duckdb-faults.md, on aggregates that differ by a computed
+-0.0, was tried too: the gateway gave either the exact answer or plain DuckDB's.
+
+**Test:** `test_group_that_having_removes_by_its_key_causes_no_error`

@@ -1,0 +1,33 @@
+"""Faults of queries that the README lists as known issues."""
+
+import psycopg
+import pytest
+
+from tests.serving.gateway import Gateway
+from tests.serving.shards import ShardedGateway
+
+
+@pytest.mark.xfail(strict=True, reason="PostgreSQL reads the word by the clock of its own transaction")
+def test_word_computed_without_a_view_has_the_time_of_the_transaction(connection):
+    with connection.transaction():
+        connection.execute("SELECT now()")
+        assert connection.execute("SELECT ('no' || 'w')::timestamptz = now()").fetchone() == (True,)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DuckDB does not count one value")
+def test_value_beyond_the_memory_limit_is_refused(tmp_path):
+    sql = "SELECT strlen(repeat('x', n)) FROM (VALUES (600000000), (1)) sizes(n)"
+    with (
+        Gateway(tmp_path, memory_limit="512MB", dialect="duckdb") as gateway,
+        gateway.connect() as connection,
+        pytest.raises(psycopg.Error),
+    ):
+        connection.execute(sql)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="each shard aggregates every group")
+def test_group_that_having_removes_causes_no_error_in_duckdbs_dialect(tmp_path):
+    with ShardedGateway(tmp_path, 2, dialect="duckdb") as gateway, gateway.connect() as connection:
+        gateway.load_view("codes", "SELECT ['1', 'x'][i % 2 + 1] AS code FROM range(100) t(i)")
+        sql = "SELECT sum(code::INTEGER) FROM codes GROUP BY code HAVING code <> 'x'"
+        assert connection.execute(sql).fetchall() == [(50,)]
