@@ -14,7 +14,7 @@ import numpy as np
 from crossfeed.model.errors import CrossfeedError, LogGapError
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.postgres import slot
-from crossfeed.sources.postgres.connection import Connection, ConnectionPool
+from crossfeed.sources.postgres.connection import RESPONSE_TIMEOUT_SECONDS, Connection, ConnectionPool
 from crossfeed.sources.postgres.log_method import choose_log_method
 from crossfeed.sources.postgres.pgoutput import (
     BEGIN,
@@ -80,10 +80,13 @@ class LogReader:
         """Return the next part, or None after about `duration` seconds. LSNs never decrease."""
         if self._is_at_boundary:
             self._choose_reader()
+        started_at = time.monotonic()
         try:
             part = self._reader.read_part(duration)
         except CrossfeedError as error:
-            if isinstance(self._reader, StreamReader):
+            # A stream would need another timeout to find that the server is silent.
+            has_timed_out = time.monotonic() - started_at >= RESPONSE_TIMEOUT_SECONDS
+            if isinstance(self._reader, StreamReader) or has_timed_out:
                 raise
             self._postpone_polling(error)
             self._start_streaming()

@@ -64,7 +64,7 @@ class PollingReader:
         self._ranges: deque[tuple[SlotCopy, futures.Future[list[LogPart]]]] = deque()
         self._parts: Iterator[LogPart] = iter(())
         self._range_size = _FIRST_RANGE_SIZE
-        self._requested_at = 0.0
+        self._requested_at = self._head_read_at = 0.0
         self._durable_lsn = self._current_advance_count = 0
         with pool.acquire_reserved() as connection:
             self._copy_count = min(copy_count, connection.query(_FREE_SLOTS_QUERY)[0][0] // 2)
@@ -120,13 +120,15 @@ class PollingReader:
         futures.wait([self._advancer])
 
     def _request_ranges(self) -> None:
-        if self._head_lsn - self._requested_lsn < self._range_size:
+        if self._head_lsn - self._requested_lsn >= self._range_size:
+            if time.monotonic() - self._head_read_at >= _MAX_POLL_INTERVAL:
+                self._read_head()  # A call may take a minute, so this is what notices a silent server.
+        else:
             # Each call reads the WAL again from the slot's restart point, so calls should not be continuous.
             interval = min(max(4 * self.range_seconds, _MIN_POLL_INTERVAL), _MAX_POLL_INTERVAL)
             if time.monotonic() - self._requested_at < interval:
                 return
-            with self._pool.acquire_reserved() as connection:
-                self._head_lsn = fetch_flush_lsn(connection)
+            self._read_head()
         while len(self._ranges) < self._copy_count:
             size = min(self._head_lsn - self._requested_lsn, self._range_size)
             copy = self._last_copy
@@ -137,6 +139,10 @@ class PollingReader:
             arguments = (copy, self._requested_lsn, max(size, 0), self._build_projection())
             self._ranges.append((copy, self._executor.submit(self._read_range, *arguments)))
             self._requested_lsn, self._requested_at = self._requested_lsn + max(size, 0), time.monotonic()
+
+    def _read_head(self) -> None:
+        with self._pool.acquire_reserved() as connection:
+            self._head_lsn, self._head_read_at = fetch_flush_lsn(connection), time.monotonic()
 
     def _create_copy(self, original: SlotCopy | None) -> SlotCopy:
         with translate_errors(self._pool.context):
