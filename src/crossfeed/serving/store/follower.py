@@ -175,8 +175,7 @@ class Follower:
             yield
         finally:
             self._barrier_builds[name].remove(build)
-        async with self._served_changed:
-            self._served_changed.notify_all()
+        await self._notify_confirmations()
 
     async def run(self) -> None:
         started_builds: set[int] = set()
@@ -197,15 +196,20 @@ class Follower:
                 if not self._builds_by_name[name]:
                     await asyncio.to_thread(self._database.remove_view, name)
                     self._served_ranks.pop(name, None)
+            await self._notify_confirmations()
+
+    async def _notify_confirmations(self) -> None:
+        async with self._served_changed:
+            self._served_changed.notify_all()
 
     async def _expire_swaps(self) -> None:
         """The successor's own task cannot do this during a load."""
         for name, rank in list(self._served_ranks.items()):
             if rank[0] in self._removed_builds and self._is_swap_overdue(rank[0]):
-                async with self._view_locks[name], self._served_changed:
+                async with self._view_locks[name]:
                     if followers := self._list_followers(name):
                         self._declare_pending_view(followers[-1])
-                    self._served_changed.notify_all()
+                await self._notify_confirmations()
 
     def _is_swap_overdue(self, ended_build: int) -> bool:
         return time.monotonic() > self._swap_deadlines[ended_build]
@@ -241,8 +245,7 @@ class Follower:
                     self._served_ranks[name] = (build, follower.served.version or 0)
                 if self._publish_version:
                     await self._publish_version(name)
-            async with self._served_changed:
-                self._served_changed.notify_all()
+            await self._notify_confirmations()
             return result
 
         while not self._is_superseded(build, name):

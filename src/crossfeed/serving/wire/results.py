@@ -1,5 +1,6 @@
 """A query's encoded rows, consumed in pieces of any size."""
 
+import itertools
 from collections.abc import Generator, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -59,7 +60,7 @@ class RowStream:
                 _translate_disk_errors(),
                 pa.ipc.new_stream(file, pa.schema([("message", self._chunk.type)])) as writer,
             ):
-                for chunk in self._later_chunks:
+                for chunk in itertools.chain([self._chunk], self._later_chunks):
                     writer.write_batch(pa.record_batch([chunk], ["message"]))
                     if file.tell() > MAX_SPOOL_BYTES:
                         raise SqlError(
@@ -72,7 +73,7 @@ class RowStream:
                 file.close()
             self.close(error)
             raise
-        self._later_chunks = _read_spool(file)
+        self._chunk, self._later_chunks = pa.array([], self._chunk.type), _read_spool(file)
 
     def close(self, error: SqlError | None = None) -> None:
         """Release the query. Reading on raises `error`."""
