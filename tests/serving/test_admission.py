@@ -13,7 +13,9 @@ import pytest
 
 from crossfeed.serving.admission import MIN_USER_QUERY_COUNT, AdmissionQueue, Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.planning.syntax import parse_query, walk_tree
 from crossfeed.serving.sql import compiler
+from crossfeed.serving.sql.analysis.node_text import parse_node_text
 from crossfeed.serving.sql.result_cache import ResultCache
 from crossfeed.serving.store.instance import QUERY_NICENESS
 from crossfeed.serving.wire.results import QueryResult
@@ -225,3 +227,15 @@ def test_canceled_waiter_leaves_the_queue():
         assert future.exception() is error
     with queue.hold_slot(successor := Cancellation()):
         assert successor.admitted_at < math.inf
+
+
+def test_canceled_statement_stops_in_translation_and_planning():
+    cancellation, tree = Cancellation(), parse_query("SELECT 1 + 2")
+    for run_step in (lambda: list(walk_tree(tree)), lambda: parse_node_text("{CONST :location 1}")):
+        results = []
+        cancellation.start_statement(0)
+        with pytest.raises(SqlError), cancellation.allow_interrupt(lambda: None):
+            cancellation.cancel_statement(SqlError(SqlState.QUERY_CANCELED, "canceled"))
+            results.append(run_step())
+        assert not results
+        assert run_step()

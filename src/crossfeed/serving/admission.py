@@ -8,6 +8,7 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -20,6 +21,13 @@ _LONG_WRITE_SECONDS = 4.0  # An ordinary write from S3 on a busy node takes over
 _TIME_SLICE_SECONDS = 0.025
 
 ResultT = TypeVar("ResultT")
+_current_cancellation: ContextVar["Cancellation | None"] = ContextVar("cancellation", default=None)
+
+
+def check_cancellation() -> None:
+    """Raise if this thread is in the `allow_interrupt` of a canceled statement. Long Python loops call it."""
+    if cancellation := _current_cancellation.get():
+        cancellation.raise_if_canceled()
 
 
 class Cancellation:
@@ -72,9 +80,11 @@ class Cancellation:
         if not self._interrupts:
             self._interruptible_since = time.monotonic()
         self._interrupts.append(interrupt)
+        token = _current_cancellation.set(self)
         try:
             yield
         finally:
+            _current_cancellation.reset(token)
             with self._lock:
                 self._interrupts.remove(interrupt)
             self.raise_if_canceled()

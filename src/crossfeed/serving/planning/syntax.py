@@ -8,6 +8,7 @@ from typing import Any
 import duckdb
 
 from crossfeed.model.private_database import open_private_database
+from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.sql.lexer import fold_case
 
 Node = dict[str, Any]
@@ -127,6 +128,7 @@ def replace_expression(node: Node, replacement: Node) -> None:
 
 def list_children(tree: Any) -> list[Node]:
     """Return the nodes directly below a node, or in a list."""
+    check_cancellation()
     children = []
     for value in filter(None, tree.values() if isinstance(tree, dict) else tree):
         if type(value) is dict:

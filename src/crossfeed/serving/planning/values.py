@@ -11,6 +11,7 @@ from collections.abc import Callable, Collection, Sequence
 
 from crossfeed.model.exact.quotients import QUOTIENT_FUNCTION
 from crossfeed.model.types import quote_identifier, quote_literal
+from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.planning import syntax
 from crossfeed.serving.planning.plan import PLACEHOLDER_PREFIX, format_value
 from crossfeed.serving.planning.syntax import Node
@@ -86,6 +87,7 @@ class ValueConverter:
         return values if len(values) == len(nodes) else None
 
     def _convert_node(self, node: Node, variables: frozenset[str]) -> Value:
+        check_cancellation()
         node_class, name, path = node["class"], syntax.get_function_name(node), syntax.get_column_path(node)
         if node_class == "CONSTANT":
             return build_constant(_format_literal(node))

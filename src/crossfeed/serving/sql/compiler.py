@@ -113,7 +113,7 @@ class QueryCompiler:
     def build_duckdb_query(self, query: Query, analysis: Analysis | None) -> DuckDbQuery:
         types = analysis.parameter_types if analysis else self.infer_parameter_types(query)
         texts = self._front_end.format_parameters(query.parameters, types)
-        with self._hold_slot(query):
+        with self._hold_slot(query), self._cancellation.allow_interrupt(lambda: None):
             return (
                 self._translate_query(analysis, texts) if analysis else self._check_query(query, texts, types)
             )
@@ -192,7 +192,6 @@ class QueryCompiler:
             _refuse_session_functions(analysis)
             tree = convert_tree(analysis.tree_text, analysis.sql, analysis.catalog)
             cache.put(analysis, tree, 2 * len(analysis.tree_text))
-        self._cancellation.raise_if_canceled()
         context = TranslationContext(
             {oid: Table(relation.sql_name, relation.columns) for oid, relation in analysis.relations.items()},
             self._front_end.fetch_rows,

@@ -6,6 +6,7 @@ A node is `{NAME :field value ...}`, a list is `(...)`, and `<>` is a null point
 import re
 from typing import Any
 
+from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.sql.values.expression import raise_unsupported
 
 RawNode = dict[str, Any]
@@ -43,6 +44,7 @@ def decode_name(token: str) -> str:
 
 
 def _build_node(items: list[Any]) -> RawNode:
+    check_cancellation()
     if len(items) % 2 == 0:  # A token that is longer than a line is broken in two.
         raise_unsupported("a name with this many special characters")
     node = {key[1:]: value for key, value in zip(items[1::2], items[2::2], strict=True)}

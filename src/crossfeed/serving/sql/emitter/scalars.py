@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
 
+from crossfeed.serving.admission import check_cancellation
 from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.analysis import tree
 from crossfeed.serving.sql.analysis.catalog import Catalog, Function, Operator, Volatility
@@ -77,6 +78,7 @@ class ScalarEmitter(ABC):
         return value
 
     def _dispatch_node(self, node: tree.Scalar) -> Expression:
+        check_cancellation()
         match node:
             case tree.ColumnReference():
                 return self._read_column(node.alias, node.index, node.type)
