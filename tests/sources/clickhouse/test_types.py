@@ -116,6 +116,7 @@ def test_value_that_does_not_fit_is_refused(database, column_type, literal):
         ("String", r"'\xff'", CellError.INVALID_UTF8),
         ("Array(String)", r"['a', '\xff']", CellError.INVALID_UTF8),
         ("DateTime64(9)", "'2020-01-01 00:00:00.000000001'", CellError.INEXACT),
+        (r"Enum8('a' = 1, '\xff' = 2)", "2", CellError.INVALID_UTF8),
         ("DateTime64(7)", "'2020-01-01 00:00:00.0000001'", CellError.INEXACT),
         ("Decimal(4, 2)", "toDecimal32(360, 2)", CellError.OUT_OF_RANGE),
     ],

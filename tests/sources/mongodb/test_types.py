@@ -314,3 +314,10 @@ def test_vectorized_readers_agree_with_scalar_conversion(pairs):
             assert list(map(repr, array.to_pylist())) == list(map(repr, expected))
         else:
             assert array.equals(pa.array(expected, get_arrow_type(sql_type)))
+
+
+def test_json_value_that_looks_like_a_dbref_keeps_its_fields(database):
+    database.shipments.insert_one({"_id": 1, "meta": [{"note": "a", "$id": 2, "$ref": "c", "$db": None}]})
+    with build_replica(get_url(database), {"meta": "JSON"}) as replica:
+        replica.backfill()
+        assert get_rows(replica) == {"1": ('[{"note":"a","$id":2,"$ref":"c","$db":null}]',)}

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
-import pyarrow as pa
 from clickhouse_connect.driver.binding import format_str
 
 from crossfeed.model.errors import ConfigError, CrossfeedError
@@ -113,6 +112,11 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
 
 
 def _fetch_rows(client: Client, query: str) -> list[dict[str, Any]]:
-    result = client.fetch_table(query)
-    schema = pa.schema(f.with_type(pa.string()) if f.type == pa.binary() else f for f in result.schema)
-    return result.cast(schema).to_pylist()
+    """Names and enum labels are arbitrary bytes, so invalid UTF-8 is replaced."""
+    return [
+        {
+            name: value.decode(errors="replace") if isinstance(value, bytes) else value
+            for name, value in row.items()
+        }
+        for row in client.fetch_table(query).to_pylist()
+    ]

@@ -79,7 +79,10 @@ class TypeMapping:
 def map_type(type_name: str) -> TypeMapping | None:
     """Return the mapping of a type from `system.columns`, or None if the type is not supported."""
     base_name, _, definition = parse_name(type_name)
-    failure_template = "NOT isValidUTF8({})" if base_name in ("String", "FixedString", "JSON") else None
+    may_be_invalid = (
+        base_name in ("String", "FixedString", "JSON") or "\N{REPLACEMENT CHARACTER}" in type_name
+    )
+    failure_template = "NOT isValidUTF8({})" if may_be_invalid else None
     match base_name, definition.values:
         case "SimpleAggregateFunction", (_, value_type):
             return map_type(value_type)

@@ -13,6 +13,7 @@ import numba
 import numpy as np
 import pyarrow as pa
 from bson.codec_options import CodecOptions, DatetimeConversion
+from bson.raw_bson import RawBSONDocument
 from numpy.typing import DTypeLike, NDArray
 
 MISSING = 0x00
@@ -116,7 +117,18 @@ class RawValues:
         return (len(value) + 8).to_bytes(4, "little") + bytes([self.types[index]]) + b"v\0" + value + b"\0"
 
     def get_python(self, index: int) -> Any:
-        return decode_value(self.get_encoded(index))
+        """Unlike `decode_value`, keep the fields of a document that looks like a DBRef as they are."""
+        encoded = self.get_encoded(index)
+        if b"$ref\0" not in encoded:
+            return decode_value(encoded)
+        options = _CODEC_OPTIONS.with_options(document_class=RawBSONDocument)
+        return _convert_raw_documents(RawBSONDocument(encoded, options)["v"])
+
+
+def _convert_raw_documents(value: Any) -> Any:
+    if isinstance(value, RawBSONDocument):
+        return {name: _convert_raw_documents(child) for name, child in value.items()}
+    return list(map(_convert_raw_documents, value)) if isinstance(value, list) else value
 
 
 def decode_value(encoded: bytes) -> Any:
