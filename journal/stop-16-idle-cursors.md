@@ -16,4 +16,6 @@ for them. Then the allocators still kept 30 MB for each session's thread, which 
 middle of a statement is not counted. The watchdog still cancels the longest-running query, as the manual says: DuckDB
 reports no memory by query.
 
+idle-cursor-timeout.md has the present limit.
+
 **Test:** `test_longest_idle_cursor_moves_to_disk`

@@ -4,9 +4,11 @@ import gc
 import time
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
 from crossfeed.serving.sql.executor import MAX_PORTAL_COUNT
+from crossfeed.serving.wire import results
 from tests.serving.gateway import FREIGHT_SQL, Gateway, load_view
 from tests.waiting import wait_until
 
@@ -85,8 +87,9 @@ def test_cursor_file_is_removed_with_its_session(postgres_gateway):
         gc.enable()
 
 
-def test_longest_idle_cursor_moves_to_disk(tmp_path):
-    with Gateway(tmp_path, max_concurrent_queries=1) as gateway:
+def test_longest_idle_cursor_moves_to_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr("crossfeed.serving.idle_streams._STREAM_BYTES", 2**60)
+    with Gateway(tmp_path) as gateway:
         load_view(gateway.database, "freight", FREIGHT_SQL)
         with gateway.connect() as first, gateway.connect() as second:
             for connection in (first, second):
@@ -95,3 +98,31 @@ def test_longest_idle_cursor_moves_to_disk(tmp_path):
             for connection in (first, second):
                 assert connection.execute("FETCH c").fetchone() == (1,)
                 assert connection.execute("MOVE ALL c").statusmessage == "MOVE 999998"
+
+
+def test_idle_cursor_has_no_timeout_and_resumes_while_it_moves_to_disk(postgres_gateway, monkeypatch):
+    def write_slowly(file, chunk):
+        time.sleep(0.2)
+        written_sizes.append(len(chunk))
+        return write_chunk(file, chunk)
+
+    written_sizes, write_chunk = [], results._write_chunk
+    monkeypatch.setattr(results, "_write_chunk", write_slowly)
+    monkeypatch.setattr("crossfeed.serving.idle_streams._STREAM_BYTES", 2**60)
+    with postgres_gateway.connect() as first, postgres_gateway.connect() as second:
+        for connection in (first, second):
+            sql = "SELECT n, repeat('x', 1000) FROM freight, generate_series(1, 1000000) n"
+            connection.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}; FETCH c; SET statement_timeout = '2s'")
+        wait_until(lambda: len(written_sizes) > 15)
+        first.execute("RESET statement_timeout")
+        assert first.execute("MOVE 100000 c").statusmessage == "MOVE 100000"
+
+
+def test_paused_spool_keeps_the_order_of_rows(tmp_path):
+    stream = results.RowStream(pa.array([0, 1]), (pa.array([index]) for index in range(2, 9)))
+    stream.spool_rows(tmp_path, iter([False, False, True]).__next__)
+    values = [stream.take_rows(1)[0].as_py()]
+    stream.spool_rows(tmp_path)
+    while len(rows := stream.take_rows(None)):
+        values += rows.to_pylist()
+    assert values == list(range(9))

@@ -196,3 +196,10 @@ def test_cancellation_interrupts_a_function_of_a_view(postgres_gateway):
         assert isinstance(query.exception(), errors.QueryCanceled)
         # An interrupted connection is closed, while one that has finished its vector returns to the pool.
         wait_until(lambda: not list_backends())
+
+
+def test_missing_file_that_a_client_names_is_no_damage(shared_gateway, connection):
+    postmaster = get_postmaster(shared_gateway.database.cache_directory / "postgres")
+    with pytest.raises(errors.UndefinedFile):
+        connection.execute("SELECT pg_tablespace_location(1)")
+    assert not has_ended(postmaster)

@@ -60,7 +60,7 @@ class ReaderContext:
 
     def __post_init__(self) -> None:
         self.analyzers = Analyzers(self.config, self.database.cache_directory)
-        self.idle_streams = IdleStreams(self.database.query_limits)
+        self.idle_streams = IdleStreams(self.database)
 
     async def read_heads(self, shard_ids: Iterable[ShardId]) -> dict[ShardId, HeadRead]:
         """Return the heads of those shards whose capture can be reached."""

@@ -6,10 +6,12 @@ from contextlib import contextmanager
 from typing import Protocol
 
 from crossfeed.serving.admission import POLL_INTERVAL_SECONDS, Cancellation
-from crossfeed.serving.store.instance import QueryLimits
+from crossfeed.serving.store.database import QueryDatabase
+from crossfeed.serving.store.instance import measure_memory
 
 # A suspended scan holds its read-ahead and DuckDB's buffers, which no allocator of a query counts.
 _STREAM_BYTES = 80 * 10**6
+_MEASUREMENT_INTERVAL = 0.25
 
 
 class StreamOwner(Protocol):
@@ -18,11 +20,16 @@ class StreamOwner(Protocol):
 
 
 class IdleStreams:
-    """Each may also hold the memory of one query slot, so there are no more than slots. Thread-safe."""
+    """A quarter of `memory_limit` is theirs. Thread-safe.
 
-    def __init__(self, limits: QueryLimits) -> None:
-        self._max_count = max(min(limits.slot_count, limits.unspillable_bytes // _STREAM_BYTES), 1)
+    A sorted result also keeps the memory of one query slot in DuckDB. So while DuckDB uses more than a
+    quarter, there are no more streams than slots.
+    """
+
+    def __init__(self, database: QueryDatabase) -> None:
+        self._database = database
         self._readers: dict[StreamOwner, str] = {}
+        self._duckdb_bytes, self._measured_at = 0.0, 0.0
 
     @contextmanager
     def track_reader(self, reader: StreamOwner, user_name: str) -> Iterator[None]:
@@ -46,4 +53,18 @@ class IdleStreams:
 
     def _find_excess(self) -> dict[StreamOwner, str]:
         items = [item for item in self._readers.copy().items() if item[0].has_running_stream]
-        return dict(items[: -self._max_count])
+        limits = self._database.query_limits
+        max_count = max(limits.unspillable_bytes // _STREAM_BYTES, 1)
+        if (
+            limits.slot_count < min(len(items), max_count)
+            and self._measure_duckdb() > limits.unspillable_bytes
+        ):
+            max_count = limits.slot_count
+        return dict(items[:-max_count])
+
+    def _measure_duckdb(self) -> float:
+        if time.monotonic() - self._measured_at > _MEASUREMENT_INTERVAL:
+            self._measured_at = time.monotonic()
+            with self._database.open_parser() as cursor:
+                self._duckdb_bytes = measure_memory(cursor)
+        return self._duckdb_bytes

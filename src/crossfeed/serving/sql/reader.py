@@ -168,10 +168,10 @@ class SnapshotReader:
                 self._release_snapshot(None)
                 time.sleep(POLL_INTERVAL_SECONDS)
 
-    def spool_running_stream(self) -> None:
+    def spool_running_stream(self, should_pause: Callable[[], bool] = lambda: False) -> None:
         """DuckDB runs one query per connection, so a half-read result moves to disk before the next."""
         if self._running_stream:
-            self._running_stream.spool_rows(self._database.cache_directory)
+            self._running_stream.spool_rows(self._database.cache_directory, should_pause)
 
     def recover_from_error(self) -> None:
         """Continue after ROLLBACK TO SAVEPOINT. An error at run time has aborted DuckDB's transaction."""

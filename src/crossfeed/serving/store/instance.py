@@ -8,6 +8,7 @@ Analysts' SQL runs inside gateways and query nodes, behind four layers:
 4. `emitter` writes a query's SQL, or else `access` checks its tables and functions against allow-lists.
 """
 
+import math
 import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -155,15 +156,18 @@ def open_expression_database(limits: QueryLimits) -> duckdb.DuckDBPyConnection:
     """)
 
 
+def measure_memory(cursor: duckdb.DuckDBPyConnection, tag_pattern: str = "%") -> float:
+    """Return the bytes that DuckDB uses under the tags that are LIKE `tag_pattern`."""
+    sql = f"SELECT sum(memory_usage_bytes) FROM duckdb_memory() WHERE tag LIKE {quote_literal(tag_pattern)}"
+    try:
+        return float(cursor.execute(sql).fetchall()[0][0])
+    except duckdb.OutOfMemoryException:
+        return math.inf
+
+
 def has_exceeded_memory(cursor: duckdb.DuckDBPyConnection, limits: QueryLimits) -> bool:
     """Return whether state that cannot spill is past its limit, which DuckDB does not enforce itself."""
-    try:
-        rows = cursor.execute(
-            "SELECT memory_usage_bytes FROM duckdb_memory() WHERE tag = 'ALLOCATOR'"
-        ).fetchall()
-    except duckdb.OutOfMemoryException:
-        return True
-    return bool(rows[0][0] > limits.unspillable_bytes)
+    return measure_memory(cursor, "ALLOCATOR") > limits.unspillable_bytes
 
 
 def open_cursor(instance: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyConnection:

@@ -1,5 +1,6 @@
 """Message framing of the PostgreSQL wire protocol, version 3.0."""
 
+import select
 import socket
 import ssl
 import struct
@@ -87,6 +88,12 @@ class ClientSocket:
                 self.socket.setblocking(False)
                 self.socket.unwrap()
         self.socket.close()
+
+    def has_input(self) -> bool:
+        """Return whether the client has sent more, or has closed its end, since a read timed out."""
+        poller = select.poll()
+        poller.register(self.socket, select.POLLIN)
+        return bool(poller.poll(0))
 
     def read_startup_message(self) -> MessageBody:
         return self._read_frame(0, MAX_STARTUP_MESSAGE_BYTES)[1]

@@ -1,15 +1,18 @@
 """A query's encoded rows, consumed in pieces of any size."""
 
-import itertools
-from collections.abc import Generator, Iterator
+import os
+from collections import deque
+from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, NamedTuple
 
 import pyarrow as pa
 
+from crossfeed.columnar.arrays import get_array
 from crossfeed.serving.errors import SqlError, SqlState, translate_transient_errors
 from crossfeed.serving.wire.pg_types import ResultColumn
+from crossfeed.storage.encoding import deserialize_table, serialize_table
 from crossfeed.storage.temporary_files import open_temporary_file
 
 MAX_SPOOL_BYTES = 4 * 2**30
@@ -32,48 +35,32 @@ class RowStream:
         self._chunk = first_chunk
         self._later_chunks = later_chunks
         self._error: SqlError | None = None
+        self._file: IO[bytes] | None = None
+        self._locations: deque[tuple[int, int]] = deque()
 
     def take_rows(self, max_row_count: int | None) -> pa.Array:
         """Return some of the next `max_row_count` rows. An empty array means that none is left."""
         if self._error:
             raise self._error
-        try:
-            while not len(self._chunk) and self._later_chunks:
-                if (chunk := next(self._later_chunks, None)) is None:
-                    self._later_chunks = None
-                else:
-                    self._chunk = chunk
-        except SqlError as error:
-            self.close(error)
-            raise
+        with self._close_on_error():
+            while not len(self._chunk) and (chunk := self._take_chunk()) is not None:
+                self._chunk = chunk
         rows = self._chunk[:max_row_count]
         self._chunk = self._chunk[len(rows) :]
         return rows
 
-    def spool_rows(self, directory: Path) -> None:
-        """Finish the query into a temporary file, which frees its DuckDB connection for another."""
+    def spool_rows(self, directory: Path, should_pause: Callable[[], bool] = lambda: False) -> None:
+        """Finish the query into a temporary file, which frees its DuckDB connection and its memory."""
         if not self._later_chunks:
             return
-        file = open_temporary_file(directory)
-        try:
-            with (
-                _translate_disk_errors(),
-                pa.ipc.new_stream(file, pa.schema([("message", self._chunk.type)])) as writer,
-            ):
-                for chunk in itertools.chain([self._chunk], self._later_chunks):
-                    writer.write_batch(pa.record_batch([chunk], ["message"]))
-                    if file.tell() > MAX_SPOOL_BYTES:
-                        raise SqlError(
-                            SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            f"an open cursor has more than {MAX_SPOOL_BYTES} bytes of unread rows",
-                            "read or close the cursor before running another query",
-                        )
-        except SqlError as error:
-            with suppress(OSError):  # It flushes.
-                file.close()
-            self.close(error)
-            raise
-        self._chunk, self._later_chunks = pa.array([], self._chunk.type), _read_spool(file)
+        with self._close_on_error():
+            self._file = self._file or open_temporary_file(directory)
+            while not should_pause():
+                if (chunk := next(self._later_chunks, None)) is None:
+                    self._locations.appendleft(_write_chunk(self._file, self._chunk))
+                    self._chunk, self._later_chunks = pa.array([], self._chunk.type), None
+                    return
+                self._locations.append(_write_chunk(self._file, chunk))
 
     def close(self, error: SqlError | None = None) -> None:
         """Release the query. Reading on raises `error`."""
@@ -81,21 +68,40 @@ class RowStream:
         if self._later_chunks:
             self._later_chunks.close()
             self._later_chunks = None
+        if self._file:
+            with suppress(OSError):  # It flushes.
+                self._file.close()
+
+    def _take_chunk(self) -> pa.Array | None:
+        if self._file and self._locations:
+            offset, size = self._locations.popleft()
+            self._file.seek(offset)
+            return get_array(deserialize_table(pa.py_buffer(self._file.read(size))), "message")
+        if self._later_chunks and (chunk := next(self._later_chunks, None)) is not None:
+            return chunk
+        self._later_chunks = None
+        return None
+
+    @contextmanager
+    def _close_on_error(self) -> Iterator[None]:
+        try:
+            with translate_transient_errors():
+                yield
+        except OSError as cause:  # The session would take it for its client's disconnection.
+            error = SqlError(SqlState.DISK_FULL, f"the gateway cannot store an open cursor's rows: {cause}")
+            self.close(error)
+            raise error from None
+        except SqlError as error:
+            self.close(error)
+            raise
 
 
-@contextmanager
-def _translate_disk_errors() -> Iterator[None]:
-    """The session would take an OSError for its client's disconnection."""
-    try:
-        yield
-    except OSError as error:
+def _write_chunk(file: IO[bytes], chunk: pa.Array) -> tuple[int, int]:
+    """Append `chunk`, and return its offset and size."""
+    if (offset := file.seek(0, os.SEEK_END)) > MAX_SPOOL_BYTES:
         raise SqlError(
-            SqlState.DISK_FULL, f"the gateway cannot store an open cursor's rows: {error}"
-        ) from None
-
-
-def _read_spool(file: IO[bytes]) -> MessageChunks:
-    with _translate_disk_errors(), file, translate_transient_errors():
-        file.seek(0)
-        for batch in pa.ipc.open_stream(file):
-            yield batch.column(0)
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            f"an open cursor has more than {MAX_SPOOL_BYTES} bytes of unread rows",
+            "read or close the cursor before running another query or pausing",
+        )
+    return offset, file.write(serialize_table(pa.table({"message": chunk})))

@@ -45,6 +45,7 @@ class Session:
         self._client = client
         self._cancellation = cancellation
         self._key = key
+        self._transaction_timeout = context.config.transaction_timeout_seconds
         self._idle_streams = context.idle_streams
         self._settings = SessionSettings(
             context.config, login, int.from_bytes(key[:4]), context.analyzers.version
@@ -105,9 +106,9 @@ class Session:
                 self._reader.expire_snapshot()
                 if self._idle_streams.is_over_limit(self._reader):
                     self._is_statement_running = False
-                    self._cancellation.start_statement(self._settings.statement_timeout_seconds)
+                    self._cancellation.start_statement(self._transaction_timeout)
                     with suppress(SqlError):  # The next fetch raises it.
-                        self._reader.spool_running_stream()
+                        self._reader.spool_running_stream(self._client.has_input)
                     release_free_memory()
 
     def _handle_message(self, message_type: bytes, body: MessageBody) -> bool:

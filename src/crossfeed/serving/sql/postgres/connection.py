@@ -21,8 +21,10 @@ from crossfeed.serving.sql.lexer import fold_case
 _MAX_NOTICE_COUNT = 10_000
 _GATEWAY_SETTING_NAMES = {"crossfeed.backend_pid", "crossfeed.dialect"}
 _SHUTDOWN_STATES = ("57P01", "57P02")  # These can arrive before the socket closes.
-# A failed checksum, a damaged index, a missing file and an I/O error.
-_DAMAGE_STATES = ("XX001", "XX002", "58P01", "58030")
+# Corrupt data, a missing file and an I/O error. A client can cause them too, but not for a table's file.
+_FILE_ERROR_STATES = ("XX001", "58P01", "58030")
+_TABLE_FILE_PATTERN = re.compile(r"\b(base|global)/\d|^could not access status of transaction")
+_INDEX_CORRUPTED_STATE = "XX002"
 
 
 class ConnectionLostError(SqlError):
@@ -165,7 +167,9 @@ class Connection:
         if result.status != ExecStatus.FATAL_ERROR:
             return result
         state, message, detail = _read_notice(result)
-        if state in _DAMAGE_STATES:
+        if state == _INDEX_CORRUPTED_STATE or (
+            state in _FILE_ERROR_STATES and _TABLE_FILE_PATTERN.search(message)
+        ):
             raise DataDirectoryError(message)
         if not state or state in _SHUTDOWN_STATES or self._libpq.status == ConnStatus.BAD:
             raise ConnectionLostError
