@@ -16,3 +16,6 @@ another subquery.
 Copies of a subquery that picks among ties by `row_number()` can still differ, but no digits are cut.
 
 **Test:** `test_repeated_subquery_picks_the_same_tied_row_in_any_input_order`
+
+**Regression:** An independent tester found that sorting by the outputs evaluated them on every row, so a division failed on a row
+that LIMIT drops. Ties are now broken by the columns that the outputs read.

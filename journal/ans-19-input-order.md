@@ -14,3 +14,6 @@ hidden outputs and the ORDER BY of the concatenating aggregate, the LIMIT or the
 PostgreSQL's own order depends on its plan. A window without ORDER BY is unchanged.
 
 **Test:** `test_input_order_reaches_aggregates_and_limits`
+
+**Regression:** An independent tester found that `string_agg(tag) FROM orders, unnest(tags) tag` listed all first elements, then
+all second ones. A function's ordinality is now a key only if the sources before it have an order too.

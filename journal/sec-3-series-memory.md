@@ -13,3 +13,6 @@ dialect. A limit on the process's address space was rejected: the allocation tha
 including the one that applies versions.
 
 **Test:** tests/serving/dialect/test_limits.py
+
+**Regression:** An independent tester found that the lateral table function counted down, since DuckDB runs it as a join.
+Constant bounds now need no lateral call, other uncorrelated ones are sorted, and correlated ones use the checked list.

@@ -74,3 +74,32 @@ def test_column_named_like_a_short_alias_is_not_taken_for_the_outer_table(
     reference.load_view("documents", sql)
     load_view(unsharded_gateway.database, "documents", sql)
     check_queries("SELECT id, (SELECT concat(t0, t1, t2, t3, key + id) FROM documents) FROM terms")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT string_agg(x::text, ',') FROM (SELECT ARRAY[id, id + 1] AS a FROM terms) s, unnest(a) x",
+        "SELECT id, array_agg(n) FROM terms, generate_series(1, id) n GROUP BY 1",
+        "SELECT n, lag(n) OVER () FROM generate_series(1, (SELECT max(id) FROM terms)) n",
+        "SELECT n, row_number() OVER () FROM generate_series(1, 5) n WHERE EXISTS (SELECT FROM terms)",
+    ],
+)
+def test_rows_of_a_function_stay_together_and_in_order(check_queries, sql):
+    check_queries(sql)
+
+
+def test_subquery_computes_no_output_of_a_row_that_limit_drops(unsharded_gateway, check_queries):
+    with unsharded_gateway.connect() as connection:
+        sql = "SELECT (SELECT 58 / id FROM terms ORDER BY id DESC LIMIT 1)"
+        assert connection.execute(sql).fetchone() == (2,)
+
+
+@pytest.mark.parametrize(
+    "key", ["to_hex({})", "(to_timestamp({} * 1000) AT TIME ZONE 'Europe/Dublin')", "initcap('a' || {})"]
+)
+def test_join_key_may_call_a_function_of_the_gateway(check_queries, key):
+    check_queries(f"SELECT scan_id FROM scans ORDER BY {key.format('shipment_id')}, 1 LIMIT 3")
+    check_queries(
+        f"SELECT count(*) FROM scans JOIN terms ON {key.format('shipment_id')} = {key.format('id')}"
+    )

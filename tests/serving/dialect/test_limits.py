@@ -16,7 +16,7 @@ def test_series_in_from_is_streamed(unsharded_gateway, stop):
             connection.execute(f"SELECT count(*) FROM typed JOIN generate_series(1, {stop}) s(id) USING (id)")
 
 
-@pytest.mark.parametrize("arguments", ["1, 10000001", "id, id + 20000", "-9223372036854775807, id"])
+@pytest.mark.parametrize("arguments", ["1, 10000001", "id, id + 100000", "-9223372036854775807, id"])
 def test_long_series_in_the_select_list_is_refused(unsharded_gateway, arguments):
     with (
         unsharded_gateway.connect() as connection,

@@ -120,9 +120,12 @@ class JoinReducer:
             is_cheap = 2 * cost < _estimate_join_cost(target.scan) or 16 * cost < largest_cost
         else:  # All keys of a table rarely exclude a row.
             is_cheap = 32 * cost < _estimate_join_cost(target.scan)
-        return is_cheap and _have_same_encoding(
-            source.scan.get_type(match.source_key), target.scan.get_type(match.target_key)
-        )
+        try:
+            return is_cheap and _have_same_encoding(
+                source.scan.get_type(match.source_key), target.scan.get_type(match.target_key)
+            )
+        except duckdb.Error:  # A key calls a function that only the query's own instance has.
+            return False
 
 
 def _estimate_join_cost(scan: ViewScan) -> int:

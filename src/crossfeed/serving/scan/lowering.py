@@ -3,6 +3,8 @@
 DuckDB casts each operand directly to the common type of all. A nested call would see only some of them.
 """
 
+import duckdb
+
 from crossfeed.serving.planning.values import escape_braces, is_string_literal
 from crossfeed.serving.scan.evaluation import Evaluator
 from crossfeed.serving.scan.operands import get_exact_limits
@@ -32,7 +34,10 @@ def nest_branches(call: Call, evaluator: Evaluator) -> Call:
 
 def can_split_range(call: Call, evaluator: Evaluator) -> bool:
     """Return whether each comparison of `split_range` converts its operands as the `BETWEEN` does."""
-    value_type, *bound_types = map(evaluator.get_type, call.arguments)
+    try:
+        value_type, *bound_types = map(evaluator.get_type, call.arguments)
+    except duckdb.Error:
+        return False
     if bound_types[0] == bound_types[1]:
         return is_string_literal(call.arguments[1]) == is_string_literal(call.arguments[2])
     return all(map(_is_narrow_number, bound_types)) and (

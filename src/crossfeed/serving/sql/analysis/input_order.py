@@ -48,16 +48,21 @@ class InputOrder:
 
     def _find_source_order(self, select: tree.Select) -> tuple[tree.SortKey, ...]:
         keys: list[tree.SortKey] = []
-        select.sources = [self._expose_order(source, keys) for source in select.sources]
+        select.sources = [
+            self._expose_order(source, keys, index == 0) for index, source in enumerate(select.sources)
+        ]
         return tuple(keys)
 
-    def _expose_order(self, source: tree.Source, keys: list[tree.SortKey]) -> tree.Source:
+    def _expose_order(self, source: tree.Source, keys: list[tree.SortKey], is_first: bool) -> tree.Source:
         """Return `source` with a column for each of its sort keys, and append those to `keys`."""
         match source:
             case tree.Join():
-                left = self._expose_order(source.left, keys)
-                return source._replace(left=left, right=self._expose_order(source.right, keys))
-            case tree.FunctionSource():
+                left = self._expose_order(source.left, keys, is_first)
+                return source._replace(
+                    left=left, right=self._expose_order(source.right, keys, is_first=False)
+                )
+            # After rows without an order, the ordinality would interleave the results of their calls.
+            case tree.FunctionSource() if keys or is_first:
                 index = sum(len(field_types) or 1 for _, field_types in source.calls)
                 keys.append(tree.SortKey(tree.ColumnReference(INT8, source.alias, index), False, False))
                 return source._replace(has_ordinality=True)

@@ -67,7 +67,7 @@ class QueryEmitter(ScalarEmitter):
         call_counts = (self._volatile_call_count, self._unnest_count)
         projections, known_values = self._projections, self._known_values
         projection = self._project_window_keys(select)
-        values, unnesting_nodes = [], set()
+        values, unnesting_nodes, read_count = [], set(), len(self._read_values)
         for node in nodes:
             unnest_count = self._unnest_count
             values.append(self._emit_scalar(node))
@@ -85,12 +85,18 @@ class QueryEmitter(ScalarEmitter):
             clauses_sql = f"FROM {projection.format_table(Rows([], clauses_sql))}"
         self._projections, self._known_values = projections, known_values
         rows = Rows(values, clauses_sql)
-        if call_counts != (self._volatile_call_count, self._unnest_count):
+        own_aliases = [select.group_alias] if grouping else _list_aliases(select.sources)
+        inputs = [value for alias, value in self._read_values[read_count:] if alias in own_aliases]
+        if is_wrapped := call_counts != (self._volatile_call_count, self._unnest_count):
             rows = rows.wrap_in_subquery(
                 next(self._names)
             )  # Later clauses must not repeat or drop these calls.
         rows = self._apply_modifiers(
-            select, nodes, rows, self._decide_tie_breaking(select, bool(unnesting_nodes))
+            select,
+            nodes,
+            rows,
+            self._decide_tie_breaking(select, bool(unnesting_nodes)),
+            None if is_wrapped or select.distinct_keys or select.window_keys else inputs,
         )
         keywords = "WITH RECURSIVE" if any(cte.is_recursive for cte in select.ctes) else "WITH"
         with_sql = f"{keywords} {_join_late(ctes)} "
@@ -162,15 +168,23 @@ class QueryEmitter(ScalarEmitter):
         return breaks_ties
 
     def _apply_modifiers(
-        self, select: tree.Select, nodes: Sequence[tree.Scalar], rows: Rows, breaks_ties: bool
+        self,
+        select: tree.Select,
+        nodes: Sequence[tree.Scalar],
+        rows: Rows,
+        breaks_ties: bool,
+        inputs: Sequence[Expression] | None,
     ) -> Rows:
-        """Apply DISTINCT, ORDER BY, OFFSET and LIMIT to `rows`, whose values are those of `nodes`."""
+        """Apply DISTINCT, ORDER BY, OFFSET and LIMIT to `rows`, whose values are those of `nodes`.
+
+        Ties are broken by the values' `inputs`, if given, since a value may fail on a row that is dropped.
+        """
 
         def format_order() -> str:
             items = [SortItem(rows.values[nodes.index(key.value)], *key[1:]) for key in select.order]
             keys = [item.sql for item in items if not item.value.is_constant]
             if breaks_ties:  # A constant display scale would be read as the position of an output.
-                parts = list_stored_parts(value for value in rows.values if not value.is_constant)
+                parts = list_stored_parts(value for value in inputs or rows.values if not value.is_constant)
                 keys += [sql for sql in parts if sql not in keys and not sql.isdecimal()]
             return f"ORDER BY {', '.join(keys)}" if keys else ""
 
@@ -283,7 +297,8 @@ class QueryEmitter(ScalarEmitter):
     def _emit_function_source(self, source: tree.FunctionSource) -> str:
         match source.calls:
             case [(tree.FunctionCall() as series, _)] if series.function.signature in SERIES_SIGNATURES:
-                return self._emit_series(source.alias, series)
+                if sql := self._emit_series(source.alias, series):
+                    return sql
         table, values, lengths = DerivedTable(source.alias), [], []
         for call, field_types in source.calls:
             value = self._emit_scalar(call)
@@ -300,17 +315,26 @@ class QueryEmitter(ScalarEmitter):
         self._sources[source.alias] = values
         return table.format_table()
 
-    def _emit_series(self, alias: str, call: tree.FunctionCall) -> str:
-        """Stream the values, with their ordinality. As a list, they would all be in memory."""
-        bounds, table, name = DerivedTable(next(self._names)), DerivedTable(alias), next(self._names)
-        start, stop = (bounds.add_column(self._emit_scalar(item).sql) for item in call.arguments)
+    def _emit_series(self, alias: str, call: tree.FunctionCall) -> str | None:
+        """Stream the values, which as a list would all be in memory, unless the bounds read other rows."""
+        outer_aliases, read_count = set(self._sources), len(self._read_aliases)
+        bounds = list(map(self._emit_scalar, call.arguments))
+        if not outer_aliases.isdisjoint(self._read_aliases[read_count:]):
+            return None
+        table, name = DerivedTable(alias), next(self._names)
+        if all(bound.is_constant for bound in bounds):
+            start, stop = (bound.sql for bound in bounds)
+            clauses_sql = f"FROM generate_series({start}, {stop}) {name}(c1)"
+        else:  # A lateral call becomes a join, which loses the order.
+            inputs = DerivedTable(next(self._names))
+            start, stop = (inputs.add_column(bound.sql) for bound in bounds)
+            clauses_sql = f"FROM {inputs.format_table()}, generate_series({start}, {stop}) {name}(c1)"
+            clauses_sql += f" ORDER BY {name}.c1"
         self._sources[alias] = [
             table.add_value(Expression(f"CAST({name}.c1 AS {get_duckdb_type(call.type)})", call.type)),
             table.add_value(Expression(f"({name}.c1 - {start} + 1)", INT8)),
         ]
-        return table.format_table(
-            Rows([], f"FROM {bounds.format_table()}, generate_series({start}, {stop}) {name}(c1)")
-        )
+        return table.format_table(Rows([], clauses_sql))
 
     def _emit_subquery(self, node: tree.Subquery) -> Expression:
         outer_aliases, read_count = set(self._sources), len(self._read_aliases)

@@ -53,6 +53,7 @@ class ScalarEmitter(ABC):
         self._subqueries: dict[str, DerivedTable] = {}
         self._projections: dict[str, DerivedTable] = {}
         self._read_aliases: list[str] = []
+        self._read_values: list[tuple[str, Expression]] = []
         self._outer_aliases: frozenset[str] = frozenset()
         self._text_columns: dict[str, TextColumns] = {}
         self._volatile_call_count = 0
@@ -115,12 +116,14 @@ class ScalarEmitter(ABC):
     def _export_value(self, alias: str, value: Expression) -> Expression:
         """Return `value`, which reads the columns of `alias`, as the current clause can read it."""
         projection = self._projections.get(alias)
-        if alias not in self._outer_aliases or not has_equal_variants(value.type):
-            return projection.add_value(value) if projection else value
-        text = self._text_columns.setdefault(alias, TextColumns(alias)).add_text(value.sql)
-        return value.replace_sql(
-            f"CAST({projection.add_column(text) if projection else text} AS {value.duckdb_type})"
-        )
+        if alias in self._outer_aliases and has_equal_variants(value.type):
+            text = self._text_columns.setdefault(alias, TextColumns(alias)).add_text(value.sql)
+            text = projection.add_column(text) if projection else text
+            value = value.replace_sql(f"CAST({text} AS {value.duckdb_type})")
+        elif projection:
+            value = projection.add_value(value)
+        self._read_values.append((alias, value))
+        return value
 
     @contextmanager
     def _enter_correlation(self, outer_aliases: Iterable[str]) -> Iterator[None]:

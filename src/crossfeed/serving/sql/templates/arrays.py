@@ -30,14 +30,15 @@ TEMPLATES.add_patterns(
 SERIES_SIGNATURES = ("generate_series(int4,int4)", "generate_series(int8,int8)")
 # DuckDB builds the lists for 2,048 rows at once, and neither counts their memory nor cancels the work.
 _MAX_CONSTANT_SERIES_LENGTH = 10_000_000
-_MAX_SERIES_LENGTH = 20_000
+_MAX_SERIES_LENGTH = 100_000
 
 
 @TEMPLATES.register(*SERIES_SIGNATURES)
 def _translate_series(call: Call, start: Expression, stop: Expression) -> str:
     limit = _MAX_CONSTANT_SERIES_LENGTH if start.is_constant and stop.is_constant else _MAX_SERIES_LENGTH
     error = build_error(
-        f"this generate_series is limited to {limit:,} values: call it as an item of FROM by itself",
+        f"this generate_series is limited to {limit:,} values: "
+        "call it in FROM, with bounds that read no other row",
         SqlState.PROGRAM_LIMIT_EXCEEDED,
     )
     checked_stop = f"if(CAST({{1}} AS HUGEINT) - {{0}} >= {limit}, {error}, {{1}})"
