@@ -12,6 +12,7 @@ Rejected: all selected columns as sort keys, which would mirror columns that a `
 block at their errors; and the stage's stored columns, which the SQL cannot name through a subquery.
 
 Cost: one hash of the row's text for each changed row, and `verify` runs the planner's form of such SQL. A tied row
-with an error cell that the view does not need can still be ranked differently by `verify`.
+with an error cell that the view does not need can still be ranked differently by `verify`, which reads the cell as
+NULL. That has an expected-failure test.
 
 Test: `tests/engine/test_ties.py`.

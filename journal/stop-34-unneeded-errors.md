@@ -16,7 +16,6 @@ corrected. So each range sends all its errors in every step. The marked columns 
 so a stage copies them before anything else reads them.
 
 Cost: that stage stores the groups a second time, and a step takes time for every error that exists.
-Stored plans keep the old behaviour until they are rebuilt.
 
 ## Open
 

@@ -1,11 +1,14 @@
 """The engine and `crossfeed verify` choose the same of the rows that tie in an order."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from crossfeed.model.changes import Changes
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 from tests.engine.local_cluster import LocalCluster
 from tests.engine.reference import assert_verification_passes
+from tests.engine.test_error_cells import set_errors
 from tests.planner.catalog import create_describer, plan_sql
 
 COLUMNS = "id BIGINT; k BIGINT; rank BIGINT; v BIGINT; text VARCHAR"
@@ -20,6 +23,7 @@ VIEWS = {
     "union": f"SELECT v FROM (FROM db.t UNION ALL FROM db.u) {FIRST}",
     "join": f"SELECT t.v, u.v AS w FROM db.t LEFT JOIN db.u USING (k, rank) {FIRST}",
     "groups": "SELECT v % 10 AS g FROM db.t GROUP BY 1 ORDER BY count(*) LIMIT 3",
+    "float-groups": "SELECT v / 2 AS g FROM db.t GROUP BY 1 ORDER BY count(*) LIMIT 3",
     "correlated": "SELECT id, (SELECT v FROM db.u WHERE u.k = t.k ORDER BY rank LIMIT 1) AS v FROM db.t",
 }
 
@@ -41,3 +45,21 @@ def test_choice_among_ties_depends_only_on_the_rows(sql, tmp_path):
 def test_tie_breaker_reads_no_further_column():
     [mirror] = plan_sql(VIEWS["unused-columns"], LiteralTables(t=(COLUMNS, 30, ROWS)).descriptions).mirrors
     assert mirror.table.arrow_schema.names == ["id", "k", "rank", "v"]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the engine ranks a row with an error cell last, and verify reads it as NULL"
+)
+def test_verification_agrees_about_tied_rows_with_error_cells(tmp_path):
+    tables = LiteralTables(t=(COLUMNS, 30, ROWS))
+    descriptions = [replace(tables.descriptions[0], fallible_columns=frozenset(["v"]))]
+    sql = f"SELECT id, v FROM db.t {FIRST}"
+    cluster = LocalCluster(plan_sql(sql, descriptions), 1)
+    [mirror] = cluster.plan.mirrors
+    rows = tables.database.sql("SELECT id, k, rank, v FROM db.t").to_arrow_table()
+    changes = set_errors(Changes.from_rows(rows).conform_to(mirror.table), "v", np.arange(30) >= 6)
+    cluster.apply({(mirror.name, 0): changes})
+    assert len(count_view_rows(cluster)) == 3
+    assert_verification_passes(
+        cluster, {"report": sql}, create_describer(descriptions), lambda *_: changes.rows, tmp_path
+    )

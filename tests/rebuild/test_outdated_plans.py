@@ -12,6 +12,7 @@ from tests.rebuild.support import ObservedPipeline, Shop
 OUTDATED_VIEWS = {
     "prices": "SELECT id, details->>'price' AS price FROM shop.orders",
     "codes": "SELECT id FROM shop.orders WHERE coalesce(code, 'c') LIKE 'c'",
+    "counts": "SELECT ref, count(*) AS n FROM shop.orders GROUP BY ref HAVING count(*) > 1",
     "pairs": "SELECT a.id, b.id AS other FROM shop.orders a "
     "LEFT JOIN shop.orders b ON b.ref = a.id AND b.id > a.ref",
 }

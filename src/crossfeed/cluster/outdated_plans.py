@@ -8,7 +8,7 @@ import math
 import re
 
 from crossfeed.cluster.source_catalog import SourceCatalog
-from crossfeed.model.operations import TopRows, UnionAll
+from crossfeed.model.operations import Aggregate, TopRows, UnionAll
 from crossfeed.storage.records import ViewDefinition
 
 PLANNER_VERSION = 1
@@ -26,6 +26,7 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
         or bool(plan.binding and re.search(r"TRY\(|DECIMAL\(38", repr(plan)))  # Failures went unnoticed.
         or any(item.source_type and item.source_type.kind == "char" for item in columns)  # Wrong padding.
         or any(isinstance(item, TopRows) for item in plan.stages)  # Row ids broke ties.
+        or any(isinstance(item, Aggregate) for item in plan.stages)  # Names in HAVING, and outer columns.
         or any(join.condition for stage in plan.join_stages for join in stage.joins)  # Repeated rows.
     )
 

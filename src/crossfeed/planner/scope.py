@@ -1,5 +1,6 @@
 """Resolves column names and `*` in a `FROM` clause, by DuckDB's rules."""
 
+import re
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 
@@ -7,6 +8,8 @@ from crossfeed.model.errors import ConfigError
 from crossfeed.planner.sandbox import get_catalog_name
 from crossfeed.planner.scalar import Scalar
 from crossfeed.planner.syntax import Node
+
+_TYPE_WITH_FIELDS_PATTERN = re.compile(r"JSON|VARIANT|(STRUCT|MAP|UNION)\(.*\)", re.DOTALL)
 
 
 @dataclass(frozen=True)
@@ -70,17 +73,30 @@ class Scope:
 
     def resolve_name(self, names: Sequence[str]) -> tuple[Scalar, Sequence[str]] | None:
         """Return the value of the longest prefix of `names` that has one, and the remaining field names."""
+        if self.outer and self._is_outer_name(names):
+            return self.outer.resolve_name(names)
+        return self._resolve_own_name(names)
+
+    def _resolve_own_name(self, names: Sequence[str]) -> tuple[Scalar, Sequence[str]] | None:
         for length in range(len(names), 0, -1):
             if column := self.find_column(names[:length]):
                 return column.get_scalar(), names[length:]
         alias_names = names[1:] if len(names) > 1 and names[0].lower() == "alias" else names
         if value := self.aliases.get(alias_names[0].lower()):
             return value, alias_names[1:]
-        return self.outer.resolve_name(names) if self.outer else None
+        return None
+
+    def _is_outer_name(self, names: Sequence[str]) -> bool:
+        """A column that has no fields does not hide an outer table of the same name."""
+        if (resolution := self._resolve_own_name(names)) is None:
+            return True
+        value, field_names = resolution
+        is_invalid = field_names and not _TYPE_WITH_FIELDS_PATTERN.fullmatch(value.type)
+        return bool(is_invalid and self.outer and self.outer.resolve_name(names))
 
     def qualify_merged_name(self, names: list[str]) -> list[str]:
         """Return a form of `names` that stays unambiguous if `ON` replaces `USING`."""
-        if self.outer and not replace(self, outer=None).resolve_name(names):
+        if self.outer and self._is_outer_name(names):
             return self.outer.qualify_merged_name(names)
         is_merged = any(c.is_merged and c.name.lower() == names[0].lower() for c in self.columns)
         is_qualified = any(self.find_column(names[:length]) for length in range(2, len(names) + 1))

@@ -1,7 +1,7 @@
 """Binds `GROUP BY`, and lowers each aggregate function to accumulators and an expression over them."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
@@ -110,6 +110,13 @@ class Grouping:
         """Return `node` over the groups, with names for its keys and its aggregates."""
         return transform_expression(node, self._find_replacement)
 
+    def lower_having(self, node: Node, aliases: Iterable[str]) -> Node:
+        """In DuckDB, each of `aliases` hides a column of its name, unless that is a key."""
+        names = frozenset(map(str.lower, aliases)) & {
+            column.name.lower() for column in self._state.scope.columns
+        }
+        return transform_expression(node, lambda part: self._find_replacement(part, names))
+
     def finish(self, is_correlated: bool) -> None:
         """Make the groups the rows of the query."""
         state = self._state
@@ -127,7 +134,7 @@ class Grouping:
         state.set_scope(Scope(tuple(columns), state.scope.outer))
 
     def _find_replacement(self, node: Node, parameters: frozenset[str] = frozenset()) -> Node | None:
-        """`parameters` are those of the enclosing lambdas, which shadow the keys of the same name."""
+        """`parameters` are aliases or lambda parameters, which shadow the keys of the same name."""
         if node.get("syntax_type") == "LAMBDA_KEYWORD":
             names = parameters | _collect_names(node["lhs"])
             body = transform_expression(node["expr"], lambda part: self._find_replacement(part, names))

@@ -113,7 +113,8 @@ class SelectBinder:
                 (outer, grouping.add_hidden_key(key)) for outer, key in self._correlation
             )
             items = list(map(grouping.lower_expression, items))
-            having, qualify = (node and grouping.lower_expression(node) for node in (having, qualify))
+            having = having and grouping.lower_having(having, (item["alias"] for item in items))
+            qualify = qualify and grouping.lower_expression(qualify)
             grouping.finish(is_correlated=bool(self._correlation))
             self._group_keys = grouping.keys
             self._add_aliases(items)

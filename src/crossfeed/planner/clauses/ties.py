@@ -32,8 +32,9 @@ def bind_tie_breaker(
         for item in (columns if group_keys is None else group_keys)
         if rewriter.unread_variables.isdisjoint(item.value.variables)
     ]
+    # A group's key cannot fail, and its syntax may have an aggregate, which `TRY` does not accept.
     texts = (
-        f"{'TRY' if item.value.is_fallible else ''}(CAST(${number} AS VARCHAR))"
+        f"{'TRY' if item.value.is_fallible and group_keys is None else ''}(CAST(${number} AS VARCHAR))"
         for number, item in enumerate(columns, 1)
     )
     return state.bind_template(f"hash([{', '.join(texts)}])", *columns) if columns else None
