@@ -146,7 +146,7 @@ def _map_leaves(value: str, sql_type: DuckDBPyType, convert: Callable[[str, Duck
         item = _map_leaves("struct_extract(element, 'value')", children["value"], convert)
         entry = f"struct_pack(key := struct_extract(element, 'key'), value := {item})"
         return f"map_from_entries(list_transform(map_entries({value}), lambda element: {entry}))"
-    elements = (
-        f"list_transform({value}, lambda element: {_map_leaves('element', children['child'], convert)})"
-    )
+    # As a direct argument of `list_transform`, the operator `->` would be read as a lambda.
+    item = _map_leaves("element", children["child"], convert)
+    elements = f"list_transform(coalesce({value}), lambda element: {item})"
     return elements if sql_type.id == "list" else f"CAST({elements} AS {sql_type})"
