@@ -7,7 +7,8 @@ receive the stream without counting. Refusing the setting would exclude most Sen
 real replicas in each `INFO`, twice a second, and disconnects or stays away unless they suffice.
 
 The tester's script first waits for a `fresh` view of a primary that has the setting and no replica. That state needs the stream, which
-is the bug, so the script cannot pass as written: the view now stays `stale` with the cause, and the write gets `NOREPLICAS`.
+is the bug, so the script cannot pass as written: a first start against such a primary now fails its check of the source, and a running
+pipeline's views are `stale`. The test shows that the write then gets `NOREPLICAS`.
 
 Cost: the user needs `+config|get` where the setting is on. Writes can still be accepted for about half a second after a replica
 disconnects. Tests: `test_capture_does_not_stand_in_for_a_lost_replica`, `test_check_names_the_permission_that_a_write_quorum_needs`.
