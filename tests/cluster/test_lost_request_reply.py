@@ -4,7 +4,12 @@ from crossfeed.cluster.apply import record_refusal
 from crossfeed.config.definitions import extract_definitions
 from crossfeed.config.loader import load_config
 from crossfeed.model.errors import TransientError
-from crossfeed.storage.definition_records import DefinitionRequest, read_request_state, store_request
+from crossfeed.storage.definition_records import (
+    DefinitionRequest,
+    finish_request,
+    read_request_state,
+    store_request,
+)
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from tests.cli.support import write_config
 
@@ -28,3 +33,23 @@ def test_stored_request_is_not_reported_as_refused(tmp_path, create_database):
         store_request(metadata, request)
     state = read_request_state(metadata)
     assert (state.request, state.problem) == (request, None)
+
+
+class DelayingStore(SqliteMetadataStore):
+    delayed_transaction = None
+
+    def commit_transaction(self, *arguments):
+        if self.delayed_transaction is None:
+            self.delayed_transaction = arguments
+            raise TransientError("the request timed out")
+        return super().commit_transaction(*arguments)
+
+
+def test_delayed_write_cannot_follow_a_finished_request(tmp_path):
+    path = write_config(tmp_path, {"east": "postgresql://unused"}, {"ids": "SELECT id FROM east.orders"})
+    metadata = DelayingStore(tmp_path / "metadata")
+    for origin in ("the first apply", "a later apply"):
+        store_request(metadata, DefinitionRequest(extract_definitions(load_config(path)), origin))
+        finish_request(metadata, read_request_state(metadata).request_revision, None)
+    metadata.commit_transaction(*metadata.delayed_transaction)
+    assert read_request_state(metadata).request is None

@@ -23,11 +23,17 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.monitoring.report import STATUS_KEY
-from crossfeed.storage.definition_records import DEFINITIONS_PREFIX, DefinitionRequest, accept_request
+from crossfeed.storage.definition_records import (
+    DEFINITIONS_PREFIX,
+    REQUEST_FENCE_KEY,
+    DefinitionRequest,
+    accept_request,
+)
 from crossfeed.storage.export_record import EXPORT_RECORD_PREFIX
 from crossfeed.storage.file_lock import acquire_file_lock
+from crossfeed.storage.marker import list_lost_pipelines
 from crossfeed.storage.owned_record import OwnedRecord, read_record
-from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage
+from crossfeed.storage.pipeline_storage import PipelineStorage, open_buckets, open_existing_storage
 from crossfeed.storage.records import (
     CAPTURE_RECORD_PREFIX,
     CATALOG_KEY,
@@ -62,6 +68,8 @@ def drop_stored_state(
     confirm_removal: Callable[[str], None],
 ) -> None:
     """Drop `view_name`, or everything if it is None. `confirm_removal` raises to cancel."""
+    if view_name is None and _try_drop_lost_pipelines(config, abandoned_sources, confirm_removal):
+        return
     storage = open_existing_storage(config)
     if storage is None:
         print("Nothing to drop: this configuration has no stored pipeline.")
@@ -92,6 +100,33 @@ def drop_stored_state(
             "It is still in the configuration, so the next start loads it again from its sources. "
             f"To remove it permanently, delete [views.{view_name}]."
         )
+
+
+def _try_drop_lost_pipelines(
+    config: Config, abandoned_sources: Collection[str], confirm_removal: Callable[[str], None]
+) -> bool:
+    """Another metadata store can have the same address, so a configured source must also have the slot."""
+    has_dropped = False
+    for pipeline_id in list_lost_pipelines(config):
+        sources = [
+            SourceCatalog(config, pipeline_id).create_source(ShardId(name, shard))
+            for name in sorted(config.sources.keys() - set(abandoned_sources))
+            for shard in range(len(config.sources[name].urls))
+        ]
+        if not any(source.holds_log() for source in sources):
+            continue
+        confirm_removal(
+            f"The metadata store has lost pipeline {pipeline_id}. This removes its objects in "
+            f"{config.storage.url}, and its replication slots and publications."
+        )
+        if not has_dropped:
+            acquire_file_lock(config.local_directory / "run.lock", "`crossfeed run`")
+        for source in sources:
+            source.drop()
+        _delete_objects(config, pipeline_id)
+        print(f"Dropped pipeline {pipeline_id}.")
+        has_dropped = True
+    return has_dropped
 
 
 def _resolve_view_name(config: Config, storage: PipelineStorage, name: str, stored: Sequence[str]) -> str:
@@ -196,15 +231,21 @@ def _clear_capture_record(storage: PipelineStorage, shard_id: ShardId) -> None:
     storage.objects.delete(storage.objects.list_names(shard_id.key))
 
 
-def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
+def _delete_objects(config: Config, pipeline_id: str) -> None:
     if not config.storage.is_local:
-        storage.objects.delete(storage.objects.list_names(""))
-    elif (object_directory := Path(config.storage.url) / storage.pipeline_id).exists():
+        objects = open_buckets(config.storage, pipeline_id)
+        objects.delete(objects.list_names(""))
+    elif (object_directory := Path(config.storage.url) / pipeline_id).exists():
         shutil.rmtree(object_directory)
+
+
+def _delete_pipeline(config: Config, storage: PipelineStorage) -> None:
+    _delete_objects(config, storage.pipeline_id)
     for prefix in _KEY_PREFIXES:
         for key in storage.metadata.get_prefix(prefix):
             storage.metadata.delete(key)
     storage.metadata.delete(DAMAGED_BUILDS_KEY)
+    storage.metadata.delete(REQUEST_FENCE_KEY)
     storage.metadata.delete(STATUS_KEY)
     storage.metadata.delete(PIPELINE_KEY)
     _delete_local_files(config)

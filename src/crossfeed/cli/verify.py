@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from crossfeed.cli.options import ConfigPath
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, CrossfeedError
 
 if TYPE_CHECKING:
     from crossfeed.cluster.verification.report import CheckResult
@@ -57,20 +57,30 @@ def verify_views(
                     break
         return count
 
-    failed_count = 0
-    for name in names:
-        print(name, flush=True)
+    def check_view(name: str) -> int:
+        """Return the number of comparisons that fail in the end."""
         if is_repairing:
             definition = find_published_definition(config, storage, name)
             if not (is_forced or count_failed_checks(name, stops_at_first=True)):
-                continue
+                return 0
             print("  Repairing. `crossfeed status` shows the progress.", flush=True)
             repair_view(storage.metadata, definition, stall_timeout)
             print("  Repaired. Comparing again.", flush=True)
-        failed_count += count_failed_checks(name, stops_at_first=False)
+        return count_failed_checks(name, stops_at_first=False)
+
+    failed_count, errors = 0, []
+    for name in names:
+        print(name, flush=True)
+        try:
+            failed_count += check_view(name)
+        except CrossfeedError as error:
+            print(f"  Not finished: {error.message}", flush=True)
+            errors.append(error)
     if failed_count:
         print(f"Differences found in {_format_count(failed_count, 'comparison')}.")
         raise typer.Exit(DIFFERENCE_EXIT_CODE)
+    if errors:
+        raise errors[0]
     print("No differences.")
 
 

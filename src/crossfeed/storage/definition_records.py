@@ -7,6 +7,7 @@ it. Anyone may store a request to replace it. Only the coordinator accepts or re
 |---|---|
 | `definitions/request` | The `DefinitionRequest` that has no outcome yet. A later one replaces it |
 | `definitions/problem` | The last `DefinitionProblem`, until a request is accepted |
+| `request-fence` | Rewritten with each request and outcome, so that an earlier, delayed write fails |
 """
 
 import secrets
@@ -21,6 +22,7 @@ from crossfeed.storage.metadata_store import ABSENT, MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
 
 DEFINITIONS_PREFIX = "definitions/"
+REQUEST_FENCE_KEY = "request-fence"
 _REQUEST_KEY = f"{DEFINITIONS_PREFIX}request"
 _PROBLEM_KEY = f"{DEFINITIONS_PREFIX}problem"
 _MAX_REPLACED_DIGEST_COUNT = 1000
@@ -105,8 +107,10 @@ def store_request(metadata: MetadataStore, request: DefinitionRequest) -> None:
     deadline = time.monotonic() + _STORE_TIMEOUT
     while True:
         try:
-            OwnedRecord.acquire(metadata, _REQUEST_KEY, DefinitionRequest, lambda stored: request)
-            return
+            fence = metadata.get(REQUEST_FENCE_KEY)
+            writes = {_REQUEST_KEY: msgspec.msgpack.encode(request), REQUEST_FENCE_KEY: b"1"}
+            if metadata.commit_transaction({REQUEST_FENCE_KEY: fence.revision if fence else ABSENT}, writes):
+                return
         except TransientError as error:
             if time.monotonic() > deadline:
                 raise UnknownOutcomeError(
@@ -123,4 +127,5 @@ def store_problem(metadata: MetadataStore, problem: DefinitionProblem) -> None:
 def finish_request(metadata: MetadataStore, request_revision: int, refusal: DefinitionProblem | None) -> None:
     """Replace the request by its outcome, unless a later one has replaced it."""
     problem = msgspec.msgpack.encode(refusal) if refusal else None
-    metadata.commit_transaction({_REQUEST_KEY: request_revision}, {_REQUEST_KEY: None, _PROBLEM_KEY: problem})
+    writes = {_REQUEST_KEY: None, _PROBLEM_KEY: problem, REQUEST_FENCE_KEY: b"1"}
+    metadata.commit_transaction({_REQUEST_KEY: request_revision}, writes)

@@ -3,14 +3,22 @@
 An unmounted volume, or a wrong `storage.url` or endpoint, looks like an empty store. A segment that capture
 wrote there would be registered and acknowledged to the source, and so be lost. So the right store has a
 *marker* object. A store gets one only if it has a registered object, or if no object is registered yet.
+The marker names the metadata store, so that `crossfeed drop` can find a pipeline whose records are lost.
 """
 
 from collections.abc import Iterator
 
+from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import TransientError
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
-from crossfeed.storage.pipeline_storage import PipelineStorage
+from crossfeed.storage.pipeline_storage import (
+    PipelineStorage,
+    format_metadata_location,
+    has_pipeline,
+    list_pipeline_ids,
+    open_pipeline_objects,
+)
 from crossfeed.storage.records import read_capture_records, read_view_snapshot
 
 _MARKER_NAME = "marker"
@@ -31,7 +39,18 @@ def check_marker(storage: PipelineStorage) -> None:
             "Mount the volume, or restore storage.url and storage.options. If the objects are lost, run "
             "`crossfeed drop`, after which the next start reads the sources again.",
         )
-    storage.objects.put(_MARKER_NAME, storage.pipeline_id.encode())
+    storage.objects.put(_MARKER_NAME, storage.metadata_location.encode())
+
+
+def list_lost_pipelines(config: Config) -> list[str]:
+    """Return the ids of the pipelines in `storage.url` whose records the metadata store has lost."""
+
+    def has_own_marker(pipeline_id: str) -> bool:
+        store = open_pipeline_objects(config.storage, pipeline_id)
+        location = format_metadata_location(config).encode()
+        return _has_object(store, _MARKER_NAME) and store.get(_MARKER_NAME) == location
+
+    return [] if has_pipeline(config) else list(filter(has_own_marker, list_pipeline_ids(config.storage)))
 
 
 def _has_object(store: ObjectStore, name: str) -> bool:

@@ -1,6 +1,8 @@
 """Opening of a pipeline's metadata store and object store."""
 
+import re
 import secrets
+import socket
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,11 +24,15 @@ _PIPELINE_ID_SIZE = 6
 
 @dataclass(frozen=True)
 class PipelineStorage:
-    """Object names are relative to a directory named `pipeline_id`, so pipelines never share objects."""
+    """Object names are relative to a directory named `pipeline_id`, so pipelines never share objects.
+
+    `metadata_location` tells the metadata stores of different pipelines apart.
+    """
 
     pipeline_id: str
     metadata: MetadataStore
     objects: ObjectStore
+    metadata_location: str = ""
 
 
 def create_pipeline_id() -> str:
@@ -48,6 +54,7 @@ def open_storage(config: Config) -> PipelineStorage:
 
 def open_existing_storage(config: Config) -> PipelineStorage | None:
     """Open the pipeline's storage. Return None, and create nothing, if the pipeline has never run."""
+    _check_metadata_file(config)
     if (found := _find_pipeline(config)) is None:
         return None
     _check_migrated(found[1])
@@ -58,6 +65,31 @@ def open_unmigrated_storage(config: Config) -> PipelineStorage | None:
     """Open the pipeline's storage if it needs migration, and otherwise return None."""
     found = _find_pipeline(config)
     return _open_objects(config, *found) if found and found[1].needs_migration else None
+
+
+def has_pipeline(config: Config) -> bool:
+    return _find_pipeline(config) is not None
+
+
+def format_metadata_location(config: Config) -> str:
+    if etcd := config.metadata:
+        return f"{etcd.prefix} in {' '.join(sorted(etcd.urls))}"
+    return f"{config.local_directory / METADATA_FILE_NAME} on {socket.gethostname()}"
+
+
+def list_pipeline_ids(config: StorageConfig) -> list[str]:
+    """Return the ids of the pipelines that have a directory in `config.url`."""
+    if config.is_local:
+        names = [path.name for path in Path(config.url).glob("*/")]
+    else:
+        names = S3ObjectStore(config.url, config.options).list_directories()
+    return sorted(name for name in names if re.fullmatch(f"[0-9a-f]{{{2 * _PIPELINE_ID_SIZE}}}", name))
+
+
+def open_pipeline_objects(config: StorageConfig, pipeline_id: str) -> ObjectStore:
+    if config.is_local:
+        return LocalObjectStore(Path(config.url) / pipeline_id)
+    return open_buckets(config, pipeline_id)
 
 
 def open_buckets(config: StorageConfig, pipeline_id: str) -> ObjectStore:
@@ -88,17 +120,17 @@ def _check_metadata_file(config: Config) -> None:
     path = config.local_directory / METADATA_FILE_NAME
     if config.metadata or path.exists():
         return
-    pattern = f"{'[0-9a-f]' * 2 * _PIPELINE_ID_SIZE}/{CAPTURE_RECORD_PREFIX}"
-    if config.storage.is_local and (found := next(Path(config.storage.url).glob(pattern), None)):
-        raise ConfigError(
-            f"{path} does not exist, but {found.parent} has the objects of a pipeline",
-            f"Restore storage.local_directory, or move that pipeline's {METADATA_FILE_NAME}* there. For a "
-            "new pipeline, use another storage.url or delete those objects.",
-        )
+    for pipeline_id in list_pipeline_ids(config.storage) if config.storage.is_local else ():
+        if (Path(config.storage.url) / pipeline_id / CAPTURE_RECORD_PREFIX).exists():
+            raise ConfigError(
+                f"{path} does not exist, but {config.storage.url} has the objects of pipeline {pipeline_id}",
+                f"Restore storage.local_directory, or move that pipeline's {METADATA_FILE_NAME}* there. If "
+                "that file is lost, run `crossfeed drop`, and delete any of those objects that it leaves. A "
+                "second pipeline needs another storage.url.",
+            )
 
 
 def _find_pipeline(config: Config) -> tuple[MetadataStore, PipelineRecord] | None:
-    _check_metadata_file(config)
     if config.metadata is None and not (config.local_directory / METADATA_FILE_NAME).exists():
         return None
     metadata = _open_metadata(config)
@@ -131,8 +163,5 @@ def _open_objects(config: Config, metadata: MetadataStore, record: PipelineRecor
             "storage.extra_buckets has changed since the pipeline's first start",
             f"Restore its URLs, in this order: {record.extra_bucket_urls}.",
         )
-    if config.storage.is_local:
-        objects: ObjectStore = LocalObjectStore(Path(url) / record.pipeline_id)
-    else:
-        objects = open_buckets(config.storage, record.pipeline_id)
-    return PipelineStorage(record.pipeline_id, metadata, objects)
+    objects = open_pipeline_objects(config.storage, record.pipeline_id)
+    return PipelineStorage(record.pipeline_id, metadata, objects, format_metadata_location(config))

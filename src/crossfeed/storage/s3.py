@@ -147,6 +147,12 @@ class S3ObjectStore(ObjectStore):
 
         return self._request("list", prefix, 100 << 20, list_paths)
 
+    def list_directories(self) -> list[str]:
+        """List the directories directly below the store's URL."""
+        return self._request(
+            "list", "", 100 << 20, lambda client: list(obstore.list_with_delimiter(client)["common_prefixes"])
+        )
+
     def delete(self, names: Sequence[str]) -> None:
         if names:
             self._request("delete", names[0], 100 << 20, lambda client: obstore.delete(client, list(names)))

@@ -58,6 +58,11 @@ def store_database_id(source: Source, database_id: str, record: OwnedRecord[Capt
         record.write(value)
 
 
+def is_url_edited(url: str, record: CaptureRecord) -> bool:
+    """Return whether `url` differs from that of the log in `record`, other than in its credentials."""
+    return record.checkpoint is not None and record.url_digest not in ("", _digest_url(url))
+
+
 def _check_other_shards(source: Source, locations: frozenset[str], metadata: MetadataStore) -> None:
     name, own_shard = source.context.source_name, source.context.shard
     entries = metadata.get_prefix(f"{CAPTURE_RECORD_PREFIX}{name}/")

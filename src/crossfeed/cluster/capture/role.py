@@ -14,7 +14,7 @@ from crossfeed.cluster.backoff import Backoff
 from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.heads import HeadService
-from crossfeed.cluster.capture.identity import store_database_id, verify_identity
+from crossfeed.cluster.capture.identity import is_url_edited, store_database_id, verify_identity
 from crossfeed.cluster.capture.lookups import LookupService
 from crossfeed.cluster.capture.repair_groups import RepairGroups
 from crossfeed.cluster.capture.retention import (
@@ -191,9 +191,20 @@ class _ActiveCapture:
             self._gap_backoff.reset()
         if not _has_shard(config, self._shard_id) or config.sources[name] == self._config.sources[name]:
             return False
+        if self._is_renumbered(config.sources[name].urls[self._shard_id.shard]):
+            return False
         self._config = config
         self._source = self._create_source()
         return True
+
+    def _is_renumbered(self, url: str) -> bool:
+        """Return whether `url` may be another shard's, as the file has other shards than the catalog."""
+        sources = (
+            config.sources.get(self._shard_id.source)
+            for config in (self._watcher.file_config, self._watcher.config)
+        )
+        shard_counts = {len(source.urls) for source in sources if source}
+        return len(shard_counts) > 1 and is_url_edited(url, self._record.value)
 
     def _create_source(self) -> Source:
         config = self._config.sources[self._shard_id.source]
@@ -249,6 +260,11 @@ class _ActiveCapture:
     def _open_session(
         self, tables: list[TableSchema], requests: list[BackfillRequest], views: ViewSnapshot
     ) -> Iterator[CaptureSession]:
+        if self._is_renumbered(self._source.context.url):
+            raise TransientError(
+                f"{self._source.context.label} has another URL, in a file whose shards are not applied",
+                "Apply that file, or restore the previous one.",
+            )
         check_marker(self._node.storage)
         store = self._node.storage.objects
         names = [table.name for table in tables]

@@ -127,7 +127,9 @@ class ViewMaintainer:
         return sum(size.row_count for size in self._latest.mirror_sizes.values())
 
     def publish_report(self) -> None:
-        causes = dict.fromkeys([self._state.error, transitions.describe_repair(self._latest)])
+        successors = self._list_successors() if self.definition.is_frozen else []
+        blocking = (item._latest.errors.describe_blocking() for item in successors)
+        causes = dict.fromkeys([self._state.error, transitions.describe_repair(self._latest), *blocking])
         error = "\n".join(filter(None, causes)) or None
         is_backfilling = self._latest.version is None
         captures = filter(None, map(self._membership.captures.get, self._shard_ids))

@@ -4,18 +4,34 @@ import time
 
 from crossfeed.cluster.damaged_builds import report_damaged_build
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, LEASE_DURATION
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import DataError, TransientError
 from crossfeed.storage.metadata_store import MetadataStore
-from crossfeed.storage.records import ViewDefinition, read_view_snapshot
+from crossfeed.storage.records import ViewDefinition, ViewSnapshot, read_view_snapshot
 
 _POLL_INTERVAL = 0.5
 
 
 def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeout: float) -> None:
-    """Return once another build is published. Raise after `stall_timeout` seconds without a coordinator."""
+    """Return once another build is published. Raise if an error blocks that build.
+
+    Also raise after `stall_timeout` seconds without a coordinator.
+    """
     report_damaged_build(metadata, definition.build)
     lease, renewed_at = None, time.monotonic()
-    while _find_served_build(metadata, definition.name) == definition.build:
+    while _find_served_build(views := read_view_snapshot(metadata), definition.name) == definition.build:
+        is_frozen = any(
+            item.is_frozen for item in views.catalog.definitions if item.build == definition.build
+        )
+        for record in views.records.values() if is_frozen else ():
+            is_successor = record.name == definition.name and record.build > definition.build
+            # Until its repairs have ended, a successor has the damaged rows.
+            generations = [cursor.position.generation for cursor in record.cursors]
+            is_compared = min(generations, default=0) > 0 and not record.repair_causes
+            if is_successor and is_compared and (cause := record.errors.describe_blocking()):
+                raise DataError(
+                    f"view {definition.name!r} is not repaired yet, because {cause}",
+                    "The view is stale, and its repair finishes once the row is corrected.",
+                )
         if (entry := metadata.get(COORDINATOR_LEASE_KEY)) != lease:
             lease, renewed_at = entry, time.monotonic()
         if time.monotonic() - renewed_at > max(stall_timeout, LEASE_DURATION):
@@ -26,7 +42,6 @@ def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeo
         time.sleep(_POLL_INTERVAL)
 
 
-def _find_served_build(metadata: MetadataStore, view_name: str) -> int | None:
-    views = read_view_snapshot(metadata)
+def _find_served_build(views: ViewSnapshot, view_name: str) -> int | None:
     builds = [item.build for item in views.catalog.definitions if item.name == view_name]
     return max(filter(views.is_published, builds), default=None)
