@@ -46,6 +46,8 @@ def test_dropped_view_is_loaded_from_its_source_in_a_later_generation(tmp_path, 
     for dropped_names, expected_generation in [([], 1), (["ids"], 1), (["ids", "copy"], 2)]:
         for name in dropped_names:
             pipeline.run_command("drop", "--view", name, "--yes")
+        if "copy" in dropped_names:
+            assert not pipeline.read_capture("east").database_id, "the URL may now lead to any database"
         with pipeline:
             pipeline.wait_for_status("ids", "fresh")
             pipeline.wait_for_status("copy", "fresh")

@@ -222,7 +222,9 @@ def _clear_capture_record(storage: PipelineStorage, shard_id: ShardId) -> None:
 
     def clear_record(stored: CaptureRecord | None) -> CaptureRecord:
         assert stored is not None
-        record = replace(stored, writer=stored.writer + 1, backfills=())
+        record = replace(
+            stored, writer=stored.writer + 1, backfills=(), locations=frozenset(), database_id=""
+        )
         return (
             abandon_log(record, "`crossfeed drop` has released the source") if record.checkpoint else record
         )

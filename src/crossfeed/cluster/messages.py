@@ -100,6 +100,7 @@ class CaptureReport(_Message, frozen=True):
         history_start: The offset from which lookups are exact, if a build needs them and there is one.
         segments: By name, the headers of the log's segments since the last report.
         wait: What capture has long been waiting for, without an error.
+        unreadable_object_names: The objects of views that a repair has found missing or corrupt.
     """
 
     shard_id: ShardId
@@ -111,6 +112,7 @@ class CaptureReport(_Message, frozen=True):
     history_start: LogOffset | None = None
     segments: dict[str, Segment] = {}
     wait: str | None = None
+    unreadable_object_names: tuple[str, ...] = ()
 
 
 class ReadViews(_Message, frozen=True):
@@ -186,6 +188,7 @@ class GatewayReport(_Message, frozen=True):
     pins: dict[int, int]
     is_exporter: bool = False
     checkpoint_pins: dict[int, int] = {}
+    unreadable_object_names: tuple[str, ...] = ()
 
 
 class ServedReport(_Message, frozen=True):
@@ -220,6 +223,7 @@ class QueryNodeReport(_Message, frozen=True):
     pins: dict[int, int] = {}
     errors: dict[int, str] = {}
     checkpoint_pins: dict[int, int] = {}
+    unreadable_object_names: tuple[str, ...] = ()
 
     @property
     def shard(self) -> QueryShard | None:

@@ -72,7 +72,11 @@ async def run_gateway(node: Node, is_sharded: bool) -> None:
         return ceilings.cover_snapshot
 
     def build_report() -> GatewayReport:
-        return GatewayReport(follower.get_pins(), checkpoint_pins=follower.get_checkpoint_pins())
+        return GatewayReport(
+            follower.get_pins(),
+            checkpoint_pins=follower.get_checkpoint_pins(),
+            unreadable_object_names=follower.list_unreadable_objects(),
+        )
 
     ceilings = CeilingWriter(metadata)
     follower = Follower(database, node.storage.objects, is_exclusive)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.capture.shared_mirrors import SharedMirrors
 from crossfeed.model.changes import Changes
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.errors import DataError
+from crossfeed.model.errors import DataError, UnreadableObjectError
 from crossfeed.model.positions import LogOffset
 from crossfeed.sources.base import Source, SourceSession
 from crossfeed.sources.diff import diff_keyless_table, diff_table
@@ -23,10 +23,13 @@ _logger = logging.getLogger(__name__)
 
 
 class BackfillError(DataError):
-    """`backfill` has met an unreadable value. It began to read at the monotonic time `started_at`."""
+    """`backfill` has met an unreadable value or object. It began at the monotonic time `started_at`."""
 
-    def __init__(self, error: DataError, backfill: Backfill, started_at: float) -> None:
+    def __init__(
+        self, error: DataError | UnreadableObjectError, backfill: Backfill, started_at: float
+    ) -> None:
         super().__init__(error.message, error.hint)
+        self.object_name = error.object_name if isinstance(error, UnreadableObjectError) else ""
         self.backfill = backfill
         self.started_at = started_at
 

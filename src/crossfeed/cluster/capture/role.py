@@ -384,6 +384,7 @@ class _ActiveCapture:
                     session.history_start if session else None,
                     segments,
                     wait=self._wait_message,
+                    unreadable_object_names=self._suspensions.list_unreadable_objects(),
                 )
             )
 

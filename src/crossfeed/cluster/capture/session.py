@@ -294,7 +294,7 @@ class CaptureSession:
                     self._run_backfill(backfill)
             except LogGapError:
                 raise
-            except DataError as error:
+            except (DataError, UnreadableObjectError) as error:
                 raise BackfillError(error, backfill, started_at) from error
 
     def _run_backfill(self, backfill: Backfill) -> None:

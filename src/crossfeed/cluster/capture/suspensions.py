@@ -3,6 +3,8 @@
 The log goes on meanwhile, so other views are not affected, and a correction shows up as a change to the
 table. A backfill is retried after such a change, with exponential backoff, because a busy table always has
 changes and a comparison scans it. The state is in memory, so a restart retries at once.
+
+A backfill that cannot read a stored object is suspended too, and needs no change to be retried.
 """
 
 import logging
@@ -33,9 +35,8 @@ class Suspensions:
 
     def add(self, error: BackfillError, requests: Iterable[BackfillRequest]) -> None:
         """Suspend those of `requests` that the failed backfill serves."""
-        _logger.error(
-            "the scan of %s is suspended until the table changes: %s", error.backfill.table.label, error
-        )
+        until = "for a while" if error.object_name else "until the table changes"
+        _logger.error("the scan of %s is suspended %s: %s", error.backfill.table.label, until, error)
         for request in requests:
             if request.is_served_by(error.backfill):
                 earlier = self._by_request.get(request)
@@ -69,6 +70,9 @@ class Suspensions:
             errors |= dict.fromkeys([request.build, *waiting], str(suspension.error))
         return errors
 
+    def list_unreadable_objects(self) -> tuple[str, ...]:
+        return tuple(filter(None, (item.error.object_name for item in list(self._by_request.values()))))
+
     def _is_runnable(self, request: BackfillRequest) -> bool:
         suspension = self._by_request.get(request)
         if suspension is None:
@@ -77,4 +81,6 @@ class Suspensions:
         # A correction that the log had before the scan may not have been visible to it yet.
         is_overdue = time.monotonic() - started_at > _MAX_RETRY_DELAY
         has_changed = self._changed_at.get(request.table.name, 0.0) >= started_at
-        return suspension.backoff.is_due() and (has_changed or is_overdue)
+        return suspension.backoff.is_due() and (
+            has_changed or is_overdue or bool(suspension.error.object_name)
+        )

@@ -5,7 +5,7 @@ only if reading it has failed for `_UNREADABLE_TIMEOUT`, and then fails in the c
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from crossfeed.model.errors import TransientError, UnreadableObjectError
 from crossfeed.storage.encoding import read_table
@@ -25,8 +25,11 @@ class LostObjectDetector:
         self._storage = storage
         self._first_failure_times: dict[str, float] = {}
 
-    def clear(self) -> None:
-        self._first_failure_times.clear()
+    def forget_others(self, names: Collection[str]) -> None:
+        """Forget all failures but those of `names`."""
+        self._first_failure_times = {
+            name: time for name, time in self._first_failure_times.items() if name in names
+        }
 
     async def is_lost(self, name: str, records: Sequence[ViewRecord], now: float) -> bool:
         """Record a failure to read the object `name`. `records` are the build's committed states."""

@@ -41,7 +41,14 @@ from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import CrossfeedError, DataError, TransientError, UnreadableObjectError
 from crossfeed.model.positions import LogOffset
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import ShardId, ViewDefinition, ViewRecord, list_shards, read_log_ends
+from crossfeed.storage.records import (
+    ShardId,
+    ViewDefinition,
+    ViewRecord,
+    get_view_key,
+    list_shards,
+    read_log_ends,
+)
 
 _IDLE_CHECK_INTERVAL = 0.25
 _TRANSIENT_RETRY_DELAY = 0.1
@@ -183,6 +190,8 @@ class ViewMaintainer:
                 elif not has_committed:
                     await self._recover_lost_object(self._replicas.error)
                     await wait_for_event(next_change, _IDLE_CHECK_INTERVAL)
+            for name in self._list_reported_objects():
+                await self._recover_lost_object(UnreadableObjectError(f"a node cannot read {name}", name))
             await asyncio.sleep(self._builds.pacer.reserve_pass(time.monotonic()))
 
     def _handle_transient_error(self, error: TransientError) -> None:
@@ -193,6 +202,10 @@ class ViewMaintainer:
             self._membership.demote_worker(error.address)
         has_left_worker = isinstance(error, SlowWorkerError | StoreWaitError)
         self._set_state(self._state.record_transient_error(str(error), has_left_worker, time.monotonic()))
+
+    def _list_reported_objects(self) -> set[str]:
+        """Workers hold their rows, so a lost object of the build may show only in another role."""
+        return self._membership.list_unreadable_objects(get_view_key(self.definition.build))
 
     async def _recover_lost_object(self, error: CrossfeedError | None) -> None:
         """If `error` names a lost object, repair the shard whose log lacks it, or have the build replaced."""
@@ -410,7 +423,7 @@ class ViewMaintainer:
 
     def _finish_version(self, record: ViewRecord, has_changed: bool) -> None:
         self._latest = record
-        self._lost_objects.clear()
+        self._lost_objects.forget_others(self._list_reported_objects())
         self._set_state(self._state.record_success(record))
         if has_changed:
             self.publish_report()

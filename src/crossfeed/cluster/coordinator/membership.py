@@ -94,6 +94,7 @@ class Membership:
         self.looked_up_tables: set[TableSchema] = set()
         self.lookup_failures: dict[str, tuple[float, str]] = {}
         self.replica_loads: set[tuple[Worker, ReplicaId]] = set()
+        self._unreadable_objects: dict[Connection, tuple[str, ...]] = {}
         self._standby_count = standby_count
         self._shrink_delay = shrink_delay
         self._usable_workers: list[Worker] | None = None
@@ -160,7 +161,14 @@ class Membership:
             self._is_signal_pending = True
             asyncio.get_running_loop().call_later(_SIGNAL_INTERVAL_PER_RANGE * self.range_count, set_event)
 
+    def list_unreadable_objects(self, prefix: str) -> set[str]:
+        """Return the objects in the directory `prefix` that a node reports as missing or corrupt."""
+        names = (name for names in self._unreadable_objects.values() for name in names)
+        return {name for name in names if name.startswith(f"{prefix}/")}
+
     def handle_message(self, connection: Connection, message: Message) -> None:
+        if isinstance(message, GatewayReport | QueryNodeReport | CaptureReport):
+            self._unreadable_objects[connection] = message.unreadable_object_names
         match message:
             case WorkerHello():
                 self._add_worker(connection, message)
@@ -192,6 +200,9 @@ class Membership:
         self.compactors = [item for item in self.compactors if not item.closed.is_set()]
         self._compactor_demoted_until = {
             key: end for key, end in self._compactor_demoted_until.items() if end > now
+        }
+        self._unreadable_objects = {
+            key: names for key, names in self._unreadable_objects.items() if names and not key.closed.is_set()
         }
         self._checkpoint_pins = {
             key: (

@@ -96,6 +96,7 @@ class QueryNode:
                 follower.get_pins(),
                 follower.get_errors(),
                 follower.get_checkpoint_pins(),
+                follower.list_unreadable_objects(),
             )
         return self._last_report
 

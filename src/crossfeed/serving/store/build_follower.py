@@ -8,7 +8,7 @@ import logging
 from collections import deque
 
 from crossfeed.cluster.node import RepeatedErrorLog
-from crossfeed.model.errors import CacheCorruptionError, CrossfeedError
+from crossfeed.model.errors import CacheCorruptionError, CrossfeedError, UnreadableObjectError
 from crossfeed.model.partitions import ALL_PARTITIONS, PartitionRange
 from crossfeed.serving.store.build_reports import BuildReports, build_unserved_status, get_rank
 from crossfeed.serving.store.checkpoints import Checkpoint, get_checkpoint_name
@@ -29,6 +29,7 @@ class BuildFollower(BuildReports):
         served: The record that readers see, once the build is exposed.
         is_withdrawn: The build is exposed but cannot keep up, so its queries fail instead of waiting.
         pinned_sequence: The oldest manifest whose objects may still be read.
+        unreadable_object_name: The object that the last error found missing or corrupt, if any.
         backlog: Records to serve one by one before the newest, so that all replicas can answer at them.
     """
 
@@ -49,6 +50,7 @@ class BuildFollower(BuildReports):
         self.checkpoint = Checkpoint(
             database.checkpoint_directory / get_checkpoint_name(record.build, partitions)
         )
+        self.unreadable_object_name = ""
         self._partitions = partitions
         self._is_only_gateway = is_only_gateway
         self._database = database
@@ -132,6 +134,7 @@ class BuildFollower(BuildReports):
 
     def _handle_error(self, error: CrossfeedError) -> None:
         self.errors.set_error(str(error))
+        self.unreadable_object_name = error.object_name if isinstance(error, UnreadableObjectError) else ""
         if isinstance(error, ObjectNotFoundError | CacheCorruptionError) or (
             self._replica and self._replica.table.is_damaged
         ):

@@ -87,6 +87,10 @@ class Follower:
     def get_served_sequences(self) -> dict[int, int]:
         return {build: item.served.manifest.sequence for build, item in self._builds.items() if item.served}
 
+    def list_unreadable_objects(self) -> tuple[str, ...]:
+        names = (item.unreadable_object_name for item in self._builds.values() if item.errors.message)
+        return tuple(filter(None, names))
+
     def get_errors(self) -> dict[int, str]:
         return {build: item.errors.message for build, item in self._builds.items() if item.errors.message}
 
