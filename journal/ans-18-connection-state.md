@@ -8,10 +8,11 @@ was not replaced, `ROLLBACK TO` left cursors open, the backend's own timer ran b
 counted as a cursor.
 
 **Fix:** After a change of `TimeZone` or `DateStyle`, date and time literals are rewritten in an unambiguous form under
-the earlier settings. Failing with 0A000 was rejected, since psycopg prepares statements by itself and does not prepare
-them again. A connection is only reused by sessions that have all of its custom settings. The others are direct.
+the earlier settings. A cursor's parameters are rewritten when it is declared. Failing with 0A000 was rejected, since
+psycopg prepares statements by itself and does not prepare them again. A connection is only reused by sessions that have
+all of its custom settings. The others are direct.
 
-**Cost and limits:** A cursor's text parameters are still read at its first fetch. A cursor that reads no view and calls
-`current_setting` still has the backend's timer.
+**Cost and limits:** A cursor that reads no view and calls `current_setting` still has the backend's timer, which can
+fail a late fetch.
 
 **Test:** tests/serving/test_connection_state.py

@@ -95,12 +95,13 @@ def test_eight_endless_queries_do_not_hold_up_others(gateway):
 
 
 def test_long_query_gets_no_priority_at_which_it_would_hold_the_gil_for_long(gateway):
+    earlier_threads = set(threading.enumerate())
     with gateway.connect() as connection:
         nicenesses = []
         connection.pgconn.send_query(b"SELECT pg_sleep(3), count(*) FROM freight")
         while connection.pgconn.is_busy():
             connection.pgconn.consume_input()
-            for thread in threading.enumerate():
+            for thread in set(threading.enumerate()) - earlier_threads:
                 with contextlib.suppress(ProcessLookupError):
                     nicenesses.append(os.getpriority(os.PRIO_PROCESS, thread.native_id or 0))
             time.sleep(0.05)

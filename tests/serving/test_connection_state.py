@@ -32,6 +32,13 @@ def test_literals_keep_their_value_after_set(connection, table, definition, use)
     )
 
 
+def test_cursor_parameter_keeps_its_value_after_set(connection):
+    connection.execute("BEGIN")
+    connection.execute("DECLARE c CURSOR FOR SELECT %s::timestamptz::text FROM freight", ["2024-01-02"])
+    connection.execute("SET TimeZone = 'Asia/Tokyo'")
+    assert connection.execute("FETCH c").fetchone() == ("2024-01-02 09:00:00+09",)
+
+
 def test_setting_of_another_connection_is_null(shared_gateway, connection):
     with shared_gateway.connect() as other:
         other.execute("SET app.customer = '7'; SELECT 1")

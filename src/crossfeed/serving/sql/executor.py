@@ -323,6 +323,10 @@ class Executor:
             self._require_transaction("DECLARE CURSOR")
         columns = self.reader.describe_query(command.query, reads_rows=True)
         query = replace(command.query, literal_settings=self.settings.get_analysis_values())
+        if query.parameters.values:
+            types = self.reader.infer_parameter_types(query)
+            parameters = self.reader.front_end.normalize_time_parameters(query.parameters, types)
+            query = replace(query, parameters=parameters)
         self.add_portal(command.name, Portal(query, columns=columns, cursor=command))
         return "DECLARE CURSOR"
 

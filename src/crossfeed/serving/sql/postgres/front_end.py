@@ -24,6 +24,7 @@ from crossfeed.serving.sql.postgres.clock import (
 from crossfeed.serving.sql.postgres.connection import list_rows
 from crossfeed.serving.sql.postgres.relations import Relation
 from crossfeed.serving.sql.settings import SessionSettings
+from crossfeed.serving.sql.values.clock_words import accepts_clock_words
 from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.wire.chunks import CHUNK_BYTES, RowFormat, expand_format_flags
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn
@@ -115,6 +116,16 @@ class FrontEnd:
                 )
             texts += list_rows(result)[0]
         return tuple(None if text is None else text.decode() for text in texts)
+
+    def normalize_time_parameters(self, parameters: Parameters, types: Sequence[PgType]) -> Parameters:
+        """Return `parameters` with dates and times that mean the same under every TimeZone and DateStyle."""
+        if not any(map(accepts_clock_words, types)):
+            return parameters
+        values = list(parameters.values)
+        for index, text in enumerate(self.format_parameters(parameters, types)):
+            if text and accepts_clock_words(types[index]) and not parameters.binary_flags[index]:
+                values[index] = text.encode()
+        return parameters._replace(values=tuple(values))
 
     def convert_to_binary(self, texts: pa.Array, pg_type: PgType) -> pa.Array:
         """Convert values from the wire protocol's text format to its binary format."""
