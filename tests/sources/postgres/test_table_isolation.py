@@ -6,7 +6,9 @@ import dataclasses
 import pytest
 
 from crossfeed.model.errors import TableRedefinedError
+from crossfeed.model.predicates import Comparison
 from tests.sources.postgres.database import create_postgres_source
+from tests.sources.predicates import with_predicate
 from tests.sources.replica import Replica
 
 
@@ -154,3 +156,24 @@ def test_open_migration_holds_back_only_its_table(database, statement, has_gap):
         replica.read_until(lambda: not replica.table_errors)
         assert list(replica.table_gaps) == ["rates"] * has_gap
         assert has_gap or replica.rows["rates"] == database.read_rows(replica.tables["rates"])
+
+
+@pytest.mark.parametrize("keeps_partition", [True, False])
+def test_parent_waits_while_a_locked_partition_has_a_filter(database, keeps_partition):
+    database.require_version(15)
+    partition = with_predicate(database.describe("rates_0"), Comparison("id", ">", ("5",)))
+    source = create_postgres_source(database.url, filter_publication=True)
+    with IsolatingReplica(source, [database.describe("orders"), partition]) as replica:
+        replica.backfill()
+        replica.tables["rates"] = database.describe("rates")
+        if not keeps_partition:
+            del replica.tables["rates_0"]
+        with database.connect() as vacuum:
+            vacuum.execute("BEGIN; LOCK rates_0 IN SHARE UPDATE EXCLUSIVE MODE")
+            replica.reopen()
+            assert_orders_go_on(database, replica, ["rates_0"] * keeps_partition + ["rates"])
+        replica.read_until(lambda: not replica.table_errors)
+        replica.backfill()
+        database.execute("UPDATE rates SET rate = 6")
+        replica.catch_up()
+        assert replica.rows["rates"] == database.read_rows(replica.tables["rates"])

@@ -90,7 +90,7 @@ WITH RECURSIVE roots AS (
             'has_virtual_column', EXISTS (
                 SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped),
             'parent_oid', tree.parent::int8, 'bound', coalesce(pg_get_expr(relpartbound, 0), ''),
-            'membership', (SELECT membership FROM memberships WHERE has_children AND prrelid = c.oid),
+            'membership', (SELECT membership FROM memberships WHERE prrelid = c.oid),
             'partition_key', ARRAY(
                 SELECT CASE WHEN opcdefault AND attcollation = partcollation[position]
                     THEN attname ELSE '' END
@@ -183,7 +183,7 @@ class CatalogRelation(msgspec.Struct, frozen=True):
 
     `bound` is a partition's `FOR VALUES` clause or `DEFAULT`. `partition_key` has a partitioned table's key
     columns, with an empty name for an expression, or for a column with its own operator class or collation.
-    `membership` is read only in an inheritance tree, whose tables are published one by one.
+    `membership` is the relation's own. The tables of an inheritance tree are published one by one.
     `has_subclass` stays set after the last child has left, until the table is analyzed.
     """
 
@@ -257,6 +257,11 @@ class CatalogTable(msgspec.Struct, frozen=True):
     def children(self) -> list[CatalogRelation]:
         """The tables that inherit from this one, directly or not."""
         return list({item.oid: item for item in self.relations[1:]}.values()) if self.root.kind == "r" else []
+
+    @property
+    def filtered_descendants(self) -> list[CatalogRelation]:
+        """The partitions or children whose own filter in the publication hides changes from this table."""
+        return [item for item in self.relations[1:] if item.membership and item.membership.is_filtered]
 
     @property
     def key(self) -> tuple[str, ...]:

@@ -3,6 +3,8 @@
 A table is deferred if the role lacks a privilege for it, or if a lock keeps the publication from being
 changed for it. Each checkpoint has the cause as the table's error, so only its views wait. Once the cause has
 gone the session ends, and the next one captures the table as a new one, with a gap.
+
+A partition that is left as it was can have a filter, so its parent is then deferred too.
 """
 
 import time
@@ -42,6 +44,7 @@ class DeferredTables:
         self._tables = tables
         self._unauthorized_tables: list[TableSchema] = []
         self._locked_oids: list[list[int]] = []  # The relations of each postponed change to the publication.
+        self._filtered_names: list[str] = []
         self._next_check_time = 0.0
 
     @property
@@ -79,18 +82,27 @@ class DeferredTables:
                 self.has_removed_table = True
             else:
                 self._locked_oids.append([oid])
-        if locked_names and not self.captured_tables:
-            raise TransientError(self.errors[locked_names[0]])
+        self._filtered_names = _find_filtered_tables(
+            connection, [table.name for table in self.captured_tables]
+        )
+        for name in self._filtered_names:
+            self.errors[name] = (
+                f"{connection.context.label}: a partition or child of table {name!r} is still published with "
+                "a row filter or a column list"
+            )
+        if self.errors and not self.captured_tables:
+            raise TransientError(min(self.errors.values()))
 
     def check_causes(self, pool: ConnectionPool) -> None:
         """Raise `TableRedefinedError` if a new session can do what this one has postponed."""
-        if not (self._unauthorized_tables or self._locked_oids) or time.monotonic() < self._next_check_time:
+        if not (self.errors or self._locked_oids) or time.monotonic() < self._next_check_time:
             return
         self._next_check_time = time.monotonic() + _CHECK_INTERVAL_SECONDS
         with pool.acquire_reserved() as connection:
             is_blocked = all(connection.query(_LOCKS_QUERY, [oids]) for oids in self._locked_oids) and all(
                 self._lacks_privilege(connection, table) for table in self._unauthorized_tables
             )
+            is_blocked &= _find_filtered_tables(connection, self._filtered_names) == self._filtered_names
         if not is_blocked:
             raise TableRedefinedError(f"{pool.context.label}: the lock or the grants of a table have changed")
 
@@ -102,3 +114,8 @@ class DeferredTables:
         except ConfigError:
             return False
         return any(find_missing_privileges(connection, catalog, table, [table]))
+
+
+def _find_filtered_tables(connection: Connection, names: Sequence[str]) -> list[str]:
+    tables = fetch_catalog(connection, names).catalog.tables if names else {}
+    return [name for name, table in tables.items() if table.filtered_descendants]

@@ -481,14 +481,10 @@ def _list_redefinitions(
             child.membership and child.membership.oid
         ):
             yield f"its child {child.name} was removed from its publication"
-        if child.membership and child.membership.is_filtered:
-            yield f"its child {child.name} is published with a row filter or a column list"
-    filtered_oids = {
-        item.root.oid for item in new.tables.values() if item.membership and item.membership.is_filtered
-    }
+    for relation in new_table.filtered_descendants:
+        kind = "child" if new_table.children else "partition"
+        yield f"its {kind} {relation.name} is published with a row filter or a column list"
     for relation in new_table.leaves:
-        if relation.oid != new_table.root.oid and relation.oid in filtered_oids:
-            yield f"its partition {relation.name} is published with a row filter or a column list"
         if relation.kind != "r" or relation.persistence != "p":
             yield f"{relation.name} is unlogged or foreign"
         if not (old_table.key or new_table.can_identify_rows(relation)):
