@@ -177,3 +177,45 @@ def test_parent_waits_while_a_locked_partition_has_a_filter(database, keeps_part
         database.execute("UPDATE rates SET rate = 6")
         replica.catch_up()
         assert replica.rows["rates"] == database.read_rows(replica.tables["rates"])
+
+
+def test_subpartition_that_is_loaded_while_its_table_is_published_is_not_empty(database):
+    database.execute("""
+        CREATE TABLE rates_1 PARTITION OF rates FOR VALUES FROM (10) TO (30) PARTITION BY RANGE (id)""")
+    with replicate(database, "orders") as replica:
+        replica.tables["rates"] = database.describe("rates")
+        with database.connect() as loader:
+            loader.execute("""
+                BEGIN; CREATE TABLE loaded PARTITION OF rates_1 DEFAULT; INSERT INTO loaded VALUES (11)""")
+            replica.reopen()
+            assert_orders_go_on(database, replica, ["rates"])
+        replica.read_until(lambda: not replica.table_errors)
+        replica.backfill()
+        database.execute("TRUNCATE rates_0")
+        database.assert_replicated(replica)
+
+
+@pytest.mark.parametrize(
+    ("name", "statement", "load"),
+    [
+        ("rates", "CREATE TABLE loaded PARTITION OF rates DEFAULT", "TRUNCATE loaded"),
+        (
+            "rates",
+            "CREATE TABLE loaded (LIKE rates INCLUDING ALL); ALTER TABLE rates ATTACH PARTITION loaded DEFAULT",
+            "TRUNCATE loaded",
+        ),
+        ("history", "CREATE TABLE loaded (PRIMARY KEY (id)) INHERITS (history)", "SELECT"),
+    ],
+)
+def test_open_load_of_a_new_partition_or_child_does_not_hold_other_tables(database, name, statement, load):
+    database.execute("CREATE TABLE child (PRIMARY KEY (id)) INHERITS (history)")
+    with replicate(database, "orders", name) as replica:
+        database.execute(statement)
+        with database.connect() as loader:
+            loader.execute(f"BEGIN; {load}; INSERT INTO loaded VALUES (11)")
+            assert_orders_go_on(database, replica, ["history"] * (name == "history"))
+        replica.catch_up()
+        assert not replica.table_errors
+        if name in replica.table_gaps:
+            replica.backfill()
+        database.assert_replicated(replica)

@@ -43,7 +43,7 @@ class BlockedTables:
         """Wait for the open transactions that have written to the newly published tables `new_names`."""
         schema = self._monitor.schema
         for name in new_names:
-            if xids := list_writers(connection, [leaf.oid for leaf in schema.catalog.tables[name].leaves]):
+            if xids := list_writers(connection, [item.oid for item in schema.catalog.tables[name].relations]):
                 self.writer_xids[name] = xids
         all_xids = [xid for xids in self.writer_xids.values() for xid in xids]
         if self.writer_xids.keys() == schema.columns.keys():
@@ -52,9 +52,19 @@ class BlockedTables:
             with suppress(TransientError):
                 wait_until_visible(connection, all_xids, MAX_WAIT_SECONDS)
 
+    def wait_for_child_writers(self, connection: Connection, table_name: str, oids: list[int]) -> None:
+        """Wait for the writers of the newly published children `oids`, or leave the table to a repair."""
+        xids = list_writers(connection, oids)
+        try:
+            wait_until_visible(connection, xids, MAX_WAIT_SECONDS)
+        except TransientError:
+            self.writer_xids[table_name] = self.writer_xids.get(table_name, []) + xids
+            self._monitor.add_gap(table_name, "a child joined it, and was written before it was published")
+
     def check_catalog(self, connection: Connection, messages: Messages) -> Snapshot | None:
         """Return the catalog's snapshot if the log can go on with `messages`, and otherwise None."""
         monitor, label = self._monitor, connection.context.label
+        monitor.new_table_names.update(self.writer_xids)  # A writer can also have created a partition.
         is_overdue = self._deadline is not None and time.monotonic() > self._deadline
         snapshot, altered_names = monitor.check_catalog(connection, is_overdue)
         self._deadline = (self._deadline or time.monotonic() + MAX_WAIT_SECONDS) if altered_names else None

@@ -26,9 +26,11 @@ from dataclasses import replace
 
 import msgspec
 import numpy as np
+import psycopg
 
 from crossfeed.model.changes import Changes, RangeDelete
 from crossfeed.sources.postgres.backfill import copy_rows
+from crossfeed.sources.postgres.blocked_tables import BlockedTables
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.kernels import Integers
@@ -42,7 +44,6 @@ from crossfeed.sources.postgres.transactions import (
     emit_barrier,
     fetch_head_lsn,
     fetch_snapshot,
-    list_writers,
     wait_until_visible,
 )
 
@@ -84,12 +85,14 @@ class PartitionLog:
         self,
         pool: ConnectionPool,
         monitor: SchemaMonitor,
+        blocked: BlockedTables,
         decoders: Mapping[str, RowDecoder],
         backfilling_tables: Collection[str],
     ) -> None:
         self.backfilling_tables = set(backfilling_tables)
         self._pool = pool
         self._monitor = monitor
+        self._blocked = blocked
         self._decoders = decoders
         self._reader: Generator[dict[str, Changes], None, None] | None = None
         self._snapshots: list[tuple[Attachment, Snapshot, int]] = []
@@ -174,41 +177,47 @@ class PartitionLog:
             if attachment.table_name not in monitor.gaps:
                 if attachment.lsn is None or lsn < attachment.lsn:
                     continue
-                yield from self._read_partition(attachment, invisible_xids)
+                with self._pool.acquire() as connection:
+                    try:
+                        yield from self._read_partition(connection, attachment, invisible_xids)
+                    except psycopg.errors.LockNotAvailable:
+                        connection.query("ROLLBACK")
+                        monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached")
             monitor.attachments.remove(attachment)
 
     def _publish_children(self) -> None:
         monitor, tables = self._monitor, [decoder.table for decoder in self._decoders.values()]
-        if oids := [item.oid for item in monitor.attachments if item.lsn is None]:
+        if children := [item for item in monitor.attachments if item.lsn is None]:
             with self._pool.acquire() as connection:
                 check_prerequisites(connection, monitor.schema.catalog, tables)
                 if statement := build_publication_statement(connection, monitor.schema.catalog, tables):
                     connection.query(statement)
-                wait_until_visible(connection, list_writers(connection, oids))
+                for name in {item.table_name for item in children}:
+                    oids = [item.oid for item in children if item.table_name == name]
+                    self._blocked.wait_for_child_writers(connection, name, oids)
                 lsn = monitor.min_checkpoint_lsn = emit_barrier(connection)
             monitor.attachments = [msgspec.structs.replace(a, lsn=a.lsn or lsn) for a in monitor.attachments]
 
     def _read_partition(
-        self, attachment: Attachment, invisible_xids: list[int]
+        self, connection: Connection, attachment: Attachment, invisible_xids: list[int]
     ) -> Generator[dict[str, Changes], None, None]:
         decoder = self._decoders[attachment.table_name]
-        with self._pool.acquire() as connection:
-            wait_until_visible(connection, invisible_xids)
-            root_oid = self._monitor.schema.catalog.tables[attachment.table_name].root.oid
-            [(constraint, can_read_oid)] = connection.query(_PARTITION_QUERY, [attachment.oid, root_oid])
-            if not can_read_oid:
-                self._monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached")
-                return
-            # The role may read only the root. The constraint lets the server prune the other partitions.
-            condition = f"tableoid = {attachment.oid}::oid AND ({constraint or 'true'}) AND "
-            condition += format_predicate(connection, decoder.table, decoder.column_types)
-            connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-            snapshot = fetch_snapshot(connection)
-            if connection.query("SELECT 1 WHERE pg_relation_size(%s::oid) = 0", [attachment.oid]):
-                condition = "false"  # The server cannot prune a new child's siblings.
-            for rows in copy_rows(connection, decoder, condition, LONG_TIMEOUT_SECONDS):
-                yield {attachment.table_name: Changes.from_rows(rows)}
-            self._monitor.min_checkpoint_lsn = emit_barrier(connection)
+        wait_until_visible(connection, invisible_xids)
+        root_oid = self._monitor.schema.catalog.tables[attachment.table_name].root.oid
+        [(constraint, can_read_oid)] = connection.query(_PARTITION_QUERY, [attachment.oid, root_oid])
+        if not can_read_oid:
+            self._monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached")
+            return
+        # The role may read only the root. The constraint lets the server prune the other partitions.
+        condition = f"tableoid = {attachment.oid}::oid AND ({constraint or 'true'}) AND "
+        condition += format_predicate(connection, decoder.table, decoder.column_types)
+        connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+        snapshot = fetch_snapshot(connection)
+        if connection.query("SELECT 1 WHERE pg_relation_size(%s::oid) = 0", [attachment.oid]):
+            condition = "false"  # The server cannot prune a new child's siblings.
+        for rows in copy_rows(connection, decoder, condition, LONG_TIMEOUT_SECONDS):
+            yield {attachment.table_name: Changes.from_rows(rows)}
+        self._monitor.min_checkpoint_lsn = emit_barrier(connection)
         self._snapshots.append((attachment, snapshot, self._monitor.min_checkpoint_lsn))
         path = self._monitor.schema.catalog.tables[attachment.table_name].list_path_to_root(attachment.oid)
         if any(relation.bound == "DEFAULT" for relation in path):

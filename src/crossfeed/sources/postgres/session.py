@@ -242,7 +242,9 @@ class PostgresSession(SourceSession):
         )
         self._table_logs = {table.name: self._create_table_log(table, stored_columns) for table in tables}
         decoders = {name: table_log.decoder for name, table_log in self._table_logs.items()}
-        self._partition_log = PartitionLog(self._pool, self._monitor, decoders, request.backfilling_tables)
+        self._partition_log = PartitionLog(
+            self._pool, self._monitor, self._blocked, decoders, request.backfilling_tables
+        )
         self._resources.callback(self._partition_log.close)
         for name in sorted(request.backfilling_tables & self._table_logs.keys()):
             self._moved_rows[name] = MovedRows(
