@@ -41,7 +41,8 @@ def connect_replication(pool: ConnectionPool) -> Connection:
 class ReplicationStream:
     """The slot's messages after `start_lsn`, and if `has_open_transactions`, those of large uncommitted ones.
 
-    With `has_messages`, they include the database's logical messages.
+    With `has_messages`, they include the database's logical messages. A caller that holds the pool's
+    reserved connection must pass it.
 
     A thread sends a status update every second, so the server keeps the connection while the caller is busy.
     """
@@ -53,6 +54,7 @@ class ReplicationStream:
         start_lsn: int,
         has_open_transactions: bool = False,
         has_messages: bool = False,
+        reserved_connection: Connection | None = None,
     ) -> None:
         name = get_object_name(pool.context)
         connection.start_copy(
@@ -63,6 +65,7 @@ class ReplicationStream:
         self.messages = CopyStream(connection)
         self._connection = connection
         self._pool = pool
+        self._reserved_connection = reserved_connection
         self._read_interval = (
             _READ_INTERVAL_SECONDS if connection.info.hostaddr else _UNIX_READ_INTERVAL_SECONDS
         )
@@ -109,7 +112,8 @@ class ReplicationStream:
             return
         # The server ends a sender that gets no status message for wal_sender_timeout. So one that still
         # exists is spilling a large transaction, or its stream is late. Reconnecting would help neither.
-        with self._pool.acquire_reserved() as connection:
+        held = self._reserved_connection
+        with contextlib.nullcontext(held) if held else self._pool.acquire_reserved() as connection:
             if not connection.query(_SENDER_QUERY, [self.sender_pid], timeout=2):
                 raise TransientError(
                     f"{self._pool.context.label}: the replication stream has been silent for "

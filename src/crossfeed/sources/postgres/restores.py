@@ -65,7 +65,10 @@ def check_restore(
     )
     if start_lsn < slot.check_slot(connection, lsn):
         return
-    with closing(ReplicationStream(replication, pool, start_lsn, has_messages=has_later_marker)) as stream:
+    stream = ReplicationStream(
+        replication, pool, start_lsn, has_messages=has_later_marker, reserved_connection=connection
+    )
+    with closing(stream):
         is_intact = _search_stream(
             connection,
             stream,

@@ -42,7 +42,7 @@ from crossfeed.sources.postgres.tables import GENERATED_COLUMNS_VERSION, check_s
 from crossfeed.sources.postgres.transactions import Snapshot, fetch_head_lsn
 from crossfeed.sources.postgres.types import find_enum_type, iterate_members
 
-_MAX_READING_INTERVAL_SECONDS = 5.0
+_IDLE_READING_INTERVAL_SECONDS, _MAX_READING_INTERVAL_SECONDS = 1.0, 5.0
 # Creating or attaching a partition modifies no catalog row that is visible before its commit.
 _PARTITION_LOCKS_QUERY = """
 SELECT unnest(array_agg(relation::int8) FILTER (
@@ -210,13 +210,16 @@ class SchemaMonitor:
             altered_names |= {name for name, xids in modifying_xids.items() if unfinished.intersection(xids)}
         return snapshot, altered_names
 
+    def is_reading_due(self) -> bool:
+        """Return whether to read the catalog although the log is idle, so that no pause arises."""
+        return time.monotonic() - self._read_at > _IDLE_READING_INTERVAL_SECONDS and self._has_partitions()
+
     def skip_unobserved_positions(self, connection: Connection, lsn: int) -> None:
         """Call after each successful `check_catalog`, with the `lsn` that the log has reached."""
         previous_read_at, self._read_at = self._read_at, time.monotonic()
-        roots = [table.root for table in self.schema.catalog.tables.values()]
         if (
             self._read_at - previous_read_at > _MAX_READING_INTERVAL_SECONDS
-            and any(root.kind == "p" or root.has_subclass for root in roots)
+            and self._has_partitions()
             and (head_lsn := fetch_head_lsn(connection)) > lsn
         ):
             self.min_checkpoint_lsn = head_lsn
@@ -273,6 +276,11 @@ class SchemaMonitor:
             self._forget_empty_partitions(name)
         self.gaps, self.has_unlogged_changes, self._removed_oids = {}, False, set()
         return gaps
+
+    def _has_partitions(self) -> bool:
+        return any(
+            item.root.kind == "p" or item.root.has_subclass for item in self.schema.catalog.tables.values()
+        )
 
     def _check_filters(self, connection: Connection) -> None:
         for table in self._tables:

@@ -131,7 +131,9 @@ class PostgresSession(SourceSession):
             part, self._delayed_part = self._delayed_part or self._log.read_part(duration), None
             is_current = self._checkpoint and not self._blocked.errors
             if part is None or (is_current and part.lsn == self._lsn and RELATION not in part.messages.kinds):
-                return self._repeat_checkpoint()
+                if not self._monitor.is_reading_due():
+                    return self._repeat_checkpoint()
+                part = part or LogPart(Messages.from_bytes(), self._lsn if self._checkpoint else None)
             with self._pool.acquire_reserved() as connection:
                 if snapshot := self._blocked.check_catalog(connection, part.messages):
                     self._monitor.skip_unobserved_positions(connection, part.lsn or self._lsn)
