@@ -96,3 +96,10 @@ def test_table_with_a_column_that_the_log_cannot_send_is_refused_unless_it_is_fi
     with database.replicate(database.describe("items").select_columns([])) as replica:
         database.execute("INSERT INTO items VALUES (1, '{postgres=r/postgres}')")
         database.assert_replicated(replica)
+
+
+def test_array_whose_null_was_overwritten_needs_no_repair(database):
+    database.execute("CREATE TABLE items (id int PRIMARY KEY, item int[][])")
+    with database.replicate("items") as replica:
+        database.execute("INSERT INTO items VALUES (1, '{{1,NULL}}'); UPDATE items SET item[1][2] = 2")
+        assert_texts_replicated(database, replica)

@@ -322,7 +322,7 @@ class PostgresSession(SourceSession):
 
     def _print_values(self, values: pa.Array, type_oid: int) -> pa.Array:
         with self._pool.acquire_reserved() as connection:
-            return print_values(connection, values, type_oid)
+            return print_values(connection, values, type_oid, self._monitor.schema.catalog.types)
 
     def _decode_changes(
         self, messages: Messages, snapshot: Snapshot
