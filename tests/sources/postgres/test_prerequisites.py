@@ -203,3 +203,19 @@ def test_release_that_loses_changes_to_a_newly_published_table_is_refused(tmp_pa
             database.source.check_prerequisites([database.describe("orders")])
         with pytest.raises(ConfigError, match=r"PostgreSQL 17\.4"), database.replicate("orders"):
             pass
+
+
+def test_only_a_domain_over_an_enum_needs_usage_of_the_enum_schema(database):
+    database.execute(f"""
+        CREATE SCHEMA common; CREATE TYPE common.region AS ENUM ('eu', 'us');
+        CREATE DOMAIN area AS common.region;
+        CREATE ROLE seller LOGIN REPLICATION;
+        GRANT CREATE ON DATABASE {database.connection.info.dbname} TO seller;
+        CREATE TABLE sales (region common.region, id int, PRIMARY KEY (region, id));
+        INSERT INTO sales SELECT 'eu', generate_series(1, 40); CREATE TABLE areas (area area PRIMARY KEY);
+        ALTER TABLE sales OWNER TO seller; ALTER TABLE areas OWNER TO seller""")
+    source = create_postgres_source(database.url.replace("postgres@", "seller@"))
+    with database.replicate("sales", source=source, chunk_row_count=10) as replica:
+        database.assert_replicated(replica)
+    with pytest.raises(ConfigError, match="GRANT USAGE ON SCHEMA common"):
+        source.check_prerequisites([database.describe("areas")])

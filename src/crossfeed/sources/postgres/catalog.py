@@ -327,13 +327,19 @@ class Catalog(msgspec.Struct, frozen=True):
 
     def format_key(self, table: TableSchema) -> str:
         """Return the key's columns as SQL operands. A domain over an enum has no operators of its own."""
-        operands = []
-        for name in table.primary_key:
-            base_type = find_base_type(self.tables[table.name].columns[name].type_oid, self.types)
-            operands.append(
-                quote_column_name(name) + f"::{base_type.qualified_name}" * (base_type.kind == "e")
-            )
-        return ", ".join(operands)
+        enums = self.find_key_enums(table)
+        return ", ".join(
+            quote_column_name(name) + (f"::{enums[name].qualified_name}" if name in enums else "")
+            for name in table.primary_key
+        )
+
+    def find_key_enums(self, table: TableSchema) -> dict[str, CatalogType]:
+        """Return the enum of each key column whose type is a domain over one."""
+        oids = {name: self.tables[table.name].columns[name].type_oid for name in table.primary_key}
+        base_types = {name: find_base_type(oid, self.types) for name, oid in oids.items()}
+        return {
+            name: item for name, item in base_types.items() if item.kind == "e" and item.oid != oids[name]
+        }
 
     def describe_column(self, table_name: str, name: str) -> Column:
         column = self.tables[table_name].columns[name]

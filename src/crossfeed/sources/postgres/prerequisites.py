@@ -34,6 +34,10 @@ SELECT has_schema_privilege(relnamespace, 'USAGE'),
     has_database_privilege(current_database(), 'CREATE')
 FROM pg_class c WHERE oid = %s
 """
+_UNUSABLE_SCHEMA_QUERY = """
+SELECT typnamespace::regnamespace::text FROM pg_type
+WHERE oid = %s AND NOT has_schema_privilege(typnamespace, 'USAGE')
+"""
 
 
 def check_prerequisites(connection: Connection, catalog: Catalog, tables: Sequence[TableSchema]) -> None:
@@ -162,6 +166,12 @@ def find_missing_privileges(
         yield ConfigError(
             f"{prefix} may not use schema {schema}", f"Run: GRANT USAGE ON SCHEMA {schema} TO {role};"
         )
+    for enum_type in catalog.find_key_enums(table).values():
+        for (schema,) in connection.query(_UNUSABLE_SCHEMA_QUERY, [enum_type.oid]):
+            yield ConfigError(
+                f"{prefix} may not use schema {schema}, which has the type of a key of table {table.name!r}",
+                f"Run: GRANT USAGE ON SCHEMA {schema} TO {role};",
+            )
     if not can_select:
         yield ConfigError(
             f"{prefix} may not read table {table.name!r}",
