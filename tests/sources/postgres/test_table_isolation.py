@@ -201,7 +201,8 @@ def test_subpartition_that_is_loaded_while_its_table_is_published_is_not_empty(d
         ("rates", "CREATE TABLE loaded PARTITION OF rates DEFAULT", "TRUNCATE loaded"),
         (
             "rates",
-            "CREATE TABLE loaded (LIKE rates INCLUDING ALL); ALTER TABLE rates ATTACH PARTITION loaded DEFAULT",
+            "CREATE TABLE loaded (LIKE rates INCLUDING ALL);"
+            "ALTER TABLE rates ATTACH PARTITION loaded DEFAULT",
             "TRUNCATE loaded",
         ),
         ("history", "CREATE TABLE loaded (PRIMARY KEY (id)) INHERITS (history)", "SELECT"),
