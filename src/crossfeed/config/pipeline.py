@@ -15,13 +15,13 @@ from crossfeed.config.monitoring import MonitoringConfig
 from crossfeed.config.sources import SourceConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError
+from crossfeed.model.names import MAX_IDENTIFIER_BYTES, truncate_identifier
 
 SECRET_VARIABLE = "CROSSFEED_CLUSTER_SECRET"
 METADATA_FILE_NAME = "metadata.sqlite3"
 _DEFAULT_VERSION_INTERVAL = 0.2
 _TARGET_SEGMENT_CHANGE_COUNT = 500
 _MIN_SEGMENT_FACTOR, _MAX_SEGMENT_FACTOR = 0.6, 1.25
-_MAX_IDENTIFIER_BYTES = 63
 _MIN_SECRET_LENGTH, _MIN_DISTINCT_CHARACTER_COUNT = 16, 5
 
 SourceName = Annotated[str, StringConstraints(pattern=r"^[A-Za-z_][A-Za-z0-9_-]{0,62}$")]
@@ -176,11 +176,11 @@ class Config(Section):
                 raise ValueError(f"two names in [{section}] differ only in letter case, which SQL ignores")
         names_by_identifier: dict[str, str] = {}
         for name in self.views:
-            identifier = name.encode()[:_MAX_IDENTIFIER_BYTES].decode(errors="ignore").lower()
+            identifier = truncate_identifier(name).lower()
             if (other_name := names_by_identifier.setdefault(identifier, name)) != name:
                 raise ValueError(
                     f"the view names {other_name!r} and {name!r} are equal in their first "
-                    f"{_MAX_IDENTIFIER_BYTES} bytes, to which PostgreSQL truncates an identifier"
+                    f"{MAX_IDENTIFIER_BYTES} bytes, to which PostgreSQL truncates an identifier"
                 )
         for name, source in self.sources.items():
             if len(set(source.urls)) < len(source.urls):

@@ -2,6 +2,8 @@
 
 from collections.abc import Collection
 
+MAX_IDENTIFIER_BYTES = 63
+
 
 def find_name_matches(name: str, candidates: Collection[str]) -> list[str]:
     """Return the candidate that equals `name`, or else all that differ from it only in letter case."""
@@ -14,3 +16,8 @@ def match_name(name: str, candidates: Collection[str]) -> str | None:
     """Return the candidate that `name` refers to, or None if there is none or `name` is ambiguous."""
     matches = find_name_matches(name, candidates)
     return matches[0] if len(matches) == 1 else None
+
+
+def truncate_identifier(name: str, suffix: str = "") -> str:
+    """Return as much of `name` as fits before `suffix` in an identifier of PostgreSQL."""
+    return name.encode()[: MAX_IDENTIFIER_BYTES - len(suffix.encode())].decode(errors="ignore") + suffix

@@ -25,7 +25,7 @@ from crossfeed.serving.sql.emitter.translation import translate_query
 from crossfeed.serving.sql.lexer import fold_case, join_tokens
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.front_end import FrontEnd
-from crossfeed.serving.sql.postgres.relations import Relation
+from crossfeed.serving.sql.postgres.relations import MAX_TABLE_COLUMN_COUNT, Relation
 from crossfeed.serving.sql.settings import SessionSettings
 from crossfeed.serving.sql.templates.zoned_calls import has_instants
 from crossfeed.serving.store.instance import STATUS_SCHEMA
@@ -177,6 +177,9 @@ class QueryCompiler:
             self._load_published_views()
             if state := status.select_readable(self._get_views(), self._login).get(name):
                 status.check_view_published(state)
+                if state.table and len(state.table.view.columns) > MAX_TABLE_COLUMN_COUNT:
+                    message = f"view {name} has more than the {MAX_TABLE_COLUMN_COUNT:,} columns of a table"
+                    raise SqlError(SqlState.TOO_MANY_COLUMNS, message, "SET crossfeed.dialect = 'duckdb'")
             loaded_names.add(name)
 
     def _check_access(self, view_name: str) -> None:

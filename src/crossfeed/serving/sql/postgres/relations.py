@@ -2,10 +2,12 @@
 
 import itertools
 import zlib
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import cache
 from typing import NamedTuple
 
+from crossfeed.model.names import truncate_identifier
 from crossfeed.model.private_database import open_private_database
 from crossfeed.model.schema import Column
 from crossfeed.model.types import SourceType, quote_identifier, quote_literal
@@ -14,6 +16,7 @@ from crossfeed.serving.wire.pg_types import TYPES_BY_OID, describe_column
 _SOURCE_TYPE_NAMES = {"citext": "citext", "char": "bpchar", "numeric": "numeric"}
 _SYSTEM_COLUMN_NAMES = {"cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"}
 _FIRST_ENUM_OID = 2**30
+MAX_TABLE_COLUMN_COUNT = 1600
 # Only pg_upgrade can choose the OID of a new type. Nothing refers to this one yet but its own catalog rows.
 _CHANGE_OID_SQL = """
     WITH old AS (SELECT oid, typarray FROM pg_type WHERE oid = {name}::regtype),
@@ -103,16 +106,25 @@ def _get_relation_kind(relation: Relation) -> str:
 
 
 def _list_create_statements(relation: Relation, enum_names: Mapping[SourceType, str]) -> Iterator[str]:
-    types = {column.name: _get_declared_type(column, enum_names) for column in relation.columns}
+    # Of the names that truncate alike, none keeps the common part, which each full name would then refer to.
+    counts = Counter(truncate_identifier(column.name) for column in relation.columns)
+    names = [
+        column.name
+        if counts[truncate_identifier(column.name)] == 1
+        else truncate_identifier(column.name, f"_{number}")
+        for number, column in enumerate(relation.columns, 1)
+    ]
+    types = [
+        (name, _get_declared_type(column, enum_names))
+        for name, column in zip(names, relation.columns, strict=True)
+    ]
     if _get_relation_kind(relation) == "VIEW":
-        outputs = [f"NULL::{type_name} AS {quote_identifier(name)}" for name, type_name in types.items()]
+        outputs = [f"NULL::{type_name} AS {quote_identifier(name)}" for name, type_name in types]
         yield f"CREATE VIEW {relation.sql_name} AS SELECT {', '.join(outputs)} WHERE false"
         return
     # A column can have the name of a system column once the table has lost those.
-    aliases = {name: f"renamed {name}" for name in types if name in _SYSTEM_COLUMN_NAMES}
-    columns = [
-        f"{quote_identifier(aliases.get(name, name))} {type_name}" for name, type_name in types.items()
-    ]
+    aliases = {name: f"renamed {name}" for name in names if name in _SYSTEM_COLUMN_NAMES}
+    columns = [f"{quote_identifier(aliases.get(name, name))} {type_name}" for name, type_name in types]
     yield f"CREATE TABLE {relation.sql_name} ({', '.join(columns)})"
     table_oid = f"{quote_literal(relation.sql_name)}::regclass"
     yield f"DELETE FROM pg_attribute WHERE attrelid = {table_oid} AND attnum < 0"
