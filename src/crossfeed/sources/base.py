@@ -353,6 +353,10 @@ class Source(ABC, Generic[ConfigT]):
     def check_prerequisites(self, tables: Sequence[TableSchema]) -> None:
         """Raise `ConfigError` with the exact fix if `tables` cannot be captured. Changes nothing."""
 
+    def check_new_log(self, tables: Sequence[TableSchema]) -> None:
+        """Like `check_prerequisites`, but allow the problems that a session reports as `table_errors`."""
+        self.check_prerequisites(tables)
+
     @abstractmethod
     def open_session(self, request: SessionRequest) -> SourceSession:
         """Create what capture needs in the source, and start reading the log."""

@@ -79,7 +79,8 @@ def list_published_names(database):
         "ALTER TABLE history ENABLE ROW LEVEL SECURITY",
     ],
 )
-def test_table_that_lacks_a_privilege_is_repaired_once_it_has_it(database, statement):
+@pytest.mark.parametrize("is_slot_lost", [False, True])
+def test_table_that_lacks_a_privilege_is_repaired_once_it_has_it(database, statement, is_slot_lost):
     role = f"reader_{database.connection.info.dbname}"
     database.execute(f"CREATE ROLE {role} LOGIN REPLICATION; GRANT SELECT ON orders, history TO {role}")
     options = " WITH (publish_generated_columns = stored)" * (
@@ -89,8 +90,11 @@ def test_table_that_lacks_a_privilege_is_repaired_once_it_has_it(database, state
     source = create_postgres_source(database.url.replace("postgres@", f"{role}@"))
     with replicate(database, "orders", "history", source=source) as replica:
         database.execute(statement.format(role=role))
+        if is_slot_lost:
+            replica.checkpoint, replica.state = None, []
         replica.reopen()
         assert_orders_go_on(database, replica, ["history"])
+        source.check_new_log(list(replica.tables.values()))
         database.execute(replica.table_errors["history"].splitlines()[-1].split(": ", 2)[-1])
         replica.read_until(lambda: not replica.table_errors)
         assert list(replica.table_gaps) == ["history"]

@@ -324,7 +324,7 @@ class _ActiveCapture:
         if is_log_unusable and self._gap_backoff.is_due():
             try:
                 # Another database lacks the tables, and the checkpoint must be kept for the right one.
-                self._source.check_prerequisites(self._get_tables(views))
+                self._source.check_new_log(self._get_tables(views))
             except CrossfeedError as cause:
                 self._send_report(f"{error.message}; repair cannot start: {cause}", is_blocked=True)
             else:

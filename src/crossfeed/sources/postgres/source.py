@@ -12,6 +12,7 @@ from crossfeed.sources.postgres.catalog import fetch_catalog
 from crossfeed.sources.postgres.checksums import PostgresChecksums
 from crossfeed.sources.postgres.connection import Connection, ConnectionPool
 from crossfeed.sources.postgres.copy_stream import compile_receive_kernel
+from crossfeed.sources.postgres.deferred_tables import DeferredTables
 from crossfeed.sources.postgres.held_snapshots import HistoryLimits
 from crossfeed.sources.postgres.kernels import compile_kernels
 from crossfeed.sources.postgres.names import get_object_name
@@ -54,6 +55,11 @@ class PostgresSource(Source[PostgresConfig]):
         with self._connect() as connection:
             catalog = fetch_catalog(connection, [table.name for table in tables]).catalog
             check_prerequisites(connection, catalog, tables)
+
+    def check_new_log(self, tables: Sequence[TableSchema]) -> None:
+        with self._connect() as connection:
+            catalog = fetch_catalog(connection, [table.name for table in tables]).catalog
+            DeferredTables(tables).check_prerequisites(connection, catalog)
 
     def open_session(self, request: SessionRequest) -> SourceSession:
         return PostgresSession(self.context, request, self.history_limits)
