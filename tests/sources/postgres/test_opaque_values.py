@@ -103,3 +103,15 @@ def test_array_whose_null_was_overwritten_needs_no_repair(database):
     with database.replicate("items") as replica:
         database.execute("INSERT INTO items VALUES (1, '{{1,NULL}}'); UPDATE items SET item[1][2] = 2")
         assert_texts_replicated(database, replica)
+
+
+@pytest.mark.parametrize(
+    ("definition", "used_names"),
+    [("", ["rights"]), ("PARTITION BY RANGE (id)", []), ("; ALTER TABLE items REPLICA IDENTITY FULL", [])],
+)
+def test_column_that_the_log_cannot_send_is_refused_if_no_filter_omits_it(database, definition, used_names):
+    database.require_version(15)
+    database.execute(f"CREATE TABLE items (id int PRIMARY KEY, rights aclitem[]) {definition}")
+    database.source = create_postgres_source(database.url, filter_publication=True)
+    with pytest.raises(ConfigError, match="aclitem, which has no binary format"):
+        database.source.check_prerequisites([database.describe("items").select_columns(used_names)])

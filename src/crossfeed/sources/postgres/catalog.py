@@ -259,6 +259,12 @@ class CatalogTable(msgspec.Struct, frozen=True):
         return list({item.oid: item for item in self.relations[1:]}.values()) if self.root.kind == "r" else []
 
     @property
+    def is_filterable(self) -> bool:
+        """Whether `filter_publication` applies to the table, unless it is part of another captured one."""
+        has_generated_column = any(column.generated for column in self.columns.values())
+        return self.root.kind == "r" and not self.children and not has_generated_column
+
+    @property
     def filtered_descendants(self) -> list[CatalogRelation]:
         """The partitions or children whose own filter in the publication hides changes from this table."""
         return [item for item in self.relations[1:] if item.membership and item.membership.is_filtered]

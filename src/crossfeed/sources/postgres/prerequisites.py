@@ -13,7 +13,12 @@ from crossfeed.sources.postgres.names import get_object_name, parse_table_name, 
 from crossfeed.sources.postgres.publication import build_publication_statement
 from crossfeed.sources.postgres.publication_filters import FILTERS_VERSION
 from crossfeed.sources.postgres.synchronous_standby import check_standby_names
-from crossfeed.sources.postgres.tables import check_source_types, check_table, get_unsupported_reason
+from crossfeed.sources.postgres.tables import (
+    check_binary_formats,
+    check_source_types,
+    check_table,
+    get_unsupported_reason,
+)
 
 # Earlier releases of these major versions decode concurrent transactions with stale catalog caches.
 _MIN_MINOR_VERSIONS = {14: 18, 15: 13, 16: 9, 17: 5}
@@ -138,6 +143,7 @@ def _check_columns(connection: Connection, catalog: Catalog, table: TableSchema)
             raise ConfigError(
                 f"{prefix} has {column.name!r} as {column_type.sql_type}, not {column.type}", hint
             )
+    check_binary_formats(connection, catalog, table.name, table.value_names)
     check_source_types(connection.context.label, catalog, table)
     membership = catalog_table.membership
     if membership and membership.is_filtered and catalog.get_filter(table.name).first_oid == membership.oid:

@@ -90,11 +90,7 @@ def _choose_filter(
     inheriting_oids = {
         item.oid for tree in catalog.tables.values() if len(tree.relations) > 1 for item in tree.relations
     }
-    if (
-        root.kind == "p"
-        or root.oid in inheriting_oids
-        or any(column.generated for column in columns.values())
-    ):
+    if root.oid in inheriting_oids or not catalog_table.is_filterable:
         return unfiltered
     is_full = root.replica_identity == "f"
     identity = set(columns if is_full else root.identity_key)

@@ -1,7 +1,7 @@
 """Description of a table for the planner, and the conditions under which it can be captured."""
 
 import difflib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from crossfeed.model.errors import ConfigError
 from crossfeed.model.schema import TableDescription, TableSchema
@@ -138,8 +138,12 @@ def check_table(connection: Connection, catalog: Catalog, name: str) -> CatalogT
                 f"Under tables.{name}.columns, declare only numeric columns, as DECIMAL(precision, scale).",
             )
     _check_replica_identity(prefix, table)
-    if not connection.context.config.filter_publication:
-        _check_binary_formats(connection, prefix, catalog, table)
+    has_column_list = (
+        connection.context.config.filter_publication and table.is_filterable and table.root.identity_key
+    )
+    check_binary_formats(
+        connection, catalog, name, table.root.identity_key if has_column_list else table.columns
+    )
     return table
 
 
@@ -154,19 +158,23 @@ def check_source_types(label: str, catalog: Catalog, table: TableSchema) -> None
             )
 
 
-def _check_binary_formats(connection: Connection, prefix: str, catalog: Catalog, table: CatalogTable) -> None:
+def check_binary_formats(
+    connection: Connection, catalog: Catalog, table_name: str, column_names: Iterable[str]
+) -> None:
     """The log has a value's text only if its own type has no binary format, and fails for a nested one."""
-    for name, column in table.columns.items():
-        base_type, *members = iterate_members(
-            find_base_type(column.type_oid, catalog.types).oid, catalog.types
-        )
-        unsendable = [member for member in members if not member.has_binary_format]
+    for name in column_names:
+        column = catalog.tables[table_name].columns[name]
+        base_type = find_base_type(column.type_oid, catalog.types)
+        unsendable = [
+            item for item in iterate_members(base_type.oid, catalog.types) if not item.has_binary_format
+        ]
         if base_type.has_binary_format and unsendable and not get_unsupported_reason(connection, column):
             raise ConfigError(
-                f"{prefix} has the column {name!r}, whose values would end the log of every table, because "
-                f"{column.type_name} contains {unsendable[-1].qualified_name}, which has no binary format",
-                "Change the column's type to text or text[]. If no view uses it, you can instead set "
-                "filter_publication = true.",
+                f"{connection.context.label}: table {table_name!r} has the column {name!r}, whose values "
+                f"would end the log of every table, because {column.type_name} contains "
+                f"{unsendable[-1].qualified_name}, which has no binary format",
+                "Change the column's type to text or text[]. If no view uses it, filter_publication = true "
+                "omits it, unless the table has partitions, children, generated columns or a FULL identity.",
             )
 
 
