@@ -126,9 +126,36 @@ def test_filter_is_changed_once_a_vacuum_releases_its_lock(database):
         with database.connect() as vacuum:
             vacuum.execute("BEGIN; LOCK history IN SHARE UPDATE EXCLUSIVE MODE")
             replica.reopen()
+            assert_orders_go_on(database, replica, [])
+        replica.read_until(lambda: database.fetch_value("SELECT count(prattrs) FROM pg_publication_rel"))
+        assert not replica.table_gaps
+
+
+def widen_filter_during_vacuum(database):
+    """Return the gaps after a view has added a column to a filtered table that is being vacuumed."""
+    database.require_version(15)
+    source = create_postgres_source(database.url, filter_publication=True)
+    tables = [database.describe("orders"), database.describe("history").select_columns([])]
+    with IsolatingReplica(source, tables) as replica:
+        replica.backfill()
+        replica.tables["history"] = database.describe("history")
+        with database.connect() as vacuum:
+            vacuum.execute("BEGIN; LOCK history IN SHARE UPDATE EXCLUSIVE MODE")
+            replica.reopen()
             assert_orders_go_on(database, replica, ["history"])
         replica.read_until(lambda: not replica.table_errors)
-        assert database.fetch_value("SELECT count(prattrs) FROM pg_publication_rel") == 1
+        database.execute("INSERT INTO history VALUES (1, 1)")
+        database.assert_replicated(replica)
+        return replica.table_gaps
+
+
+def test_table_waits_until_its_filter_can_be_widened(database):
+    assert widen_filter_during_vacuum(database).keys() <= {"history"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table is deferred for all of its views")
+def test_filter_that_is_widened_during_a_vacuum_needs_no_repair(database):
+    assert not widen_filter_during_vacuum(database)
 
 
 def test_only_a_new_table_waits_for_its_open_writer(database):

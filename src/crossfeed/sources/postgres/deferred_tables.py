@@ -20,7 +20,7 @@ from crossfeed.sources.postgres.publication import (
     list_other_tables,
     remove_table,
 )
-from crossfeed.sources.postgres.publication_filters import update_filters
+from crossfeed.sources.postgres.publication_filters import is_filter_sufficient, update_filters
 
 _CHECK_INTERVAL_SECONDS = 2.0
 _LOCKS_QUERY = """
@@ -69,7 +69,12 @@ class DeferredTables:
         locked_names = [
             table.name for table in self.captured_tables if not add_table(connection, catalog, table)
         ]
-        locked_names += update_filters(connection, self._tables, {*self.errors, *locked_names})
+        for name in update_filters(connection, self._tables, {*self.errors, *locked_names}):
+            table = next(item for item in self._tables if item.name == name)
+            if is_filter_sufficient(connection, catalog, table):
+                self._locked_oids.append([catalog.tables[name].root.oid])
+            else:
+                locked_names.append(name)
         for name in locked_names:
             self.errors[name] = (
                 f"{connection.context.label}: table {name!r} cannot be published while VACUUM, CREATE INDEX "

@@ -70,6 +70,12 @@ def update_filters(
     return locked_names
 
 
+def is_filter_sufficient(connection: Connection, catalog: Catalog, table: TableSchema) -> bool:
+    """Return whether the published `table` has all of its columns and needed rows in the log."""
+    listed = catalog.get_filter(table.name).columns or table.value_names
+    return set(table.value_names) <= set(listed) and not omits_needed_rows(connection, catalog, table)
+
+
 def omits_needed_rows(connection: Connection, catalog: Catalog, table: TableSchema) -> bool:
     """Return whether `table` has another row filter than `update_filters` would give it.
 
