@@ -368,3 +368,20 @@ def test_superseded_build_leaves_the_barrier_of_its_successor(gateway, storage, 
         await wait_for_state("a", lambda status: status.version == 3)
 
     follow(gateway, storage, False, scenario)
+
+
+def test_reverted_rename_by_case_serves_the_old_build_again(gateway, storage):
+    set_catalog(storage, "Items")
+    (writer := Writer(storage, "Items", 1)).commit_values("[1]")
+
+    async def scenario(follower, wait_for_state):
+        await wait_for_state("Items", lambda status: status.version == 1)
+        set_catalog(storage, "Items", "items")
+        await wait_for_state("items", lambda status: True)
+        definitions = (ViewDefinition("Items", 1, "", (), Plan((), ())),)
+        OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, lambda _: Catalog(definitions, 3))
+        writer.commit_values("[2]")
+        await wait_for_state("Items", lambda status: status.version == 2)
+        assert fetch_rows(gateway, "Items") == [([2],)]
+
+    follow(gateway, storage, False, scenario)

@@ -109,3 +109,25 @@ def test_statements_survive_a_new_enum_value(postgres_gateway):
         return values
 
     assert asyncio.run(check_statements()) == ["open", "open"]
+
+
+def test_portal_name_that_contains_an_earlier_parameter_value_is_no_change(gateway):
+    async def fetch_second_response():
+        reader, writer = await asyncio.open_connection("127.0.0.1", gateway.port)
+
+        async def exchange_messages(*messages):
+            writer.writelines(kind + (len(body) + 4).to_bytes(4) + body for kind, body in messages)
+            return await reader.readuntil(b"Z\0\0\0\5I")
+
+        def build_bind(digit):
+            return (b"B", b"\0s\0\0\0\0\1\0\0\0\1" + digit + bytes(2))
+
+        parse = (b"P", b"s\0FROM (SELECT max(order_id) * $1::int FROM freight)\0\0\0")
+        execute, sync = (b"E", bytes(5)), (b"S", b"")
+        await exchange_messages((b"", b"\0\3\0\0user\0crossfeed\0\0"))
+        await exchange_messages(parse, build_bind(b"1"), (b"D", b"P\0"), execute, sync)
+        response = await exchange_messages(build_bind(b"2"), execute, sync)
+        writer.close()
+        return response
+
+    assert b"1998" in asyncio.run(fetch_second_response())

@@ -51,3 +51,9 @@ def test_capture_clock_that_is_ahead_does_not_end_the_wait(gateway, head_offset)
     gateway.head = HeadRead(1, head_offset)
     with gateway.connect() as connection:
         check_wait_times_out(connection, "'erp'")
+
+
+def test_frozen_build_at_the_head_of_its_shards_does_not_end_the_wait(gateway):
+    gateway.database.set_status(build_status(status="stale"))
+    with gateway.connect() as connection:
+        check_wait_times_out(connection, "'erp'")

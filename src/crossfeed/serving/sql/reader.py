@@ -327,9 +327,10 @@ class SnapshotReader:
             and _list_names(columns) != _list_names(expected_columns)
         ):
             described = _describe_relation(self._cursor.sql(query.description_sql), query.references)
-            if _list_names(described) == _list_names(expected_columns) and len(described) == len(columns):
+            if len(described) == len(columns) == len(expected_columns):
                 columns = [
-                    column._replace(name=other.name) for column, other in zip(columns, described, strict=True)
+                    column if column.name == other.name else column._replace(name=expected.name)
+                    for column, other, expected in zip(columns, described, expected_columns, strict=True)
                 ]
         _check_result_types(columns, expected_columns)
 
@@ -488,7 +489,8 @@ class SnapshotReader:
             name, value, is_local = arguments
             self._settings.set_value(name.lower(), value, is_local)
         else:
-            self._wait_for_position(WaitTarget(*arguments))
+            source, position, shard, view_name = arguments
+            self._wait_for_position(WaitTarget(source, position, shard, view_name, self._context.get_time()))
 
     def _wait_for_position(self, target: WaitTarget) -> None:
         heads: dict[ShardId, HeadRead] = {}

@@ -1,6 +1,9 @@
 """When `crossfeed.wait_for` may return.
 
-No clock is involved. A call without a position waits for the head that each shard's log had after the call.
+A call without a position waits for the head that each shard's log had after the call, so no clock can make it
+return early. The view must also be complete as of the call, which a build that is being replaced is not: the
+source may have a shard that it lacks.
+
 A position such as an LSN does not name its generation, and repeats after a restore of the source. So a call
 with one takes the generation from that head, and no served position of an earlier generation satisfies it.
 """
@@ -21,12 +24,13 @@ Heads = Mapping[ShardId, HeadRead]
 
 
 class WaitTarget(msgspec.Struct, frozen=True):
-    """The arguments of `crossfeed.wait_for`."""
+    """The arguments of `crossfeed.wait_for`, and its time on the clock of `ShardStatus.complete_at`."""
 
     source: str | None
     position: str | None
     shard: int | None
     view_name: str | None
+    called_at: float
 
     def list_missing_heads(self, views: ViewStates, heads: Heads) -> set[ShardId]:
         """Return the shards whose head `is_reached` needs, and `heads` lacks."""
@@ -46,7 +50,9 @@ class WaitTarget(msgspec.Struct, frozen=True):
             required_offset = head.offset if self.position is None else 0
             if (shard.generation, shard.offset) < (head.generation, required_offset):
                 return False
-        return self.position is None or all(_includes_position(shard, self.position) for shard in shards)
+        if self.position is None:
+            return all(shard.complete_at >= self.called_at for shard in shards)
+        return all(_includes_position(shard, self.position) for shard in shards)
 
     def _list_shards(self, views: ViewStates) -> list[ShardStatus]:
         """Check the arguments, and return their rows of `crossfeed.positions`, or none until all exist."""

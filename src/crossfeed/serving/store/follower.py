@@ -70,6 +70,7 @@ class Follower:
         self._builds_by_name: dict[str, set[int]] = defaultdict(set)
         self._compute_lock = ComputeLock()
         self._removed_builds: set[int] = set()
+        self._started_builds: set[int] = set()
         self._record_events: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self._view_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._served_ranks: dict[str, tuple[int, int]] = {}
@@ -111,10 +112,12 @@ class Follower:
         # A build never returns to the catalog, so this holds even if a later catalog has been handled.
         self._removed_builds |= {build for build in range(next_build) if build not in view_names}
         later_names = {build: name for build, name in self._view_names.items() if build >= next_build}
-        self._view_names = select_served_builds({**view_names, **later_names})
-        self._removed_builds |= view_names.keys() - self._view_names.keys()
+        names = {**view_names, **later_names}
+        self._view_names = select_served_builds(
+            {key: names[key] for key in names.keys() - self._removed_builds}
+        )
         spellings = {fold_case(name): name for name in self._database.get_latest_views()}
-        for build in view_names.keys() - self._removed_builds:
+        for build in view_names.keys() & self._view_names.keys():
             name, record = view_names[build], records.get(build)
             if spellings.get(fold_case(name), name) != name:
                 continue  # The view is declared with a later catalog, once `run` has removed its old name.
@@ -182,11 +185,10 @@ class Follower:
         await self._notify_confirmations()
 
     async def run(self) -> None:
-        started_builds: set[int] = set()
         async with asyncio.TaskGroup() as tasks:
             while not self.is_stopping:
-                for build in self._builds.keys() - started_builds:
-                    started_builds.add(build)
+                for build in self._builds.keys() - self._started_builds:
+                    self._started_builds.add(build)
                     tasks.create_task(self._follow_build(build, self._builds[build]))
                 await asyncio.sleep(_BUILD_POLL_INTERVAL)
                 await self._remove_dropped_views()
@@ -228,6 +230,7 @@ class Follower:
         return (
             self.is_stopping
             or build in self._removed_builds
+            or build not in self._view_names
             or any(r.build > build and r.version for r in records)
         )
 
@@ -267,9 +270,11 @@ class Follower:
             await asyncio.sleep(_RETRY_DELAY if follower.errors.message else 0)
             interval = max(_STATUS_INTERVAL, _STATUS_INTERVAL_PER_BUILD * len(self._builds))
             await wait_for_event(self._record_events[build], 0 if follower.backlog else interval)
-        self._removed_builds.add(build)
+        if build in self._view_names:  # Otherwise another spelling may only hide it until a later catalog.
+            self._removed_builds.add(build)
         await call(follower.drop_table)
         del self._builds[build]
+        self._started_builds.remove(build)
         self._record_events.pop(build, None)
         self._builds_by_name[name].remove(build)
         executor.shutdown()
