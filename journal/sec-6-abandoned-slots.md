@@ -10,4 +10,5 @@ Known from the manual, apart from the removed shard. Each case retained WAL unti
 
 The previous URL can lead to the new database, as after a change of DNS, so its identity is checked before the drop.
 Not covered, since the previous URL is unknown or has the same identity: a URL that is replaced while capture is stopped, and a physical clone.
+The first has an expected failure, `test_slot_is_released_after_a_url_is_replaced_while_stopped`.
 Tests: `tests/cli/test_removed_shards.py`.

@@ -1,5 +1,8 @@
 """No slot or publication stays in a database that has left the configuration."""
 
+import pytest
+
+from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, list_replication_objects, run_command, write_config
 from tests.rebuild.support import ObservedPipeline
 
@@ -35,3 +38,17 @@ def test_slot_is_released_while_all_captured_tables_are_missing(tmp_path, create
         assert len(pipeline.query("SELECT id FROM ids")) == 2
         execute_sql(url, "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (7)")
         pipeline.wait_for(lambda: pipeline.query("SELECT id FROM ids") == [(7,)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/sec-6-abandoned-slots.md")
+def test_slot_is_released_after_a_url_is_replaced_while_stopped(tmp_path, create_database):
+    first_url = create_database()
+    with PostgresServer(tmp_path / "other") as other:
+        execute_sql(other.url, "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (7)")
+        for url, expected_sum in ((first_url, 3), (other.url, 7)):
+            path = write_config(tmp_path, {"east": url}, {"ids": "SELECT id FROM east.orders"})
+            with ObservedPipeline(path, worker_count=1) as pipeline:
+                pipeline.wait_for(
+                    lambda total=expected_sum: pipeline.query("SELECT sum(id) FROM ids") == [(total,)]
+                )
+    assert list_replication_objects(first_url) == []

@@ -1,5 +1,12 @@
-"""A new build that waits for one source."""
+"""A new build that waits for one source, or for a correction."""
 
+from msgspec.structs import replace
+
+from crossfeed.cluster.catalog import compute_sql_digest
+from crossfeed.config.loader import load_config
+from crossfeed.storage.owned_record import OwnedRecord
+from crossfeed.storage.pipeline_storage import open_storage
+from crossfeed.storage.records import CATALOG_KEY, Catalog
 from crossfeed.testbed.servers import PostgresServer
 from tests.cli.support import execute_sql, write_config
 from tests.rebuild.support import ObservedPipeline
@@ -28,3 +35,26 @@ def test_build_that_waits_for_another_source_blocks_no_repair(tmp_path):
             pipeline.wait_for(lambda: pipeline.query("SELECT amount FROM amounts") == [(11,)])
             west.start()
             pipeline.wait_for(lambda: pipeline.query("SELECT amount FROM pairs") == [(11,)])
+
+
+def test_outdated_build_stops_while_an_error_blocks_its_successor(tmp_path):
+    def mark_outdated(catalog):
+        """The stored plan then stands for an earlier release's plan of the new SQL."""
+        digest = compute_sql_digest(config, "amounts")
+        return replace(
+            catalog, definitions=(replace(catalog.definitions[0], sql_digest=digest, is_outdated=True),)
+        )
+
+    with PostgresServer(tmp_path / "east") as east:
+        execute_sql(east.url, f"{TABLE_SQL}, (2, -1)")
+        pipeline = ObservedPipeline(write_config(tmp_path, {"east": east.url}, VIEWS), worker_count=1)
+        with pipeline:
+            pipeline.wait_for_status("amounts", "fresh")
+        views = {"amounts": "SELECT amount::UINTEGER AS amount FROM east.orders"}
+        config = load_config(write_config(tmp_path, {"east": east.url}, views))
+        OwnedRecord.acquire(open_storage(config).metadata, CATALOG_KEY, Catalog, mark_outdated)
+        with pipeline:
+            pipeline.wait_for_status("amounts", "stale", "waits for a correction")
+            execute_sql(east.url, "DELETE FROM orders WHERE id = 2")
+            pipeline.wait_for(lambda: pipeline.query("SELECT amount FROM amounts") == [(10,)])
+            pipeline.wait_for_status("amounts", "fresh")

@@ -318,6 +318,12 @@ class ViewRecord(msgspec.Struct, frozen=True):
             return latest
         return msgspec.structs.replace(self, epoch=latest.epoch, errors=NO_ERRORS, unpublished=latest)
 
+    def describe_settled_error(self) -> str | None:
+        """Describe the blocking error, unless the rows still await their load or a repair."""
+        generations = [cursor.position.generation for cursor in self.cursors]
+        is_loaded = min(generations, default=0) > 0 and not self.repair_causes
+        return self.errors.describe_blocking() if is_loaded else None
+
     def is_in_first_load(self, shard_id: ShardId) -> bool:
         """Return whether the shard's tables that are not in repair still need their backfills and seeds."""
         pending_count = int(shard_id.key in self.repair_causes)

@@ -150,6 +150,15 @@ class ViewMaintainer:
         builds = self._builds.list_by_name(self.definition.name)
         return [item for item in builds if item.definition.build > self.definition.build]
 
+    def _find_successor_error(self) -> str | None:
+        """An outdated build may hold a wrong value where a successor with the same SQL has found an error."""
+        errors = (
+            item._latest.describe_settled_error()
+            for item in self._list_successors()
+            if self.definition.is_outdated and item.definition.sql_digest == self.definition.sql_digest
+        )
+        return next(filter(None, errors), None)
+
     def _is_superseded(self) -> bool:
         return any(item.store.record.version is not None for item in self._list_successors())
 
@@ -300,6 +309,9 @@ class ViewMaintainer:
     async def _prepare_scheduler(self) -> Scheduler | None:
         """Request the repairs that the logs need. Return None unless all of them can be read."""
         if cause := transitions.find_stop_cause(self.definition, self._list_capture_errors()):
+            self._set_state(self._state.record_stop(cause))
+            return None
+        if cause := self._find_successor_error():
             self._set_state(self._state.record_stop(cause))
             return None
         if not all(shard_id in self._membership.captures for shard_id in self._shard_ids):

@@ -24,10 +24,7 @@ def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeo
         )
         for record in views.records.values() if is_frozen else ():
             is_successor = record.name == definition.name and record.build > definition.build
-            # Until its repairs have ended, a successor has the damaged rows.
-            generations = [cursor.position.generation for cursor in record.cursors]
-            is_compared = min(generations, default=0) > 0 and not record.repair_causes
-            if is_successor and is_compared and (cause := record.errors.describe_blocking()):
+            if is_successor and (cause := record.describe_settled_error()):
                 raise DataError(
                     f"view {definition.name!r} is not repaired yet, because {cause}",
                     "The view is stale, and its repair finishes once the row is corrected.",
