@@ -9,6 +9,8 @@ Known from the manual, apart from the removed shard. Each case retained WAL unti
 | A shard that is not the last is removed | The later shards move down, and only the last index was released | Once a session has opened in another database, capture drops the slot and publication in the previous one |
 
 The previous URL can lead to the new database, as after a change of DNS, so its identity is checked before the drop.
+The tester of the cluster's fixes saw that slot names are server-wide, so the first version dropped the new slot if both databases were on one server.
+The drop now leaves a slot of another database alone.
 Not covered, since the previous URL is unknown or has the same identity: a URL that is replaced while capture is stopped, and a physical clone.
 The first has an expected failure, `test_slot_is_released_after_a_url_is_replaced_while_stopped`.
 Tests: `tests/cli/test_removed_shards.py`.

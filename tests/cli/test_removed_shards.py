@@ -40,6 +40,20 @@ def test_slot_is_released_while_all_captured_tables_are_missing(tmp_path, create
         pipeline.wait_for(lambda: pipeline.query("SELECT id FROM ids") == [(7,)])
 
 
+def test_release_of_a_database_keeps_the_slot_of_its_successor_on_that_server(tmp_path, create_database):
+    urls, views = [create_database(), create_database()], {"ids": "SELECT id FROM east.orders"}
+    execute_sql(urls[1], "DELETE FROM orders WHERE id = 1")
+    with ObservedPipeline(write_config(tmp_path, {"east": urls[0]}, views), worker_count=1) as pipeline:
+        pipeline.wait_for_status("ids", "fresh")
+        write_config(tmp_path, {"east": urls[1]}, views)
+        assert pipeline.reload()
+        pipeline.wait_for(lambda: not list_replication_objects(urls[0]))
+        execute_sql(urls[1], "INSERT INTO orders VALUES (5, 50)")
+        pipeline.wait_for(lambda: pipeline.query("SELECT sum(id) FROM ids") == [(7,)])
+        assert pipeline.read_generations("ids", "east") == [2]
+    assert "administrator command" not in pipeline.log_path.read_text()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/sec-6-abandoned-slots.md")
 def test_slot_is_released_after_a_url_is_replaced_while_stopped(tmp_path, create_database):
     first_url = create_database()

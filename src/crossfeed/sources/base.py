@@ -379,5 +379,8 @@ class Source(ABC, Generic[ConfigT]):
         """Return whether the source retains its log for this pipeline, until `drop`."""
         return False
 
-    def drop(self) -> None:
-        """Remove everything that sessions of this pipeline have created in the source."""
+    def drop(self, keeps_other_databases: bool = False) -> None:
+        """Remove everything that sessions of this pipeline have created in the source.
+
+        With `keeps_other_databases`, what has a server-wide name stays unless it is in the URL's database.
+        """

@@ -297,7 +297,7 @@ class _ActiveCapture:
         def drop_log(source: Source) -> None:
             try:
                 if source.fetch_identity([]).database_id == previous_id:  # It may lead to the new one.
-                    source.drop()
+                    source.drop(keeps_other_databases=True)
             except CrossfeedError as error:
                 _logger.error("%s may still hold this pipeline's replication slot: %s", previous_id, error)
 

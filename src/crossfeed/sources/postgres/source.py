@@ -86,9 +86,11 @@ class PostgresSource(Source[PostgresConfig]):
         with self._connect() as connection:
             return bool(connection.query(statement, [get_object_name(self.context)]))
 
-    def drop(self) -> None:
+    def drop(self, keeps_other_databases: bool = False) -> None:
+        keeps_slot = keeps_other_databases and not self.holds_log()
         with self._connect() as connection:
-            drop_slot(connection)
+            if not keeps_slot:
+                drop_slot(connection)
             drop_publication(connection)
 
     @contextmanager
