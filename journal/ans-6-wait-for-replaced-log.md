@@ -14,5 +14,8 @@ attempts were rejected. The served generation and `stale` change only once captu
 down. If the client reaches a restored source and capture does not, nothing tells that from an outage, and the position
 is compared with the old log.
 
+A tester of the fix pointed out that a request to a blocked capture outlived its caller. It now ends after 60 s, and a
+caller that still waits repeats it.
+
 **Test:** `test_position_of_a_replaced_log_does_not_end_the_wait`,
 `test_head_that_was_probed_before_the_request_is_no_answer`

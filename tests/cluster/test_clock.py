@@ -35,3 +35,11 @@ def test_head_that_was_probed_before_the_request_is_no_answer():
             await service.read_head()
 
     asyncio.run(check_answers())
+
+
+def test_request_to_a_blocked_capture_ends(monkeypatch):
+    monkeypatch.setattr("crossfeed.cluster.capture.heads._REQUEST_TIMEOUT", 0)
+    service = HeadService()
+    service.is_active = True
+    with pytest.raises(TransientError, match="has not observed"):
+        asyncio.run(service.read_head())

@@ -12,6 +12,8 @@ from crossfeed.cluster.messages import HeadRead
 from crossfeed.model.errors import TransientError
 
 _POLL_INTERVAL = 0.02
+_REQUEST_TIMEOUT = 60.0
+"""Capture is not told when a caller gives up. One that still waits asks again."""
 
 
 class HeadService:
@@ -28,5 +30,7 @@ class HeadService:
         while self._observation[0] <= requested_at:
             if not self.is_active:
                 raise TransientError("this capture process is a standby")
+            if time.monotonic() - requested_at > _REQUEST_TIMEOUT:
+                raise TransientError("capture has not observed the head of the log")
             await asyncio.sleep(_POLL_INTERVAL)
         return self._observation[1]
