@@ -12,3 +12,15 @@ pipeline's views are `stale`. The test shows that the write then gets `NOREPLICA
 
 Cost: the user needs `+config|get` where the setting is on. Writes can still be accepted for about half a second after a replica
 disconnects. Tests: `test_capture_does_not_stand_in_for_a_lost_replica`, `test_check_names_the_permission_that_a_write_quorum_needs`.
+
+## Two regressions
+
+The tester of the connector fixes found both.
+
+One primary without its replica ended the session of a whole cluster, although the others accepted writes. Now only that node's stream is
+suspended. Leaving it closed for good fails, because expiry and the last writes before the disconnect move the node's offset, and a cut needs
+them. So the stream reconnects up to a known head, at most once a second. The primary accepts writes during those round trips.
+Test: `test_primary_without_its_write_quorum_holds_no_other`.
+
+A user with the manual's ACL, or a server without `CONFIG`, was refused although the replicas were healthy. Capture now assumes the
+value 1 there, so `+config|get` matters only for a higher one. `test_write_quorum_needs_no_permission_for_config` replaces the test of the refusal.

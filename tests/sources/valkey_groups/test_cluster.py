@@ -431,3 +431,27 @@ def test_detached_replica_with_slots_does_not_keep_the_stored_copy(cluster, gets
         replica.reopen()
         replica.catch_up()
         assert {pair for (pair,) in replica.rows["counts"]} == set(range(PAIR_COUNT)) - {deleted_pair}
+
+
+def test_primary_without_its_write_quorum_holds_no_other(tmp_path):
+    with ExitStack() as stack:
+        cluster = Cluster(tmp_path, stack)
+        blocked, writable = cluster.nodes
+        blocked_pair, writable_pair = (
+            next(pair for pair, owner in cluster.owners.items() if owner is node) for node in cluster.nodes
+        )
+        replica = stack.enter_context(start_replica(writable.url, TABLES))
+        blocked.client.config_set("min-replicas-to-write", 1)
+        blocked.client.execute_command("PEXPIRE", list_keys(blocked_pair)[2], 1500)
+        for _ in range(2):
+            assert cluster.try_transfer(writable_pair)
+            wait_until(lambda: replica.catch_up() or (blocked_pair,) not in replica.rows["counts"])
+            replica.read_until(lambda: blocked.client.info("replication")["min_slaves_good_slaves"] == 0)
+            with pytest.raises(valkey.ResponseError, match="NOREPLICAS"):
+                blocked.client.set(list_keys(blocked_pair)[2], 1)
+            replica.reopen()
+        blocked.client.config_set("min-replicas-to-write", 0)
+        blocked.client.set(list_keys(blocked_pair)[2], 7)
+        replica.catch_up()
+        assert replica.rows["counts"][blocked_pair,]["count"] == 7
+        assert replica.rows["counts"][writable_pair,]["count"] == 3

@@ -5,7 +5,7 @@ from contextlib import ExitStack
 import pytest
 import valkey
 
-from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.model.errors import TransientError
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.valkey.support import (
     build_replica,
@@ -48,11 +48,15 @@ def test_capture_does_not_stand_in_for_a_lost_replica(servers):
             client.hset("tier:3", "points", 3)
 
 
-def test_check_names_the_permission_that_a_write_quorum_needs(servers):
-    primary, _, _ = servers
+def test_write_quorum_needs_no_permission_for_config(servers):
+    primary, standby, _ = servers
     run_commands(connect(primary), "CONFIG SET min-replicas-to-write 1; ACL SETUSER default -config")
-    with pytest.raises(ConfigError, match=r"\+config\|get"):
-        build_source(primary.url).check_prerequisites([])
+    build_source(primary.url).check_prerequisites([])
+    with start_replica(primary.url) as replica:
+        assert (1,) in replica.rows["tiers"]
+        standby.kill()
+        with pytest.raises(TransientError, match="min-replicas-to-write 1"):
+            replica.read_until(lambda: not replica.session.fetch_head(), timeout=20)
 
 
 def test_head_of_a_late_replica_is_its_primarys(servers):

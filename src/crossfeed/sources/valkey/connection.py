@@ -41,6 +41,11 @@ class Connection:
         self.label = f"{context.label} ({address})"
         self._timeout = timeout
         self._context = context
+        self.open()
+
+    def open(self) -> None:
+        """Connect. May be called again after `close`."""
+        address, login = self.address, self.login
         self._reader = hiredis.Reader()
         with self._translate_errors():
             self._socket = socket.create_connection(address, self._timeout)

@@ -74,6 +74,9 @@ class Follower:
         info = client.fetch_info("replication")
         self._is_replica = info["role"] != "master"
         self._promotion_offset = int(info["second_repl_offset"])
+        if not self._quorum.is_met(info):
+            self.check_server(info)
+            self.stream.receive(0)  # Disconnects.
 
     def advance(self, duration: float) -> bool:
         """Work for about `duration` seconds. Return whether the copies are exact."""
@@ -133,6 +136,7 @@ class Follower:
         if info.get("master_link_status", "up") != "up":
             raise TransientError(f"{label} is a replica that has lost the connection to its primary.")
         self._quorum.check_replicas(info)
+        self.stream.record_head(int(info["master_repl_offset"]), not self._quorum.is_met(info))
 
     def _resolve_database(self) -> None:
         if self._probe is None:

@@ -1,5 +1,6 @@
 """What `INFO replication` shows of a server's replicas and of its own primary."""
 
+import math
 import re
 import time
 from collections.abc import Mapping
@@ -13,6 +14,8 @@ from crossfeed.sources.valkey.client import Client
 # Capture announces the port 0.
 _REPLICA_LAG_PATTERN = re.compile(r",port=[1-9]\d*,state=online,offset=\d+,lag=(\d+)")
 _SETTINGS_LIFETIME_SECONDS = 1.0
+# Without CONFIG GET, INFO shows only that min-replicas-to-write is positive. The lag is the server's default.
+_ASSUMED_SETTINGS = (1, 10)
 _UPSTREAM_TIMEOUT_SECONDS = 2.0
 _MAX_CHAIN_LENGTH = 8
 # A primary sends a PING every `repl-ping-replica-period`, which is 10 seconds by default.
@@ -29,41 +32,44 @@ class WriteQuorum:
 
     The server counts every consumer of its stream. So capture consumes it only while the real replicas
     suffice. The primary refuses writes at other times, so there is nothing to capture then but expiry.
+    The other primaries of a cluster still accept writes, so there only the node's own stream is suspended.
     """
 
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._settings = (0, 0)
+        self._settings = _ASSUMED_SETTINGS
         self._expires_at = 0.0
 
-    def check_replicas(self, info: Mapping[str, str]) -> None:
-        """Raise `TransientError` if the server with this `info` needs more replicas than it has."""
+    def is_met(self, info: Mapping[str, str]) -> bool:
+        """Return whether the server with this `info` has as many real replicas as it needs."""
         if info["role"] != "master" or "min_slaves_good_slaves" not in info:
-            return
+            return True
         if time.monotonic() >= self._expires_at:
-            self._settings = self._fetch_settings()
-            self._expires_at = time.monotonic() + _SETTINGS_LIFETIME_SECONDS
+            self._refresh_settings()
         min_count, max_lag_seconds = self._settings
-        if (count := count_replicas(info, max_lag_seconds)) < min_count:
+        return count_replicas(info, max_lag_seconds) >= min_count
+
+    def check_replicas(self, info: Mapping[str, str]) -> None:
+        """Raise `TransientError` if a server outside a cluster needs more replicas than it has."""
+        if not self._client.is_cluster_node and not self.is_met(info):
+            min_count, max_lag_seconds = self._settings
             raise TransientError(
-                f"{self._client.connection.label} has {count} current replicas and min-replicas-to-write "
-                f"{min_count}. Capture stays disconnected, because it would count as a replica.",
+                f"{self._client.connection.label} has {count_replicas(info, max_lag_seconds)} current "
+                f"replicas and min-replicas-to-write {min_count}. Capture stays disconnected, because it "
+                "would count as a replica.",
                 "Restore the replicas, or lower min-replicas-to-write.",
             )
 
-    def _fetch_settings(self) -> tuple[int, int]:
+    def _refresh_settings(self) -> None:
         names = (b"min-replicas-to-write", b"min-replicas-max-lag")
         try:
             reply = self._client.execute("CONFIG", "GET", *names)
         except ConfigError:
-            raise ConfigError(
-                f"{self._client.connection.label} has min-replicas-to-write set, and does not let capture "
-                "read its value. Capture needs that in order not to stand in for a replica.",
-                f"Run: ACL SETUSER {self._client.connection.login.username or 'default'} +config|get. "
-                "Or use the URL of a replica.",
-            ) from None
+            self._expires_at = math.inf  # Each denied command would add to the server's ACL log.
+            return
         settings = dict(zip(reply[::2], reply[1::2], strict=True))
-        return int(settings[names[0]]), int(settings[names[1]])
+        self._settings = int(settings[names[0]]), int(settings[names[1]])
+        self._expires_at = time.monotonic() + _SETTINGS_LIFETIME_SECONDS
 
 
 class Upstream:

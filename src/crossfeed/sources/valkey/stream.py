@@ -7,6 +7,7 @@ one encoding, so encoding a parsed command again gives its size.
 import bisect
 import itertools
 import re
+import threading
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -27,6 +28,7 @@ _MAX_FAILED_PROBE_COUNT = 4
 # A line of INFO replication for a replica that announces no port and has just acknowledged offset 0.
 _LIVE_CONSUMER_PATTERN = re.compile(r",port=0,state=(\w+),offset=0,lag=[0-2]\b")
 _BACKLOG_TIMEOUT_SECONDS = 10.0
+_MIN_DISCONNECTED_SECONDS = 1.0
 
 
 class ReplicationStream:
@@ -50,7 +52,25 @@ class ReplicationStream:
         self._has_reply = False
         self.offset = self.received_offset = offset
         self.resync_reply: bytes | None = None
-        _send_psync(connection, replication_id, offset + 1)
+        self._is_suspended = False
+        self._head_offset = offset
+        self._head_lock = threading.Lock()
+        self._reconnect_time: float | None = None  # None while connected.
+        self._request_commands(replication_id)
+
+    def record_head(self, offset: int, is_suspended: bool) -> None:
+        """Note an offset that the server has reached. Thread-safe.
+
+        A suspended stream is connected only while it receives the commands up to such an offset.
+        """
+        with self._head_lock:
+            self._head_offset = max(self._head_offset, offset)
+            self._is_suspended = is_suspended
+
+    def _request_commands(self, replication_id: str) -> None:
+        connection = self._connection
+        self._has_reply = False
+        _send_psync(connection, replication_id, self.received_offset + 1)
         data = b""
         while b"\n" not in data:
             data += self._poll(_KEEPALIVE_SECONDS)
@@ -67,9 +87,22 @@ class ReplicationStream:
 
     def receive(self, timeout: float) -> bool:
         """Wait up to `timeout` seconds for more of the stream. Return whether any has arrived."""
-        data = self._poll(timeout)
-        self._append(data)
-        return bool(data)
+        start_offset, head_offset = self.received_offset, self._head_offset
+        if self._reconnect_time is not None:
+            is_needed = not self._is_suspended or start_offset < head_offset
+            if not is_needed or time.monotonic() < self._reconnect_time:
+                time.sleep(min(max(timeout, 0.001), _KEEPALIVE_SECONDS))
+                return False
+            self._reconnect()
+        if not self._is_suspended:
+            data = self._poll(timeout)
+            self._append(data)
+            return bool(data) or self.received_offset > start_offset
+        while self.received_offset < head_offset:
+            self._append(self._poll(_KEEPALIVE_SECONDS))
+        self._connection.close()
+        self._reconnect_time = time.monotonic() + _MIN_DISCONNECTED_SECONDS
+        return self.received_offset > start_offset
 
     def consume(self, offset: int) -> list[Command]:
         """Return the received commands that end at or before `offset`."""
@@ -84,6 +117,13 @@ class ReplicationStream:
         """Return the received commands between the two offsets, with their ends, and consume nothing."""
         start, end = (bisect.bisect_right(self._end_offsets, offset) for offset in (start_offset, end_offset))
         return list(zip(self._commands[start:end], self._end_offsets[start:end], strict=True))
+
+    def _reconnect(self) -> None:
+        replication_id, self._reconnect_time = self.replication_id, None
+        self._connection.open()
+        self._request_commands(replication_id)
+        if self.resync_reply is not None or self.replication_id != replication_id:
+            raise TransientError(f"{self._connection.label} does not continue its suspended stream.")
 
     def _poll(self, timeout: float) -> bytes:
         if time.monotonic() >= self._keepalive_time:
