@@ -14,3 +14,4 @@ replica looks like a current one. Cost: one more connection, and 2 s at the star
 
 Tests: `test_head_is_confirmed_without_sentinels_only_while_every_replica_follows`, `test_head_of_a_late_replica_is_its_primarys`,
 `test_replica_with_a_silent_link_has_no_head`.
+Expected failure: `test_head_of_a_late_replica_is_not_reached_without_access_to_its_primary`.

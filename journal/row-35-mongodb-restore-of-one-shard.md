@@ -1,15 +1,23 @@
-# ROW-35: the restore of one MongoDB shard can go unnoticed (open)
+# ROW-35: the restore of one MongoDB shard could go unnoticed (fixed for recent changes)
 
-The author of the list of promises found it in the manual. Capture proves a history by its last event, and a restored shard that did not have that event
-passes.
+The author of the list of promises found it in the manual. Capture proved a history by its last event, and a restored shard that did not have that event
+passed.
 
-A proof needs each shard's last event, or the knowledge that no shard has restarted. The options, none of which was built:
+The resume token now counts the stream's events in a window: about the last 100,000, within 300 s of the newest. Each session counts them again in
+the oplogs, and fewer is a gap. A restore or forced failover ends the cursor and removes the end of a shard's oplog, so it is detected if that shard had
+an event in the window. Restarts and elections keep every majority-committed event, so they cause no repair.
+
+Cost: a session's start reads the window again (only the events' tokens are sent). Removing a shard that had an event in the window causes a repair.
+
+Open: a shard whose last captured event precedes the window, or that has had none since the backfill or since the captured columns changed. A proof needs
+each shard's last event, or the knowledge that no shard has restarted:
 
 | Option | Why not |
 |---|---|
 | The last event of each shard | Events do not name their shard. Deriving it from the shard key needs `config.chunks` as of the event, a new privilege |
 | The shards' process ids | A router passes on only its own. Shards are often unreachable for clients |
-| A repair at each lost cursor | Every election or restart of any shard, and of capture, would compare every collection |
-| A sample of earlier events | It misses a quiet shard, so it would still be an inference |
+| A repair unless `explain` attributes an event of the window to each shard | One quiet shard would make every election, and every restart of capture, compare every collection |
+| A window since the backfill | Each session would start by reading the whole oplog |
 
-Expected failure: `test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap`.
+Tests: `test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap` (its largest case is the expected failure),
+`test_restarts_of_shards_under_load_are_no_gap`.

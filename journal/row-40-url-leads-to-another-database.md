@@ -13,3 +13,4 @@ bytes, and the backup must be repaired.
 
 Cost: after `pg_upgrade`, or a restore into a new cluster at the same address, the views wait for an edit of the URL.
 Test: `test_other_database_behind_the_same_url_needs_an_edit_of_the_url`.
+Expected failure for Valkey and Delta Lake: `test_another_database_has_another_identifier`.

@@ -10,7 +10,13 @@ The obvious identifiers (system identifier, collection UUID, Delta table id) wou
 cloning a server. So a location has the server's start time or process id, the replication ID, or the resolved directory.
 Through `mongos` only the collection's UUID is available.
 
-Not detected: two replicas of one replicated ClickHouse table. `system.replicas` needs a grant that users do not have.
+Two replicas of one replicated ClickHouse table are recognized by `zookeeper_path`, if it has a UUID and the user may read `system.replicas`.
+Open: any other path, since independent clusters often use the same one (`/clickhouse/tables/01/orders`), and refusing them would stop a correct
+pipeline. The creation id of the path in `system.zookeeper` would tell them apart, but needs another grant, and the tests have no Keeper.
+Test, with the expected failure: `test_replicas_of_one_table_are_one_shard`.
+
+The tester of the connector fixes found that ClickHouse servers from one disk image were refused, since `serverUUID()` is stored on the disk. A
+location now has the host name and the table's directories too. Test: `test_servers_from_one_disk_image_are_different_shards`.
 
 Cost: one connection per session, and one per table and shard in planning.
 Tests: `test_only_different_databases_are_shards`, `test_url_that_is_edited_to_another_shards_database_captures_nothing`.

@@ -11,3 +11,8 @@ Open: with a late log, the table's own views wait for one length of the delay, a
 is then in neither the event nor the server, and capture has no copy of the document.
 
 Tests: `test_capped_collection_is_exact_at_every_checkpoint`, `test_unread_document_in_a_late_log_holds_only_its_table`.
+Expected failure: `test_unread_document_in_a_late_log_does_not_hold_its_table`.
+
+The tester of the connector fixes found that a busy capped collection never caught up after one `update_many`: one changed document discarded the read of
+all 20,000. After a failure the keys are now divided among up to 256 queries, whose results count separately. Using the changed documents' rows
+until their next read was rejected, because that could undo a delete. Test: `test_document_that_changes_during_every_read_holds_no_other`.

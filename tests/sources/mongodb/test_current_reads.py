@@ -77,3 +77,39 @@ def test_unread_document_in_a_late_log_holds_only_its_table(database, old_server
         request = SessionRequest(list(replica.tables.values()), held.checkpoint)
         with closing(replica.source.open_session(request)) as session:
             assert list(session.read_log(0.05).table_gaps) == ["scans"]
+
+
+def test_document_that_changes_during_every_read_holds_no_other(database, monkeypatch):
+    read_rows = pending_reads.PendingReads._read_rows
+
+    def update_and_read(*arguments):
+        update_scan(database, 0)
+        return read_rows(*arguments)
+
+    monkeypatch.setattr(pending_reads.PendingReads, "_read_rows", update_and_read)
+    with build_replica(get_url(database), COLUMNS, ["scans"]) as replica:
+        replica.backfill()
+        database.scans.update_many({}, {"$inc": {"meta.number": 1}})
+        read_keys = set()
+
+        def read_batch():
+            if changes := replica.session.read_log(0.05).changes.get("scans"):
+                rows = changes.rows.to_pylist()
+                read_keys.update(row["_id"] for row in rows if row["meta"] == '{"number":1}')
+            return len(read_keys) == 49
+
+        wait_until(read_batch)
+
+
+@pytest.mark.xfail(strict=True, reason="neither the event nor the server has the value at the position")
+def test_unread_document_in_a_late_log_does_not_hold_its_table(database, old_server, monkeypatch):
+    monkeypatch.setattr(pending_reads, "_MAX_HOLD_SECONDS", 0)
+    with (
+        Proxy(old_server.port, protocol="mongodb") as proxy,
+        build_replica(proxy.rewrite_url(get_url(database)), COLUMNS, ["scans"]) as replica,
+    ):
+        replica.backfill()
+        proxy.set_delay(3, log_only=True)
+        update_scan(database, 1)
+        batch = read_checkpoint(replica.session, lambda batch: batch.table_errors or batch.changes)
+        assert not batch.table_errors

@@ -4,6 +4,7 @@ import shutil
 import time
 from contextlib import ExitStack
 
+import msgspec
 import pymongo
 import pytest
 from pymongo.errors import OperationFailure
@@ -265,3 +266,20 @@ def test_restart_without_a_captured_change_needs_no_repair(tmp_path):
             server.kill()
             server.start()
             catch_up_with_retries(replica)
+
+
+def test_reconfiguration_that_the_stream_survives_is_no_gap(tmp_path):
+    with MongoServer(tmp_path) as server, pymongo.MongoClient(server.url) as client:
+        client.db.shipments.insert_one({"_id": 1})
+        with build_replica(server.url) as replica:
+            replica.backfill()
+            config = client.admin.command("replSetGetConfig")["config"]
+            config["version"] += 1
+            client.admin.command("replSetReconfig", config)
+
+            def get_stored_version():
+                return msgspec.msgpack.decode(replica.checkpoint.resume_token)["config_version"]
+
+            replica.read_until(lambda: get_stored_version() == config["version"], timeout=30)
+            replica.reopen()
+            replica.catch_up()

@@ -1,13 +1,18 @@
-"""Promises that capture through mongos does not keep yet."""
+"""Faults of one shard, and the promises that capture through mongos does not keep yet."""
 
+import itertools
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
+import pyarrow as pa
 import pymongo
 import pytest
 
-from crossfeed.model.errors import LogGapError
+from crossfeed.model.errors import LogGapError, TransientError
+from crossfeed.sources.mongodb import event_window
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
+from tests.background import run_repeatedly
 from tests.sources.mongodb.helpers import build_replica, get_rows, get_url
 from tests.sources.mongodb.test_recovery import catch_up_with_retries
 from tests.waiting import wait_until
@@ -64,22 +69,70 @@ def test_two_phase_commit_in_another_database_delays_nothing(cluster, client):
             delayed_shard.admin.command("configureFailPoint", "failCommand", mode="off")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="events do not name their shards")
-def test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap(cluster, client, tmp_path):
-    shipments, shard = create_shipments(client, "restored"), cluster.shards[1]
+def test_restarts_of_shards_under_load_are_no_gap(cluster, client):
+    shipments, keys = create_shipments(client, "restarted"), itertools.count(1)
+
+    def insert_documents():
+        key = next(keys)
+        with suppress(pymongo.errors.PyMongoError):
+            shipments.insert_many([{"_id": key}, {"_id": -key}])
+
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        with run_repeatedly(insert_documents, 0.01):
+            for shard in cluster.shards:
+                row_count = len(get_rows(replica))
+                replica.read_until(lambda row_count=row_count: len(get_rows(replica)) > row_count + 20)
+                shard.kill()
+                shard.start()
+                catch_up_with_retries(replica)
+                replica.reopen()
+        catch_up_with_retries(replica)
+        assert len(get_rows(replica)) == shipments.count_documents({})
+
+
+@pytest.mark.parametrize(
+    "later_count",
+    [
+        1,
+        1000,
+        pytest.param(
+            event_window.MAX_EVENT_COUNT + 20_000,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="events do not name their shards"
+            ),
+        ),
+    ],
+)
+def test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap(cluster, client, tmp_path, later_count):
+    shipments, shard = create_shipments(client, f"restored{later_count}"), cluster.shards[1]
     shard.kill()
     shutil.copytree(shard.data_directory, tmp_path / "backup")
     shard.start()
     with build_replica(get_url(shipments.database)) as replica:
         replica.backfill()
-        for key in (1, -1):
-            shipments.insert_one({"_id": key})
+        shipments.insert_one({"_id": 1})
+        shipments.insert_many({"_id": -1 - index} for index in range(later_count))
         replica.catch_up()
         replica.session.close()
         shard.kill()
         shutil.rmtree(shard.data_directory)
         shutil.move(tmp_path / "backup", shard.data_directory)
         shard.start()
-        assert [document["_id"] for document in shipments.find()] == [-1]
+        assert shipments.find_one({"_id": 1}) is None
         with pytest.raises(LogGapError):
             catch_up_with_retries(replica)
+
+
+def test_lookup_in_a_collection_that_moved_with_its_database_starts_a_repair(client):
+    client.admin.command("enableSharding", "moved", primaryShard="shard0")
+    client.moved.shipments.insert_one({"_id": 1})
+    with build_replica(get_url(client.moved)) as replica:
+        replica.backfill()
+        client.admin.command("movePrimary", "moved", to="shard1")
+        replica.catch_up()
+        table, position = replica.tables["shipments"], replica.checkpoint.position
+        with pytest.raises(TransientError):
+            replica.session.look_up_rows(table, pa.table({"_id": ["1"]}), position)
+        with pytest.raises(LogGapError, match="moved to another shard"):
+            replica.catch_up()

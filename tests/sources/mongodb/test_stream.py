@@ -46,7 +46,10 @@ def test_late_log_is_returned_without_waiting_for_a_whole_slice(monkeypatch):
     )
     config = SimpleNamespace(backfill_parallelism=4)
     stream = ChangeStream(
-        SimpleNamespace(config=config, last_head=600 << 32, list_process_ids=list), {}, [], 0
+        SimpleNamespace(config=config, last_head=600 << 32, list_process_ids=list, get_config_version=int),
+        {},
+        [],
+        0,
     )
     try:
         while log.consumed_seconds < 200:

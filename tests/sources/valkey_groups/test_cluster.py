@@ -455,3 +455,24 @@ def test_primary_without_its_write_quorum_holds_no_other(tmp_path):
         replica.catch_up()
         assert replica.rows["counts"][blocked_pair,]["count"] == 7
         assert replica.rows["counts"][writable_pair,]["count"] == 3
+
+
+def test_failover_after_deletes_needs_no_scan(cluster):
+    pair, primary = next(iter(cluster.owners.items()))
+    standby = cluster.add_replica(primary)
+    with start_replica(primary.url, TABLES) as replica:
+        replica.catch_up()
+        generation = replica.checkpoint.position.generation
+        primary.client.delete(list_keys(pair)[2])
+        run_commands(standby.client, "CLUSTER FAILOVER")
+        wait_until(lambda: standby.client.info("replication")["role"] == "master")
+
+        def resume_capture():
+            with suppress(TransientError):
+                replica.reopen()
+                replica.catch_up()
+                return True
+
+        wait_until(resume_capture)
+        assert (pair,) not in replica.rows["counts"]
+        assert replica.checkpoint.position.generation == generation

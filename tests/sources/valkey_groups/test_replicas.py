@@ -1,6 +1,6 @@
 """A primary with one replica, and no Sentinel."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 import valkey
@@ -88,3 +88,16 @@ def test_published_write_survives_a_failover_that_loses_it(servers):
         replica.reopen()
         replica.catch_up()
         assert (2,) in replica.rows["tiers"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stream has no timestamps")
+def test_head_of_a_late_replica_is_not_reached_without_access_to_its_primary(servers):
+    primary, standby, proxy = servers
+    client = connect(primary)
+    run_commands(client, "ACL SETUSER default -info")
+    with start_replica(standby.url) as replica:
+        proxy.set_delay(600, log_only=True)
+        run_commands(client, "HSET tier:2 points 2")
+        with suppress(TransientError):
+            replica.catch_up()
+            assert (2,) in replica.rows["tiers"]

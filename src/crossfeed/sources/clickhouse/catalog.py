@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -20,6 +21,7 @@ _SUPPORTED_ENGINE_PATTERN = re.compile(r"\w*MergeTree|Memory|Log|TinyLog|StripeL
 _SIGN_COLUMN_PATTERN = re.compile(
     r"\w*VersionedCollapsingMergeTree\((?:'(?:[^'\\]|\\.)*', )*(`(?:[^`\\]|\\.)*`|\w+)"
 )
+_UUID_PATTERN = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _LISTED_NAME_COUNT = 20
 
 
@@ -38,10 +40,35 @@ class CatalogTable:
         check_column_types(self.label, table, {n: c.sql_type for n, c in self.columns.items()}, error_type)
 
 
-def fetch_server_identity(client: Client) -> tuple[str, str]:
-    """Return the `SourceIdentity.database_id` of the server that answers, and the URL's database."""
-    [row] = _fetch_rows(client, f"SELECT {SERVER_ID} AS server_id, currentDatabase() AS database")
-    return row["server_id"], row["database"]
+def fetch_server_identity(client: Client) -> str:
+    """Return the `SourceIdentity.database_id` of the server that answers."""
+    [row] = _fetch_rows(client, f"SELECT {SERVER_ID} AS server_id")
+    return row["server_id"]
+
+
+def fetch_table_locations(client: Client, name: str) -> set[str]:
+    """Return the `SourceIdentity.locations` of the table with the canonical `name`.
+
+    Servers from one disk image have one UUID, so a location also has the host and the directories. Only a
+    Keeper path with a UUID identifies a replicated table: another can exist in several Keeper ensembles.
+    """
+    database, table = _format_name(name)
+    locations = set()
+    for row in _fetch_rows(
+        client,
+        f"SELECT concat('table ', database, '.', name, ' of ', {SERVER_ID}, ' on ', hostName(), ' in ', "
+        f"toString(data_paths)) AS location, engine FROM system.tables WHERE database = {database} "
+        f"AND name = {table}",
+    ):
+        locations.add(row["location"])
+        if row["engine"].startswith("Replicated"):
+            query = (
+                f"SELECT zookeeper_path FROM system.replicas WHERE database = {database} AND table = {table}"
+            )
+            with suppress(ConfigError):  # The grant on system.replicas is optional.
+                paths = (replica["zookeeper_path"] for replica in _fetch_rows(client, query))
+                locations |= {f"replicated table {path}" for path in paths if _UUID_PATTERN.search(path)}
+    return locations
 
 
 def resolve_table(client: Client, name_parts: Sequence[str]) -> tuple[str, int]:
@@ -80,8 +107,7 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
     """Return the current definition of the table with the canonical `name`."""
     label = f"{client.label}: table {name!r}"
     parts = name.split(".", 1)
-    database = format_str(parts[0]) if len(parts) == 2 else "currentDatabase()"
-    table = format_str(parts[-1])
+    database, table = _format_name(name)
     rows = _fetch_rows(
         client,
         "SELECT c.name AS name, c.type AS type, t.engine AS engine, t.engine_full AS engine_full "
@@ -109,6 +135,12 @@ def fetch_catalog_table(client: Client, name: str) -> CatalogTable:
     return CatalogTable(
         label, row_source, columns, unsupported_columns, {row["name"]: row["type"] for row in rows}
     )
+
+
+def _format_name(name: str) -> tuple[str, str]:
+    """Return SQL expressions for the database and the table of the canonical `name`."""
+    parts = name.split(".", 1)
+    return format_str(parts[0]) if len(parts) == 2 else "currentDatabase()", format_str(parts[-1])
 
 
 def _fetch_rows(client: Client, query: str) -> list[dict[str, Any]]:

@@ -19,7 +19,12 @@ except ImportError:
         "In Crossfeed's directory, run: pip install '.[clickhouse]'",
     ) from None
 
-from crossfeed.sources.clickhouse.catalog import fetch_catalog_table, fetch_server_identity, resolve_table
+from crossfeed.sources.clickhouse.catalog import (
+    fetch_catalog_table,
+    fetch_server_identity,
+    fetch_table_locations,
+    resolve_table,
+)
 from crossfeed.sources.clickhouse.checksums import LiveChecksums
 from crossfeed.sources.clickhouse.client import Client
 from crossfeed.sources.clickhouse.queries import TableQueries
@@ -43,9 +48,8 @@ class ClickHouseSource(Source[ClickHouseConfig]):
         self, table_names: Sequence[str], checkpoint: Checkpoint | None = None
     ) -> SourceIdentity:
         with closing(Client(self.context)) as client:
-            server_id, database = fetch_server_identity(client)
-        names = (name if "." in name else f"{database}.{name}" for name in table_names)
-        return SourceIdentity(frozenset(f"table {name} of {server_id}" for name in names), server_id)
+            locations = frozenset().union(*(fetch_table_locations(client, name) for name in table_names))
+            return SourceIdentity(locations, fetch_server_identity(client))
 
     def profile_table(self, table: TableSchema) -> TableProfile:
         """There are no lookups, because the server cannot read a table as of an earlier poll."""

@@ -120,6 +120,7 @@ class Client:
     Attributes:
         snapshot_uuids: By name, the collection that a snapshot read must find. Without that, a mongos
             answers with no documents once the database has been dropped, whatever the read's time.
+        has_uuid_mismatch: Whether such a read has failed since the last `check_snapshot_uuids`.
     """
 
     def __init__(self, context: ShardContext[MongoConfig]) -> None:
@@ -128,6 +129,7 @@ class Client:
         self.config = context.config
         self.last_head = 0
         self.snapshot_uuids: dict[str, bytes] = {}
+        self.has_uuid_mismatch = False
         self._context = context
         self._router_address: tuple[str, int | None] | None = None
         try:
@@ -180,6 +182,11 @@ class Client:
             if server.topology_version and server.server_type_name not in ("RSOther", "RSGhost")
         )
 
+    def get_config_version(self) -> int | None:
+        """Return the configuration version that the driver has last seen on the primary."""
+        servers = self._client.topology_description.known_servers
+        return next((item.set_version for item in servers if item.server_type_name == "RSPrimary"), None)
+
     def has_only_members(self, process_ids: Collection[bytes]) -> bool:
         """Return whether most members answer, and each that does is one of `process_ids`."""
         deadline = time.monotonic() + _DISCOVERY_TIMEOUT_SECONDS
@@ -230,6 +237,15 @@ class Client:
         """Return the `listCollections` entry of each of `names` that exists."""
         entries = self.read_documents({"listCollections": 1, "filter": {"name": {"$in": list(names)}}})
         return {entry["name"]: entry for entry in entries}
+
+    def check_snapshot_uuids(self) -> None:
+        """Raise `LogGapError` if reads fail because a UUID has changed. `movePrimary` logs no event."""
+        if not self.has_uuid_mismatch:
+            return
+        self.has_uuid_mismatch = False
+        for name, entry in self.list_collections(self.snapshot_uuids).items():
+            if bytes(entry["info"].get("uuid", b"")) != self.snapshot_uuids[name]:
+                raise LogGapError(f"{self.label}: collection {name!r} was moved to another shard or replaced")
 
     def fetch_head(self) -> int:
         """Return a cluster time that includes every acknowledged commit and precedes an oplog entry.
@@ -308,6 +324,8 @@ class Client:
                 f"{self.label}: the oplog no longer continues from the stored position: {reason}",
                 "To survive longer outages, raise minRetentionHours with replSetResizeOplog.",
             )
+        if error.code == _COLLECTION_UUID_MISMATCH:
+            self.has_uuid_mismatch = True
         if error.code in (
             _SNAPSHOT_TOO_OLD,
             _SNAPSHOT_UNAVAILABLE,

@@ -4,6 +4,9 @@ That is so for a capped collection before MongoDB 8.0, and while the log is olde
 The documents are then read as they are now, between two heads `low` and `high`. Once the log has delivered
 every event up to `high`, it shows whether they changed after the earlier of `low` and the position. If not,
 they were the same at the position.
+
+Rows do not keep their documents' raw keys, so one changed document invalidates its whole query. After such a
+failure the keys are divided among more queries, whose results count separately.
 """
 
 from collections.abc import Callable, Iterable, Set
@@ -18,9 +21,12 @@ FetchEvents = Callable[[int], int]
 """Briefly tries to buffer the log up to a cluster time, and returns the time up to which it is complete."""
 
 
+_GROUP_COUNT_FACTOR = 4
+_MAX_GROUP_COUNT = 256
+
+
 class _Read(NamedTuple):
-    keys: Set[bytes]
-    rows: pa.Table
+    groups: list[tuple[set[bytes], pa.Table]]
     low: int
     high: int
 
@@ -40,6 +46,7 @@ class CurrentReads:
         self._first_times = dict.fromkeys(keys, 0)
         self._last_times = dict.fromkeys(self._first_times, last_event_time)
         self._read: _Read | None = None
+        self._group_count = 1
 
     def add_events(self, events: RowEvents, pending_keys: Set[bytes]) -> None:
         """`pending_keys` are those of `events` that need a read."""
@@ -62,16 +69,25 @@ class CurrentReads:
             complete_time = cluster_time
         elif keys := self.list_due_keys(cluster_time):
             low = self._client.fetch_head()
-            rows = self._read_rows(keys, {"level": "majority", "afterClusterTime": to_timestamp(low)})
-            self._read = _Read(keys, rows, low, self._client.fetch_head())
+            concern = {"level": "majority", "afterClusterTime": to_timestamp(low)}
+            key_list, count = list(keys), min(self._group_count, len(keys))
+            key_groups = (set(key_list[index::count]) for index in range(count))
+            groups = [(group, self._read_rows(group, concern)) for group in key_groups]
+            self._read = _Read(groups, low, self._client.fetch_head())
             complete_time = fetch_events(self._read.high)
         else:
             return None
         if complete_time < self._read.high:
             return None
         read, self._read = self._read, None
-        if max(get_ddl_time(), *map(self._last_times.__getitem__, read.keys)) > min(cluster_time, read.low):
-            return None
-        for key in read.keys:
-            del self._first_times[key], self._last_times[key]
-        return read.rows
+        proven_rows = []
+        for group, rows in read.groups:
+            if max(get_ddl_time(), *map(self._last_times.__getitem__, group)) <= min(cluster_time, read.low):
+                proven_rows.append(rows)
+                for key in group:
+                    del self._first_times[key], self._last_times[key]
+        if 2 * len(proven_rows) < len(read.groups):
+            self._group_count = min(self._group_count * _GROUP_COUNT_FACTOR, _MAX_GROUP_COUNT)
+        elif len(proven_rows) == len(read.groups):
+            self._group_count = 1
+        return pa.concat_tables(proven_rows) if proven_rows else None

@@ -25,6 +25,7 @@ from crossfeed.model.errors import DataError, LogGapError
 from crossfeed.sources.base import SessionRequest
 from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time, to_timestamp
 from crossfeed.sources.mongodb.decoder import DdlEvent
+from crossfeed.sources.mongodb.event_window import EventCounts
 from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.pipeline import UNKNOWN_SHARD_KEY_OPERATION
 
@@ -48,6 +49,7 @@ class ResumeToken(msgspec.Struct, frozen=True):
     config_version: int | None = None
     primary_id: bytes = b""
     unresolved_tables: list[str] = []
+    event_counts: EventCounts = EventCounts()
 
 
 class History:
@@ -58,6 +60,7 @@ class History:
 
     Attributes:
         replay_time: If set, the log must be read from this time, and have no event up to the checkpoint.
+        event_counts: The log's `EventWindow.counts`, in a sharded cluster.
         table_gaps: The `LogBatch.table_gaps` of the events that were applied. The log clears it.
     """
 
@@ -92,6 +95,7 @@ class History:
             for name in layouts.keys() & stored.unresolved_tables
         }
         self.replay_time: int | None = None
+        self.event_counts = stored.event_counts
         if request.checkpoint:
             self._check_server(stored, head)
         self._tables_digest = hashlib.sha256(msgspec.msgpack.encode(request.tables)).digest()[:8]
@@ -113,6 +117,7 @@ class History:
                 self._config_version,
                 self._primary_id,
                 sorted(unresolved_tables),
+                self.event_counts,
             )
         )
 
@@ -121,8 +126,9 @@ class History:
         if cluster_time > self._min_event_time:
             self._last_event_time = max(self._last_event_time or 0, cluster_time)
 
-    def record_processes(self, process_ids: list[bytes]) -> None:
-        """Note `process_ids`, which were listed before the stream's last reply and so precede any restore."""
+    def record_processes(self, process_ids: list[bytes], config_version: int | None) -> None:
+        """Both were read before the stream's last reply, so they precede any restore or forced failover."""
+        self._config_version = config_version or self._config_version
         self._process_ids = process_ids
 
     def apply_ddl(self, event: DdlEvent) -> str | None:

@@ -26,6 +26,7 @@ from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.sources.base import LogBatch
 from crossfeed.sources.mongodb.client import Client, format_cluster_time
 from crossfeed.sources.mongodb.decoder import DdlEvent, decode_events
+from crossfeed.sources.mongodb.event_window import EventWindow
 from crossfeed.sources.mongodb.history import History
 from crossfeed.sources.mongodb.layout import CollectionLayout
 from crossfeed.sources.mongodb.pending_reads import PendingReads
@@ -92,12 +93,16 @@ class LogReader:
             options["showCommitTimestamp"] = True
         stages = build_pipeline(list(layouts.values()), client.database_name)
         self._stream = ChangeStream(client, options, stages, self._stream_time)
+        self._window = EventWindow(client, stages, history.event_counts) if client.is_sharded else None
+        if self._window:
+            self._window.check_log(options)
 
     def close(self) -> None:
         self._stream.close()
 
     def read_batch(self, duration: float) -> LogBatch:
         deadline = time.monotonic() + duration
+        self._client.check_snapshot_uuids()
         while True:
             # A waiting getMore returns at the first event, which under load would cost a round trip for each.
             has_backlog = self._fetch_events(deadline - time.monotonic() if self._is_idle else 0.0)
@@ -112,10 +117,13 @@ class LogReader:
     def _fetch_events(self, wait_seconds: float) -> bool:
         """Buffer one reply. Return whether the next one should be requested at once."""
         batch, has_backlog = self._stream.fetch_reply(wait_seconds)
-        self._history.record_processes(self._stream.process_ids)
+        self._history.record_processes(self._stream.process_ids, self._stream.config_version)
         if len(batch.documents):
             self._buffer_events(batch.documents)
             self._buffered_bytes += batch.byte_count
+            if self._window:
+                self._window.record_events(batch.documents)
+                self._history.event_counts = self._window.counts
         self._stream_time = max(self._stream_time, batch.token_time - 1)
         complete_time = self._barrier.advance(self._stream_time) if self._barrier else self._stream_time
         self._complete_time = max(self._complete_time, complete_time)

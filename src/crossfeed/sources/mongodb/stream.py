@@ -69,6 +69,7 @@ class ChangeStream:
 
     Attributes:
         process_ids: Listed before a reply of the current cursor, so they precede any restore of the server.
+        config_version: Read at the same time, so the cursor's server has continued its oplog in that version.
     """
 
     def __init__(
@@ -82,6 +83,7 @@ class ChangeStream:
         self._slices: deque[_Slice] = deque()
         self._progress: deque[tuple[int, int]] = deque(maxlen=2 * _SLICE_REPLY_COUNT)  # Seconds, and events.
         self.process_ids = client.list_process_ids()
+        self.config_version: int | None = None
         self._reader = _Reader(self._open_cursor, start_time)
 
     def close(self) -> None:
@@ -94,6 +96,7 @@ class ChangeStream:
             reply = self._reader.replies.popleft()
         else:
             self.process_ids = self._client.list_process_ids()
+            self.config_version = self._client.get_config_version()
             event_count = _SLICE_REPLY_EVENT_COUNT if self._slices else _REPLY_EVENT_COUNT
             reply = self._reader.fetch_reply(event_count, max(int(wait_seconds * 1000), _MIN_WAIT_MS))
         if not reply.has_backlog:

@@ -65,7 +65,7 @@ class _Node:
         return None if value is None or is_being_imported(self.token.imports, key) else value
 
     def lacks_keys(self) -> bool:
-        """Return whether the server lacks one of a sample of the committed keys."""
+        """Return whether the server lacks a sampled committed key whose delete is not in its stream."""
         assert self.client
         samples = {
             copy.layout: random.sample(list(copy.committed), min(len(copy.committed), _SAMPLE_KEY_COUNT))
@@ -73,7 +73,16 @@ class _Node:
             if copy.committed
         }
         read = self.client.read_keys(samples, checks_existence=True)
-        return any(None in values.values() for values in read.values.values())
+        missing_keys = {key for values in read.values.values() for key in values if values[key] is None}
+        if not missing_keys:
+            return False
+        stream, head_offset = self.follower.stream, self.follower.fetch_head_offset()
+        while stream.received_offset < head_offset:
+            stream.receive(_MIN_SETTLE_SECONDS)
+        for command, _ in stream.peek(stream.offset, head_offset):
+            if command[0].upper() in (b"DEL", b"UNLINK"):
+                missing_keys.difference_update(command[1:])
+        return bool(missing_keys)
 
     def list_written_keys(self, table_name: str) -> Set[bytes]:
         """Return at least the keys whose two values differ, and those that have come and gone."""

@@ -1,0 +1,105 @@
+"""The check that no shard has lost recent events.
+
+A restore or a forced failover removes the end of one shard's oplog. Events do not name their shard, and a
+router does not show the shards' processes, so the last event of the merged stream says nothing of the other
+shards. The resume token therefore counts the events of a recent interval, and the next session counts them
+again. A restore or failover ends the stream, so there always is a next session.
+
+The stored count is a lower bound: the events at the interval's first and last time may be counted in part.
+"""
+
+import hashlib
+from contextlib import suppress
+from typing import Any
+
+import bson
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from crossfeed.model.errors import LogGapError
+from crossfeed.sources.mongodb.client import Client, Cursor, format_cluster_time, to_timestamp
+from crossfeed.sources.mongodb.raw_bson import RawValues
+
+# These bound the time for which a session's start reads the oplog again.
+MAX_EVENT_COUNT = 100_000
+_MAX_DURATION = 300 << 32
+_SEGMENT_COUNT = 30
+
+
+class EventCounts(msgspec.Struct, frozen=True):
+    """`segments` has the first cluster time and the event count of consecutive intervals up to `end_time`."""
+
+    stages_digest: bytes = b""
+    segments: list[tuple[int, int]] = []
+    end_time: int = 0
+
+
+class EventWindow:
+    """Counts the output of a change stream's `stages`, and continues `stored` if it has the same ones."""
+
+    def __init__(self, client: Client, stages: list[dict[str, Any]], stored: EventCounts) -> None:
+        self._client = client
+        self._stages = stages
+        digest = hashlib.sha256(bson.encode({"stages": stages})).digest()[:8]
+        self.counts = stored if stored.stages_digest == digest else EventCounts(digest)
+        self._stored_end_time = self.counts.end_time
+
+    def record_events(self, documents: RawValues) -> None:
+        """Count the stream's next events."""
+        times = _read_times(documents)
+        times = times[times > self._stored_end_time]
+        if not len(times):
+            return
+        segments, end_time = list(self.counts.segments), int(times[-1])
+        if (
+            segments
+            and segments[-1][1] < MAX_EVENT_COUNT / _SEGMENT_COUNT
+            and end_time - segments[-1][0] < _MAX_DURATION / _SEGMENT_COUNT
+        ):
+            segments[-1] = (segments[-1][0], segments[-1][1] + len(times))
+        else:
+            segments.append((int(times[0]), len(times)))
+        while len(segments) > 1 and (
+            sum(count for _, count in segments[1:]) >= MAX_EVENT_COUNT
+            or end_time - segments[0][0] > _MAX_DURATION
+        ):
+            del segments[0]
+        self.counts = EventCounts(self.counts.stages_digest, segments, end_time)
+
+    def check_log(self, options: dict[str, Any]) -> None:
+        """Raise `LogGapError` if the stream with `options` now has fewer events than were counted."""
+        segments = self.counts.segments
+        for index, (start_time, _) in enumerate(segments):
+            expected_count = sum(count for _, count in segments[index:])
+            found_count = None
+            with suppress(LogGapError):  # An oplog has rolled over `start_time`.
+                found_count = self._count_events(options, start_time, expected_count)
+            if found_count is None:
+                continue
+            if found_count < expected_count:
+                raise LogGapError(
+                    f"{self._client.label}: the oplogs have {found_count} of the {expected_count} changes "
+                    f"captured since {format_cluster_time(start_time)}, so a shard was restored from a "
+                    "backup, forced to fail over, or removed"
+                )
+            return
+
+    def _count_events(self, options: dict[str, Any], start_time: int, max_count: int) -> int:
+        stream = {"$changeStream": options | {"startAtOperationTime": to_timestamp(start_time)}}
+        pipeline = [stream, *self._stages, {"$project": {"t": 1}}]
+        count = 0
+        with Cursor(
+            self._client, {"aggregate": 1, "pipeline": pipeline, "cursor": {"batchSize": 0}}
+        ) as cursor:
+            batch = cursor.fetch_batch()
+            while count < max_count and batch.token_time <= self.counts.end_time and not cursor.is_exhausted:
+                batch = cursor.fetch_batch(batchSize=max_count - count, maxTimeMS=100)
+                if len(batch.documents):
+                    count += int(np.count_nonzero(_read_times(batch.documents) <= self.counts.end_time))
+        return count
+
+
+def _read_times(documents: RawValues) -> NDArray[np.uint64]:
+    (times,) = documents.find_fields(["t"])
+    return times.read_fixed("<u8")
