@@ -7,3 +7,10 @@ If the streams have no such delete up to their heads, the value of the node that
 the position, so that the next difference starts from the published value. Dropping the other copy was rejected: clients see it if
 the first is deleted. A delete now always waits for the other streams, since the leftover copy would otherwise show before its
 replacement arrives. Test: `test_key_on_two_nodes_has_the_value_that_clients_see`.
+
+The tester of the connector fixes aborted such a migration and deleted the key, and the leftover copy's old value came back. A key that one node has deleted and
+another still has now counts only if a holder serves or imports its slot. The claims are read before the streams' heads, so a slot that has moved on shows as a delete.
+Test: `test_copy_left_by_an_aborted_migration_does_not_outlive_a_delete`.
+
+Open: a leftover copy whose original was deleted before capture started, or during the import with no conflict before. The second looks like any migrated key, and
+tracking those would put a whole slot's keys into each resume token. Expected failure: the test's case `delete abort`.

@@ -476,3 +476,41 @@ def test_failover_after_deletes_needs_no_scan(cluster):
         wait_until(resume_capture)
         assert (pair,) not in replica.rows["counts"]
         assert replica.checkpoint.position.generation == generation
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "abort delete",
+        "abort update delete",
+        "update delete abort",
+        "abort delete create delete",
+        pytest.param(
+            "delete abort", marks=pytest.mark.xfail(strict=True, reason="it looks like a migrated key")
+        ),
+    ],
+)
+def test_copy_left_by_an_aborted_migration_does_not_outlive_a_delete(cluster, steps):
+    source, target = cluster.nodes
+    pair = next(pair for pair, owner in cluster.owners.items() if owner is source)
+    slot, key = key_slot(b"%d" % pair), list_keys(pair)[2]
+    with start_replica(source.url, TABLES) as replica:
+        run_commands(target.client, f"CLUSTER SETSLOT {slot} IMPORTING {source.node_id}")
+        run_commands(source.client, f"CLUSTER SETSLOT {slot} MIGRATING {target.node_id}")
+        run_commands(source.client, f"MIGRATE 127.0.0.1 {target.port} {key} 0 60000 COPY")
+        for step in steps.split():
+            replica.catch_up()
+            if step == "abort":
+                for node in cluster.nodes:
+                    run_commands(node.client, f"CLUSTER SETSLOT {slot} STABLE")
+            elif step == "delete":
+                source.client.delete(key)
+            else:
+                source.client.set(key, 7)
+                replica.catch_up()
+                assert replica.rows["counts"][pair,]["count"] == 7
+        replica.catch_up()
+        assert (pair,) not in replica.rows["counts"]
+        replica.reopen()
+        replica.backfill()
+        assert (pair,) not in replica.rows["counts"]

@@ -9,7 +9,8 @@ key, and then the source deletes it. So a cut is used only if it passes two test
    it.
 2. Nodes that have the same key agree on its value. Otherwise the source is behind, and is advanced past its
    delete. If its stream has none, as after a MIGRATE that timed out, the key's *owner* is the node that
-   serves its slot to clients. Only that value counts.
+   serves its slot to clients. Only that value counts. After the owner's delete, the other copy counts only
+   while its node serves or imports the slot.
 
 A table is then the union of the copies, and a migration changes no row. A primary continues the stored copy
 whose replication ID it has inherited, so a failover costs no scan. A detached replica inherits that ID too,
@@ -45,6 +46,7 @@ _HEAD_NUMBER_SHIFT = 24
 _MAX_PENDING_HEAD_COUNT = 10_000
 _MIN_SETTLE_SECONDS = 0.5
 _SAMPLE_KEY_COUNT = 200
+_NO_OWNER = -1
 
 
 @dataclass(eq=False)
@@ -63,6 +65,9 @@ class _Node:
     def get_committed_value(self, table_name: str, key: bytes) -> bytes | None:
         value = self.copies[table_name].committed.get(key)
         return None if value is None or is_being_imported(self.token.imports, key) else value
+
+    def has_key(self, key: bytes) -> bool:
+        return any(self.get_value(name, key) is not None for name in self.copies)
 
     def lacks_keys(self) -> bool:
         """Return whether the server lacks a sampled committed key whose delete is not in its stream."""
@@ -217,6 +222,8 @@ class Cluster(ServerGroup):
         for key in self._committed_owners:
             if (value := self._get_committed_value(table_name, key)) is not None:
                 values[key] = value
+            else:
+                values.pop(key, None)
         return values
 
     def commit_position(self) -> Checkpoint:
@@ -253,6 +260,7 @@ class Cluster(ServerGroup):
     def _find_required_offsets(self) -> dict[_Node, int] | None:
         """Return None if the cut passes both tests, or else the known offsets that a better one needs."""
         absent_keys, conflicting_keys, deleting_nodes = set(), set(), set()
+        remaining_keys = set()  # Those that some node still has after a delete or a conflict.
         for node in self._live_nodes:
             for name in node.copies:
                 written_keys = node.list_written_keys(name)
@@ -260,13 +268,20 @@ class Cluster(ServerGroup):
                     if key in written_keys and node.get_value(name, key) is None:
                         absent_keys.add(key)
                         deleting_nodes.add(node)
-                    if len({other.get_value(name, key) for other in self._live_nodes} - {None}) > 1:
+                    values = {other.get_value(name, key) for other in self._live_nodes} - {None}
+                    if len(values) > 1:
                         conflicting_keys.add(key)
+                    elif values and (key in absent_keys or key in self._committed_owners):
+                        remaining_keys.add(key)
         self._owners = {}
-        if not absent_keys and not conflicting_keys:
+        if not absent_keys and not conflicting_keys and not remaining_keys:
             return None
         for node in deleting_nodes:  # A node knows the target of its migration, which may be a new primary.
             self._check_primaries(node.client)
+        # The heads follow these claims, so the streams have the delete of any key whose slot has moved on.
+        unserved_keys = self._find_unserved_keys(remaining_keys | conflicting_keys)
+        orphaned_keys = {key for key, number in unserved_keys.items() if number == _NO_OWNER}
+        outdated_keys = conflicting_keys | orphaned_keys
         self._receive_heads()
         offsets = {}
         for node in self._live_nodes:
@@ -275,14 +290,30 @@ class Cluster(ServerGroup):
                 command_name = command[0].upper()
                 if (
                     (command_name == b"RESTORE-ASKING" and command[1] in absent_keys)
-                    or (absent_keys and is_import_end(command))
-                    or (command_name in (b"DEL", b"UNLINK") and not conflicting_keys.isdisjoint(command))
+                    or ((absent_keys or orphaned_keys) and is_import_end(command))
+                    or (command_name in (b"DEL", b"UNLINK") and not outdated_keys.isdisjoint(command))
                 ):
                     offsets[node] = end_offset
         if offsets:
             return offsets
-        self._owners = self._find_owners(conflicting_keys)
-        return None if self._owners.keys() == conflicting_keys else {}
+        # A former conflict stays listed while it is imported, because an aborted import logs nothing.
+        self._owners = {
+            key: number
+            for key, number in unserved_keys.items()
+            if key in orphaned_keys or (key in self._committed_owners and key not in conflicting_keys)
+        } | self._find_owners(conflicting_keys)
+        return None if self._owners.keys() >= conflicting_keys else {}
+
+    def _find_unserved_keys(self, keys: Set[bytes]) -> dict[bytes, int]:
+        """Map each of `keys` that no node has and serves to an importer's number, or to `_NO_OWNER`."""
+        claims = [(fetch_slot_claim(n.client), n) for n in self._live_nodes if keys and n.client]
+        numbers = {}
+        for key in keys:
+            holders = [(claim, node) for claim, node in claims if node.has_key(key)]
+            if not any(is_in_ranges(claim.ranges, key) for claim, _ in holders):
+                importers = (node for claim, node in holders if is_in_ranges(claim.imported_ranges, key))
+                numbers[key] = next((node.token.number for node in importers), _NO_OWNER)
+        return numbers
 
     def _find_owners(self, keys: Set[bytes]) -> dict[bytes, int]:
         """Return the owner's number for each of `keys` that has one. The highest epoch wins a slot."""
@@ -291,8 +322,7 @@ class Cluster(ServerGroup):
             key: node.token.number
             for claim, node in sorted(claims, key=lambda item: item[0].epoch)
             for key in keys
-            if is_in_ranges(claim.ranges, key)
-            and any(node.get_value(name, key) is not None for name in node.copies)
+            if is_in_ranges(claim.ranges, key) and node.has_key(key)
         }
 
     def _receive_heads(self) -> None:
@@ -304,7 +334,9 @@ class Cluster(ServerGroup):
 
 
 def _sort_nodes(nodes: list[_Node], owner_number: int | None) -> list[_Node]:
-    """Return `nodes` with a key's owner first, if it has one."""
+    """Return `nodes` with a key's owner first, if it has one, or none of them for `_NO_OWNER`."""
+    if owner_number == _NO_OWNER:
+        return []
     return (
         nodes if owner_number is None else sorted(nodes, key=lambda node: node.token.number != owner_number)
     )

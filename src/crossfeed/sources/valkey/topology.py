@@ -28,10 +28,11 @@ class Primary(NamedTuple):
 
 
 class SlotClaim(NamedTuple):
-    """The first and last slot of each range that a node serves, and its configuration epoch."""
+    """The first and last slot of each range that a node serves or imports, and its configuration epoch."""
 
     epoch: int
     ranges: list[tuple[int, int]]
+    imported_ranges: list[tuple[int, int]]
 
 
 def connect_client(
@@ -172,7 +173,8 @@ def fetch_slot_claim(client: Client) -> SlotClaim:
     """Return what `client`'s node says of itself."""
     rows = map(str.split, client.execute("CLUSTER", "NODES").decode().splitlines())
     _, _, _, _, _, _, epoch, _, *slots = next(row for row in rows if "myself" in row[2].split(","))
-    return SlotClaim(int(epoch), _parse_slot_ranges(slots))
+    imported_slots = [text[1:].partition("-<-")[0] for text in slots if "-<-" in text]
+    return SlotClaim(int(epoch), _parse_slot_ranges(slots), _parse_slot_ranges(imported_slots))
 
 
 def _parse_slot_ranges(slots: Sequence[str]) -> list[tuple[int, int]]:
