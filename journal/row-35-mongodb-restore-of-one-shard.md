@@ -20,4 +20,4 @@ each shard's last event, or the knowledge that no shard has restarted:
 | A window since the backfill | Each session would start by reading the whole oplog |
 
 Tests: `test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap` (its largest case is the expected failure),
-`test_restarts_of_shards_under_load_are_no_gap`.
+`test_restarts_and_elections_of_shards_under_load_are_no_gap`.

@@ -69,7 +69,7 @@ def test_two_phase_commit_in_another_database_delays_nothing(cluster, client):
             delayed_shard.admin.command("configureFailPoint", "failCommand", mode="off")
 
 
-def test_restarts_of_shards_under_load_are_no_gap(cluster, client):
+def test_restarts_and_elections_of_shards_under_load_are_no_gap(cluster, client):
     shipments, keys = create_shipments(client, "restarted"), itertools.count(1)
 
     def insert_documents():
@@ -85,6 +85,11 @@ def test_restarts_of_shards_under_load_are_no_gap(cluster, client):
                 replica.read_until(lambda row_count=row_count: len(get_rows(replica)) > row_count + 20)
                 shard.kill()
                 shard.start()
+                catch_up_with_retries(replica)
+                replica.reopen()
+                with pymongo.MongoClient(shard.url) as direct:
+                    direct.admin.command("replSetStepDown", 1, force=True, secondaryCatchUpPeriodSecs=0)
+                    direct.admin.command("ping")  # Waits for the next primary.
                 catch_up_with_retries(replica)
                 replica.reopen()
         catch_up_with_retries(replica)
