@@ -11,3 +11,6 @@ transactions, and one query takes its tables' snapshots in turn too. Cycling wit
 with two busy tables, also those that read only one, so the poll then ends with its last reads.
 
 Test: `test_poll_has_table_states_that_coexisted`, whose last case is an expected failure.
+
+The tester of the connector fixes found that two busy tables made every poll store the whole index (200 MB in 50 s for a million rows each), because a
+table's second change in a poll forced a snapshot. The steps are now combined into one update. Test: `test_tables_that_change_in_every_pass_store_only_an_update`.

@@ -64,3 +64,27 @@ def test_limit_in_the_users_profile_does_not_shorten_a_scan(tmp_path):
             )
             with pytest.raises(TransientError, match="max_rows_to_read"):
                 replica.catch_up()
+
+
+def test_tables_that_change_in_every_pass_store_only_an_update(database, monkeypatch):
+    keys, read_changes = list(range(0, 2000, 50)), TableDiff.read_changes
+
+    def write_then_read(diff):
+        if keys:
+            key, name = keys.pop(len(keys) // 2), diff._table.name
+            database.execute(
+                f"ALTER TABLE {name} UPDATE rate = rate + 1 WHERE id IN (3, {key}, 1999)",
+                f"ALTER TABLE {name} DELETE WHERE id = {key + 1}",
+            )
+        yield from read_changes(diff)
+
+    for name in ("rates", "zones"):
+        database.create_rates(2000, name=name)
+    with database.follow(["rates", "zones"]) as replica:
+        state_count = len(replica.state)
+        with monkeypatch.context() as patch:
+            patch.setattr(TableDiff, "read_changes", write_then_read)
+            replica.catch_up()
+        assert len(replica.state) > state_count
+        replica.reopen()
+        database.assert_replicated(replica)

@@ -206,11 +206,11 @@ class ClickHouseSession(PollingSession):
             poll.errors[table.name] = str(error)
             return False
         poll.errors.pop(table.name, None)
+        if update := diff.update:
+            if earlier := poll.updates.get(table.name):  # A stored update has one step for each table.
+                update = earlier.combine_with(update, poll.indexes[table.name].entries.num_rows)
+            poll.updates[table.name] = update
         poll.indexes[table.name] = diff.index
-        if diff.update:
-            if table.name in poll.updates:  # A stored update has one step for each table.
-                self._state_sizes = []
-            poll.updates[table.name] = diff.update
         return diff.update is not None
 
     def _build_state_update(self, updates: dict[str, IndexUpdate]) -> StateUpdate | None:

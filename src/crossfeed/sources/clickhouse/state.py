@@ -22,6 +22,17 @@ class IndexUpdate:
     removed_indexes: NDArray[np.int64]
     added_entries: pa.Table
 
+    def combine_with(self, later: "IndexUpdate", entry_count: int) -> "IndexUpdate":
+        """Return one update for both. This one leaves `entry_count` entries, to which `later` applies."""
+        kept_count = entry_count - self.added_entries.num_rows
+        is_original = later.removed_indexes < kept_count
+        removed, indexes = np.sort(self.removed_indexes), later.removed_indexes[is_original]
+        original_indexes = indexes + np.searchsorted(removed - np.arange(len(removed)), indexes, "right")
+        of_added = IndexUpdate(later.removed_indexes[~is_original] - kept_count, later.added_entries)
+        return IndexUpdate(
+            np.union1d(removed, original_indexes), RowIndex(self.added_entries).apply_update(of_added).entries
+        )
+
 
 @dataclass(frozen=True)
 class RowIndex:
