@@ -17,3 +17,4 @@ PostgreSQL's own order depends on its plan. A window without ORDER BY is unchang
 
 **Regression:** An independent tester found that `string_agg(tag) FROM orders, unnest(tags) tag` listed all first elements, then
 all second ones. A function's ordinality is now a key only if the sources before it have an order too.
+The same tester saw that an inner `ORDER BY (a, b)` was refused, so a row's fields are now keys of their own.

@@ -60,6 +60,8 @@ ROUTES = "(SELECT scan_id, ARRAY[scan_id, 0, -1] AS stops FROM scans WHERE scan_
         f"SELECT scan_id, ARRAY(SELECT stop + 1 FROM unnest(stops) stop) FROM {ROUTES}",
         f"SELECT scan_id, array_agg(stop) FROM {ROUTES}, unnest(stops) stop GROUP BY 1",
         f"SELECT * FROM ({SORTED}) s LIMIT 5",
+        "SELECT array_agg(id) FROM (SELECT id FROM typed ORDER BY (i4, id) DESC) s",
+        "SELECT * FROM (SELECT id FROM typed ORDER BY (t, (i4, id))) s LIMIT 9",
         f"SELECT id, (SELECT scan_id FROM ({SORTED}) s WHERE shipment_id = id LIMIT 1) FROM terms",
     ],
 )

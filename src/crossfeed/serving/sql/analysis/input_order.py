@@ -75,12 +75,25 @@ class InputOrder:
     def _expose_query_order(self, query: tree.Query, alias: str) -> Iterator[tree.SortKey]:
         if not isinstance(query, tree.Select):
             return
-        for key in self._find_row_order(query):
+        for key in _expand_rows(self._find_row_order(query)):
             if key.value not in query.outputs:
                 query.outputs += (key.value,)
             yield key._replace(
                 value=tree.ColumnReference(key.value.type, alias, query.outputs.index(key.value))
             )
+
+
+def _expand_rows(keys: Iterable[tree.SortKey]) -> Iterator[tree.SortKey]:
+    """A row cannot be sorted once it has passed through an output. Its fields have NULL as the greatest."""
+    for key in keys:
+        if isinstance(key.value, tree.Row):
+            yield from _expand_rows(
+                tree.SortKey(field, key.is_descending, key.is_descending) for field in key.value.arguments
+            )
+        elif isinstance(key.value, tree.WholeRow):
+            return
+        else:
+            yield key
 
 
 def _returns_scalars(call: tree.FunctionCall) -> bool:
