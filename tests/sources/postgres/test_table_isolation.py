@@ -3,11 +3,13 @@
 import contextlib
 import dataclasses
 
+import pyarrow as pa
 import pytest
 
-from crossfeed.model.errors import TableRedefinedError
+from crossfeed.model.errors import TableRedefinedError, TransientError
 from crossfeed.model.predicates import Comparison
 from tests.sources.postgres.database import create_postgres_source
+from tests.sources.postgres.history import ONE_SNAPSHOT
 from tests.sources.predicates import with_predicate
 from tests.sources.replica import Replica
 
@@ -169,6 +171,26 @@ def test_only_a_new_table_waits_for_its_open_writer(database):
         replica.read_until(lambda: not replica.table_errors)
         replica.backfill()
         database.assert_replicated(replica)
+
+
+def test_lookup_includes_the_rows_of_a_writer_from_before_the_table_was_published(database):
+    with replicate(database, "orders") as replica:
+        replica.source.history_limits = ONE_SNAPSHOT
+        table = replica.tables["history"] = database.describe("history")
+
+        def has_history():
+            start_offset = replica.session.retain_history((0, 0))
+            return start_offset and start_offset <= replica.checkpoint.position.log_offset
+
+        with database.connect() as writer:
+            writer.execute("BEGIN; INSERT INTO history VALUES (1, 1)")
+            replica.reopen()
+            assert_orders_go_on(database, replica, ["history"])
+            replica.read_until(has_history)
+        replica.read_until(lambda: not replica.table_errors)
+        keys = pa.table({"id": pa.array([1], pa.int32())})
+        with contextlib.suppress(TransientError):  # No snapshot from after the commit is held yet.
+            assert replica.session.look_up_rows(table, keys, replica.checkpoint.position).num_rows == 1
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 - A transaction that has altered a table may have its commit in the log before the catalog shows it. So the
   table's rows at later positions are unknown until it has ended, and the catalog shows what it did.
 - The log lacks what a transaction wrote to a table before that was published. So no scan of the table may
-  start until it has ended, and the log has passed its commit.
+  start until it has ended, and the log has passed its commit. No lookup may use an earlier snapshot.
 
 Most such transactions are short, and the whole log waits for them. After `MAX_WAIT_SECONDS` it goes on, and
 each checkpoint has an error for the table. Its changes are still captured, so it needs no repair.
@@ -91,5 +91,5 @@ class BlockedTables:
                 )
             else:
                 del self.writer_xids[name]
-                monitor.min_checkpoint_lsn = fetch_head_lsn(connection)
+                monitor.min_checkpoint_lsn, monitor.has_unlogged_changes = fetch_head_lsn(connection), True
         return snapshot
