@@ -20,6 +20,8 @@ def assert_texts_replicated(database, replica):
         ("xml", [XML, "E'\\n\\n\\ntext'", """'<?xml version="1.1" standalone="yes"?><é/>'""", "''"]),
         ("tsquery", ["''", "'a & !b'"]),
         ("tsquery", ["''"]),
+        ("int2vector", ["''", "'0'", "'1 2'"]),
+        ("oidvector", ["''", "'0'", "'1 2'"]),
     ],
 )
 def test_logged_value_has_the_text_of_a_scan(database, type_name, values):
@@ -76,6 +78,24 @@ def test_rename_that_changes_the_text_of_values_is_a_gap(orders, type_name, valu
         replica.reopen()
         replica.catch_up()
         assert list(replica.table_gaps) == ["items"]
+
+
+@pytest.mark.parametrize(
+    "type_name", ["regproc", "regoperator", "regcollation", "regconfig", "regdictionary"]
+)
+def test_dropped_temporary_object_is_no_gap(database, type_name):
+    database.execute(f"""
+        CREATE TABLE items (id int PRIMARY KEY, item {type_name});
+        CREATE FUNCTION pg_temp.negate(int) RETURNS int LANGUAGE sql AS 'SELECT -$1';
+        CREATE OPERATOR pg_temp.!!! (RIGHTARG = int, FUNCTION = pg_temp.negate);
+        CREATE COLLATION pg_temp.bytewise FROM "C";
+        CREATE TEXT SEARCH CONFIGURATION pg_temp.words (COPY = simple);
+        CREATE TEXT SEARCH DICTIONARY pg_temp.words (TEMPLATE = simple)""")
+    with database.replicate("items") as replica:
+        replica.table_gaps = {}
+        database.execute("DISCARD TEMP; INSERT INTO items VALUES (1, '1')")
+        replica.catch_up()
+        assert not replica.table_gaps
 
 
 def test_every_oid_alias_type_is_captured(database):

@@ -16,14 +16,14 @@ _IS_TEMPORARY = "::regnamespace::text ~ '^pg_(toast_)?temp_'"
 _OBJECTS = {
     "regclass": f"pg_class WHERE {_USER_OBJECT} AND relpersistence <> 't' "
     "AND relnamespace <> 'pg_toast'::regnamespace",
-    "regcollation": f"pg_collation WHERE {_USER_OBJECT}",
-    "regconfig": "pg_ts_config",
-    "regdictionary": "pg_ts_dict",
+    "regcollation": f"pg_collation WHERE {_USER_OBJECT} AND NOT collnamespace{_IS_TEMPORARY}",
+    "regconfig": f"pg_ts_config WHERE NOT cfgnamespace{_IS_TEMPORARY}",
+    "regdictionary": f"pg_ts_dict WHERE NOT dictnamespace{_IS_TEMPORARY}",
     "regnamespace": f"pg_namespace WHERE NOT oid{_IS_TEMPORARY}",
-    "regoper": f"pg_operator WHERE {_USER_OBJECT}",
-    "regoperator": f"pg_operator WHERE {_USER_OBJECT}",
-    "regproc": f"pg_proc WHERE {_USER_OBJECT}",
-    "regprocedure": f"pg_proc WHERE {_USER_OBJECT}",
+    "regoper": f"pg_operator WHERE {_USER_OBJECT} AND NOT oprnamespace{_IS_TEMPORARY}",
+    "regoperator": f"pg_operator WHERE {_USER_OBJECT} AND NOT oprnamespace{_IS_TEMPORARY}",
+    "regproc": f"pg_proc WHERE {_USER_OBJECT} AND NOT pronamespace{_IS_TEMPORARY}",
+    "regprocedure": f"pg_proc WHERE {_USER_OBJECT} AND NOT pronamespace{_IS_TEMPORARY}",
     "regrole": "pg_roles",
     "regtype": f"pg_type WHERE {_USER_OBJECT} AND NOT typnamespace{_IS_TEMPORARY}",
 }

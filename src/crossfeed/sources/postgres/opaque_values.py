@@ -6,6 +6,7 @@ that starts with a newline. So for such types, the server checks that the result
 A value that fails either way is left to a repair of its table.
 """
 
+import struct
 from collections.abc import Mapping
 
 import psycopg
@@ -17,8 +18,14 @@ from crossfeed.sources.postgres.results import read_column
 from crossfeed.sources.postgres.types import BYTEA_OID, CatalogType, iterate_members
 
 _VALUES_PER_QUERY = 10_000
-_XML_OID, _TSQUERY_OID, _JSONPATH_OID = 142, 3615, 4072
-_EMPTY_TSQUERY = bytes(4)
+_XML_OID, _JSONPATH_OID = 142, 4072
+# By type OID, the empty `tsquery`, `int2vector` and `oidvector`. The server sends them, but cannot read them.
+# A vector has a dimension count, flags, an element type, a length and a lower bound.
+_EMPTY_VALUES = {
+    3615: bytes(4),
+    22: struct.pack(">5i", 1, 0, 21, 0, 0),
+    30: struct.pack(">5i", 1, 0, 26, 0, 0),
+}
 # A record of one field starts with a field count, a type and a length.
 _CHECKED_CALL = "CASE WHEN substr(record_send(ROW(${0})), 13) = ${1} THEN concat(${0}) END"
 # Rollback, insufficient resources, an unavailable lock, an operator's intervention and a system error.
@@ -44,8 +51,8 @@ def _fetch_texts(connection: Connection, values: list[bytes], type_oid: int, is_
     # One parameter for each value, because an array type has no array type.
     calls, parameters = [], list[bytes]()
     for value in values:
-        if (type_oid, value) == (_TSQUERY_OID, _EMPTY_TSQUERY):
-            calls.append("''")  # The server sends this value, but cannot read it.
+        if value == _EMPTY_VALUES.get(type_oid):
+            calls.append("''")
         elif is_checked:
             parameters += [value, value]
             calls.append(_CHECKED_CALL.format(len(parameters) - 1, len(parameters)))
