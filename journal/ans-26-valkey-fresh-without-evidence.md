@@ -15,3 +15,7 @@ replica looks like a current one. Cost: one more connection, and 2 s at the star
 Tests: `test_head_is_confirmed_without_sentinels_only_while_every_replica_follows`, `test_head_of_a_late_replica_is_its_primarys`,
 `test_replica_with_a_silent_link_has_no_head`.
 Expected failure: `test_head_of_a_late_replica_is_not_reached_without_access_to_its_primary`.
+
+Two costs that the tester of the connector fixes pointed out are kept. A dead replica that the Sentinels list counts as one that may have been
+promoted: ignoring those with `s_down` would trust a Sentinel on the old primary's side of a partition. And with a `repl-ping-replica-period`
+above 11 s, an idle replica whose primary capture cannot ask is unreachable between PINGs, because it looks like one with a dead link.

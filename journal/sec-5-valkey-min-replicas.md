@@ -24,3 +24,13 @@ Test: `test_primary_without_its_write_quorum_holds_no_other`.
 
 A user with the manual's ACL, or a server without `CONFIG`, was refused although the replicas were healthy. Capture now assumes the
 value 1 there, so `+config|get` matters only for a higher one. `test_write_quorum_needs_no_permission_for_config` replaces the test of the refusal.
+
+## Without `CONFIG GET`
+
+`INFO` shows that `min-replicas-to-write` is positive, but not its value: a primary with one good replica gives the same reply for 1 and
+for 2. Requiring as many replicas as were ever seen would make the views stale whenever one of two replicas is down under the usual value 1,
+and would still miss a first start. So a value above 1 stays open. Expected failure:
+`test_capture_without_permission_for_config_does_not_stand_in_for_a_second_replica`.
+
+`INFO` does show the server's own count of good replicas. That count, less the current consumers, now bounds capture's count, so a
+`min-replicas-max-lag` below 10 holds too. Test: `test_capture_without_permission_for_config_does_not_stand_in_for_a_late_replica`.

@@ -6,6 +6,8 @@ import pytest
 import valkey
 
 from crossfeed.model.errors import TransientError
+from crossfeed.sources.valkey.replication_info import WriteQuorum
+from crossfeed.sources.valkey.topology import connect_to_primaries
 from crossfeed.testbed.proxy import Proxy
 from tests.sources.valkey.support import (
     build_replica,
@@ -57,6 +59,32 @@ def test_write_quorum_needs_no_permission_for_config(servers):
         standby.kill()
         with pytest.raises(TransientError, match="min-replicas-to-write 1"):
             replica.read_until(lambda: not replica.session.fetch_head(), timeout=20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="INFO does not show min-replicas-to-write")
+def test_capture_without_permission_for_config_does_not_stand_in_for_a_second_replica(servers):
+    primary, _, _ = servers
+    client = connect(primary)
+    with start_replica(primary.url) as replica:
+        run_commands(client, "CONFIG SET min-replicas-to-write 2; ACL SETUSER default -config")
+        with suppress(TransientError):
+            replica.reopen()
+            replica.catch_up()
+            assert client.info("replication")["min_slaves_good_slaves"] < 2
+
+
+def test_capture_without_permission_for_config_does_not_stand_in_for_a_late_replica(servers):
+    """With a min-replicas-max-lag below 5, the server counts only capture."""
+    primary, _, _ = servers
+    run_commands(connect(primary), "ACL SETUSER default -config")
+    info = {
+        "role": "master",
+        "slave0": "ip=127.0.0.1,port=6380,state=online,offset=14,lag=5",
+        "slave1": "ip=127.0.0.1,port=0,state=online,offset=0,lag=0",
+    }
+    with connect_to_primaries(build_source(primary.url).context) as (client,):
+        assert WriteQuorum(client).is_met(info | {"min_slaves_good_slaves": "2"})
+        assert not WriteQuorum(client).is_met(info | {"min_slaves_good_slaves": "1"})
 
 
 def test_head_of_a_late_replica_is_its_primarys(servers):

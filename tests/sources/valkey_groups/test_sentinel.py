@@ -4,7 +4,9 @@ from contextlib import ExitStack, suppress
 import pytest
 import valkey
 
+from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.valkey_groups import SentinelServer
 from tests.background import run_repeatedly
 from tests.rebuild.support import ObservedPipeline
@@ -164,3 +166,37 @@ def test_stored_primary_of_another_service_is_not_preferred(service, tmp_path):
         replica.source = build_source(url.replace("=main", "=green"))
         replica.reopen()
         assert_converges(replica, connect(green))
+
+
+@pytest.fixture
+def stale_sentinel(service, tmp_path):
+    """A Sentinel with the epoch 0, whose primary is not the one that `service` has promoted."""
+    _, standby, sentinel, _ = service
+    wait_until(lambda: start_failover(sentinel))
+    wait_until(lambda: connect(sentinel).info("sentinel")["master0"]["address"].endswith(f":{standby.port}"))
+    with build_server(tmp_path / "old") as old, SentinelServer(tmp_path / "stale", old) as stale:
+        yield stale
+
+
+def test_identity_is_that_of_the_primary_with_the_stored_epoch(service, stale_sentinel):
+    _, _, sentinel, _ = service
+    url = f"valkey://127.0.0.1:{stale_sentinel.port},127.0.0.1:{sentinel.port}?sentinel_service=main"
+    with start_replica(url) as replica:
+        expected = replica.source.fetch_identity([])
+        sentinel.kill()
+        assert replica.source.fetch_identity([], replica.checkpoint) == expected
+
+
+def test_lower_epoch_behind_one_host_is_accepted_only_once_the_primary_is_gone(service, stale_sentinel):
+    _, standby, sentinel, _ = service
+    with ExitStack() as stack, ExitStack() as first_route:
+        proxy = first_route.enter_context(Proxy(sentinel.port))
+        replica = stack.enter_context(start_replica(f"valkey://127.0.0.1:{proxy.port}?sentinel_service=main"))
+        first_route.close()
+        stack.enter_context(Proxy(stale_sentinel.port, Address(proxy.host, proxy.port)))
+        with pytest.raises(TransientError, match="is still a primary"):
+            replica.reopen()
+        standby.kill()
+        replica.reopen()
+        replica.catch_up()
+        assert not replica.rows["tiers"]

@@ -13,6 +13,7 @@ from crossfeed.sources.valkey.client import Client
 
 # Capture announces the port 0.
 _REPLICA_LAG_PATTERN = re.compile(r",port=[1-9]\d*,state=online,offset=\d+,lag=(\d+)")
+_CURRENT_CONSUMER_PATTERN = re.compile(r",port=0,state=online,offset=\d+,lag=[01]\b")
 _SETTINGS_LIFETIME_SECONDS = 1.0
 # Without CONFIG GET, INFO shows only that min-replicas-to-write is positive. The lag is the server's default.
 _ASSUMED_SETTINGS = (1, 10)
@@ -46,19 +47,25 @@ class WriteQuorum:
             return True
         if time.monotonic() >= self._expires_at:
             self._refresh_settings()
-        min_count, max_lag_seconds = self._settings
-        return count_replicas(info, max_lag_seconds) >= min_count
+        return self._count_good_replicas(info) >= self._settings[0]
 
     def check_replicas(self, info: Mapping[str, str]) -> None:
         """Raise `TransientError` if a server outside a cluster needs more replicas than it has."""
         if not self._client.is_cluster_node and not self.is_met(info):
-            min_count, max_lag_seconds = self._settings
             raise TransientError(
-                f"{self._client.connection.label} has {count_replicas(info, max_lag_seconds)} current "
-                f"replicas and min-replicas-to-write {min_count}. Capture stays disconnected, because it "
+                f"{self._client.connection.label} has {self._count_good_replicas(info)} current replicas "
+                f"and min-replicas-to-write {self._settings[0]}. Capture stays disconnected, because it "
                 "would count as a replica.",
                 "Restore the replicas, or lower min-replicas-to-write.",
             )
+
+    def _count_good_replicas(self, info: Mapping[str, str]) -> int:
+        """The server's own count applies the actual `min-replicas-max-lag`, but is up to a second old."""
+        replica_count = count_replicas(info, self._settings[1])
+        if self._settings is not _ASSUMED_SETTINGS:
+            return replica_count
+        consumer_count = len(_CURRENT_CONSUMER_PATTERN.findall("\n".join(info.values())))
+        return min(replica_count, max(int(info["min_slaves_good_slaves"]) - consumer_count, 0))
 
     def _refresh_settings(self) -> None:
         names = (b"min-replicas-to-write", b"min-replicas-max-lag")

@@ -37,7 +37,12 @@ from crossfeed.sources.valkey.server_group import SingleServer
 from crossfeed.sources.valkey.state import ChunkDescriptor, ResumeToken, StateLog, decode_record
 from crossfeed.sources.valkey.table_copy import Difference
 from crossfeed.sources.valkey.table_layout import TableLayout
-from crossfeed.sources.valkey.topology import connect_client, find_sentinel_primary
+from crossfeed.sources.valkey.topology import (
+    check_lower_epoch,
+    connect_client,
+    find_sentinel_primary,
+    select_url_token,
+)
 from crossfeed.sources.valkey.urls import parse_url
 
 _MAX_BATCH_BYTES = 64 << 20
@@ -62,7 +67,7 @@ class ValkeySession(SourceSession):
         )
         token = decode_record(request.checkpoint.resume_token, ResumeToken) if request.checkpoint else None
         url = parse_url(context.url, context.label)
-        known = token if token and token.url_addresses == url.addresses else ResumeToken(None, None)
+        known = select_url_token(url, token)
         primary = (
             find_sentinel_primary(context, url, known.sentinel_primary, counts_replicas=True)
             if url.sentinel_service
@@ -72,9 +77,10 @@ class ValkeySession(SourceSession):
         with contextlib.ExitStack() as on_error:
             on_error.enter_context(self._connections)
             if primary:
+                check_lower_epoch(context, url, known, primary)
                 client = Client(context, primary.address, url.login)
             else:
-                client = connect_client(context, url, [node.address for node in known.nodes])
+                client = connect_client(context, url, known)
             self._connections.callback(client.close)
             if token and bool(token.nodes) != client.is_cluster_node:
                 raise LogGapError(f"{context.label} has entered or left cluster mode.")

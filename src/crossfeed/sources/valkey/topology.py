@@ -35,14 +35,18 @@ class SlotClaim(NamedTuple):
     imported_ranges: list[tuple[int, int]]
 
 
-def connect_client(
-    context: ShardContext, url: SourceUrl, fallback_addresses: Sequence[Address] = ()
-) -> Client:
+def select_url_token(url: SourceUrl, token: ResumeToken | None) -> ResumeToken:
+    """Return `token` if its servers were found through the hosts of `url`, and otherwise an empty one."""
+    return token if token and token.url_addresses == url.addresses else ResumeToken(None, None)
+
+
+def connect_client(context: ShardContext, url: SourceUrl, token: ResumeToken | None = None) -> Client:
     """Connect to the URL's server, to the primary that its Sentinels name, or to any node of its cluster."""
+    token = select_url_token(url, token)
     if url.sentinel_service:
-        return Client(context, find_sentinel_primary(context, url).address, url.login)
+        return Client(context, find_sentinel_primary(context, url, token.sentinel_primary).address, url.login)
     errors = []
-    for address in dict.fromkeys([*url.addresses, *fallback_addresses]):
+    for address in dict.fromkeys([*url.addresses, *(node.address for node in token.nodes)]):
         try:
             client = Client(context, address, url.login)
         except TransientError as error:
@@ -69,13 +73,9 @@ def connect_client(
 
 @contextmanager
 def connect_to_primaries(context: ShardContext, token: ResumeToken | None = None) -> Iterator[list[Client]]:
-    """Connect to each server that holds keys of the source. `token` has further nodes of a cluster."""
+    """Connect to each server that holds keys of the source. `token` has the servers that capture knows."""
     url = parse_url(context.url, context.label)
-    nodes = token.nodes if token and token.url_addresses == url.addresses else []
-    with (
-        closing(connect_client(context, url, [node.address for node in nodes])) as client,
-        ExitStack() as stack,
-    ):
+    with closing(connect_client(context, url, token)) as client, ExitStack() as stack:
         primaries = list_primaries(client) if client.is_cluster_node else []
         clients = [stack.enter_context(closing(Client(context, p.address, url.login))) for p in primaries]
         for primary_client in clients:
@@ -130,6 +130,32 @@ def find_sentinel_primary(
             return known_primary
         return max(answers)
     raise next(result for result in results if isinstance(result, CrossfeedError))
+
+
+def check_lower_epoch(
+    context: ShardContext, url: SourceUrl, token: ResumeToken, primary: SentinelPrimary
+) -> None:
+    """Raise `TransientError` if `primary` has a lower epoch than that of `token`, which is still a primary.
+
+    Recreated Sentinels give such an answer. So does one that has missed a failover, and it can be the only
+    one to answer if the URL's host is a load balancer.
+    """
+    known = token.sentinel_primary
+    if not known or known.service != primary.service:
+        return
+    if known.epoch <= primary.epoch or known.address == primary.address:
+        return
+    try:
+        with closing(Client(context, known.address, url.login, _SENTINEL_TIMEOUT_SECONDS)) as client:
+            info = client.fetch_info("replication")
+    except CrossfeedError:
+        return
+    if info["role"] == "master" and info["master_replid"] == token.replication_id:
+        raise TransientError(
+            f"{context.label}: Sentinel names {primary.address} in epoch {primary.epoch}, but "
+            f"{known.address} of epoch {known.epoch} is still a primary.",
+            f"If the Sentinels were recreated, stop {known.address} or make it a replica.",
+        )
 
 
 def list_primaries(client: Client) -> list[Primary]:
