@@ -64,3 +64,27 @@ def test_key_from_two_tables_takes_linear_work(match_counts):
         LEFT JOIN db.p ON p.ref = o.id AND p.sku = i.sku"""
     assert count_view_rows(tables.load_view(sql)) == tables.compute_expected_rows(sql)
     assert sum(match_counts) < 20_000
+
+
+@pytest.mark.parametrize("calendar_join", ["JOIN", "LEFT JOIN"])
+@pytest.mark.parametrize("period_join", ["JOIN", "LEFT JOIN"])
+@pytest.mark.parametrize("calendar_size", [ROW_COUNT, 10**4, 900_000])
+def test_periods_do_not_multiply_if_a_dimension_has_the_day(
+    calendar_join, period_join, calendar_size, match_counts
+):
+    tables = LiteralTables(
+        o=("id BIGINT; code BIGINT; ref BIGINT", 10**6, f"SELECT range, 1, range FROM range({ROW_COUNT})"),
+        d=("id BIGINT; day BIGINT", calendar_size, f"SELECT range, range FROM range({ROW_COUNT})"),
+        x=(*PERIODS, PERIOD_ROWS),
+        y=(*PERIODS, PERIOD_ROWS),
+    )
+    sql = (
+        f"SELECT o.id, d.day, x.id AS x, y.id AS y FROM db.o {calendar_join} db.d ON d.id = o.ref"
+        + "".join(
+            f" {period_join} db.{n} ON {n}.code = o.code AND d.day BETWEEN {n}.first_day AND {n}.last_day"
+            for n in "xy"
+        )
+    )
+    cluster = tables.load_view(sql)
+    assert len(cluster.stored["view"]) == ROW_COUNT and sum(match_counts) < ROW_COUNT**3
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)

@@ -23,6 +23,27 @@ def is_dimension(plan: Plan, input_index: int, row_counts: Mapping[str, int]) ->
     )
 
 
+def find_range_inputs(plan: Plan) -> set[int]:
+    """Return the view's inputs that a conjunct reads together with another side of a multiplying join.
+
+    Such a conjunct, like a test for a validity period, may be all that keeps the stored rows from being a
+    product of tables. A single join to the children of input 0 gives no more rows than its tables have.
+    """
+    view, roots, multiplying = plan.view, [0], []
+    for right, join in enumerate(view.joins, start=1):
+        is_unique = _is_key(plan, view.inputs[right], join.right_columns)
+        roots.append(roots[join.left_input] if is_unique else right)
+        multiplying += [] if is_unique else [join]
+    if len(multiplying) <= 1 and all(
+        join.left_input == 0 and _is_key(plan, view.inputs[0], join.left_columns) for join in multiplying
+    ):
+        return set()
+    conditions = [view.filter, *(join.condition for join in view.joins if join.kind == "inner")]
+    conjuncts = [item for condition in conditions if condition for item in condition.list_conjuncts()]
+    groups = [{argument.input_index for argument in item.arguments} for item in conjuncts]
+    return {index for group in groups if len({roots[index] for index in group}) > 1 for index in group}
+
+
 def estimate_row_count(plan: Plan, relation: str, row_counts: Mapping[str, int]) -> int:
     if relation in row_counts:
         return row_counts[relation]

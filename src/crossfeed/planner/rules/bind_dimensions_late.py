@@ -9,12 +9,12 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from crossfeed.model.plan import Plan
-from crossfeed.planner.dimensions import is_dimension, rearrange_inputs
+from crossfeed.planner.dimensions import find_range_inputs, is_dimension, rearrange_inputs
 from crossfeed.planner.safety import build_binding
 
 
 def bind_dimensions_late(plan: Plan, row_counts: Mapping[str, int]) -> Plan:
-    view, fact_inputs, dimensions = plan.view, {0}, []
+    view, fact_inputs, dimensions = plan.view, {0, *find_range_inputs(plan)}, []
     for right, join in reversed(list(enumerate(view.joins, start=1))):
         condition_inputs = (
             {item.input_index for item in join.condition.arguments} if join.condition else set()
