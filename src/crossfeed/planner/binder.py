@@ -71,9 +71,12 @@ class Binder:
         self.rewriter.unread_variables = set() if mirrors else None
 
     def bind_view(self, view_name: str) -> Query:
-        query = self._bind_named_view(view_name)
+        return self._strip_outputs(self._bind_named_view(view_name))
+
+    def _strip_outputs(self, query: Query, kept_indexes: Sequence[int] = ()) -> Query:
+        """Return `query` without the padding of its outputs, except those at `kept_indexes`."""
         padded = [index for index, (_, value) in enumerate(query.outputs) if value.source_type == PADDED_CHAR]
-        return self._convert_outputs(query, padded, strip_padding)
+        return self._convert_outputs(query, [i for i in padded if i not in kept_indexes], strip_padding)
 
     def _bind_named_view(self, view_name: str) -> Query:
         with name_view_in_errors(view_name):
@@ -178,6 +181,7 @@ class Binder:
             union_types.append(source_types.pop() if len(source_types) == 1 else resolve_union_type(terms))
         padded = [index for index, source_type in enumerate(union_types) if source_type == PADDED_CHAR]
         branches = [self._convert_outputs(branch, padded, add_padding) for branch in branches]
+        branches = [self._strip_outputs(branch, padded) for branch in branches]
         outputs, converted = [], []
         for index, (column, source_type) in enumerate(zip(columns, union_types, strict=True)):
             values = [branch.outputs[index][1] for branch in branches]

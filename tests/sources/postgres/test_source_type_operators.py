@@ -85,8 +85,6 @@ def test_computed_varchar_compares_as_char(database):
         sql = f"SELECT id FROM pairs p WHERE {condition}"
         rows = compute_rows(plan_query(database, sql), source_rows)
         assert Counter(rows) == Counter(database.execute(sql)), condition
-    with pytest.raises(ConfigError, match="and other text"):
-        plan_query(database, "SELECT a FROM pairs UNION SELECT b FROM pairs")
 
 
 @pytest.mark.parametrize("second_type", ["char(3)", "char(5)", "varchar", "text"])
@@ -99,14 +97,26 @@ def test_each_char_value_keeps_its_own_padding(database, second_type):
         *("greatest(a, b)", "least(b, a)", "(ARRAY[a, b])[1 + id % 2]", "coalesce(coalesce(a, 'c'), b)"),
     ]
     relations = [f"SELECT id, {value} AS c FROM pairs" for value in values]
-    for other in ["'c'", *["b"] * second_type.startswith("char")]:
-        relations.append(f"SELECT id, a AS c FROM pairs UNION ALL SELECT id, {other} FROM pairs")
+    for first, second, operator in [
+        *(("a", "'c'", "UNION ALL"), ("a", "'c '", "UNION"), ("a", "b", "UNION ALL"), ("a", "b", "UNION")),
+        *(("b", "a", "UNION"), ("coalesce(a, b)", "b", "UNION ALL"), ("b", "coalesce(a, b)", "UNION ALL")),
+    ]:
+        relations.append(f"SELECT id, {first} AS c FROM pairs {operator} SELECT id, {second} FROM pairs")
     for relation in relations:
         outputs = "c LIKE '%c', c LIKE 'c__', c ~ 'c $', c = 'c', c < 'c ', c || '|', length(c)"
         for sql in [
-            f"SELECT id, {outputs} FROM ({relation}) r",
+            # Which of several equal values a UNION keeps, and so its padding, is unspecified.
+            f"SELECT id, {'length(c)' if 'UNION SELECT' in relation else outputs} FROM ({relation}) r",
             f"SELECT count(*) FROM ({relation}) r GROUP BY c",
             f"SELECT id, c FROM ({relation}) r",
         ]:
             expected = database.execute(sql.replace("id, c FROM", "id, c::text FROM"))
             assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(expected), sql
+
+
+@pytest.mark.xfail(strict=True, reason="a bpchar without a length is stored without its trailing spaces")
+def test_pattern_sees_the_trailing_spaces_of_a_bpchar_without_a_length(database):
+    load_pairs(database, "char(3)", ["q", "q "], "bpchar")
+    source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
+    sql = "SELECT id, b LIKE 'q_', coalesce(a, b) LIKE 'q_' FROM pairs"
+    assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(database.execute(sql))

@@ -38,14 +38,13 @@ def resolve_source_type(operands: Sequence[Term]) -> SourceType | None:
 
 def resolve_union_type(branches: Sequence[Term]) -> SourceType | None:
     """Return the type of a column of a `UNION`, which has a value in each of `branches`."""
+    if {term.kind for term in branches} - {""} == {"char"}:
+        first = next((term for term in branches if not term.is_literal), branches[0])
+        return resolve_char_type(branches) if first.kind == "char" else None
     source_type = resolve_source_type(branches)
     texts = {term.literal_text for term in branches if term.literal_text is not None}
-    if source_type and source_type.kind == "char" and any(text.endswith(" ") for text in texts):
-        raise build_refusal("the UNION of char(n) and a literal with trailing spaces", "Remove the spaces.")
     if source_type is None and any(term.kind == "char" for term in branches):
-        raise build_refusal("the UNION of char(n) and other text", "Cast the char(n) to VARCHAR.")
-    if source_type and source_type.kind == "char":
-        return resolve_char_type(branches)
+        raise build_refusal("the UNION of char(n) and citext or an enum", "Cast the char(n) to VARCHAR.")
     if source_type and source_type.kind == "enum":
         if not texts.issubset(source_type.labels):
             return None

@@ -1,0 +1,15 @@
+# A union of a `char(n)` choice and text was refused
+
+A tester of the fix for ROW-30 gave three leads.
+
+1. `coalesce(char_col, text_col)` in a `UNION` with text was newly refused. The choice now has PostgreSQL's type, `char`,
+   and every union of `char` and text was refused. Fix: such a union has the type of its first branch, as in PostgreSQL.
+   Test: `test_each_char_value_keeps_its_own_padding`, which compares with PostgreSQL. It replaces the assertion of the
+   refusal.
+2. The output of `coalesce(char_col, text_col)` lacks the text's trailing spaces, which the second release kept. Left as it
+   is: the value is a `char` in PostgreSQL, and every `char` is output as PostgreSQL's cast to `text` gives it. With the
+   spaces, the column could not be served as a `bpchar`, whose stored values have none. `char_col::VARCHAR` keeps them.
+3. Open: `LIKE 'q_'` misses `'q '` in a `bpchar` column without a length, with or without `coalesce`. The connector strips
+   the spaces, as in the second release, and the type does not say how many there were. A fix has to store them, which
+   changes mirrors, keys, checksums and pushed-down predicates. It was not attempted. Strict xfail:
+   `test_pattern_sees_the_trailing_spaces_of_a_bpchar_without_a_length`.
