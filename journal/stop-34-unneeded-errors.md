@@ -25,5 +25,5 @@ Cost: that stage stores the groups a second time, and a step takes time for ever
 - A `GROUP BY` subquery whose group a later join or filter drops. The mechanism above would do, but would store every
   aggregate twice. A correlated `ORDER BY ... LIMIT` likewise blocks at an error in any group's sort key.
 
-Tests: the cases of `tests/engine/test_error_cells.py`, and the last three of `test_expression_failures.py`, of which
-two are expected to fail.
+Tests: the cases of `tests/engine/test_error_cells.py`, and those of `test_expression_failures.py`, where each open
+case is expected to fail.

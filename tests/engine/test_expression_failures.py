@@ -179,3 +179,43 @@ def test_excluded_failure_does_not_depend_on_the_order_of_changes():
     tables.database.execute("UPDATE db.a SET text = '-1'")
     tables.upsert_tables(cluster, "a")
     assert cluster.errors == errors
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT o.id, s.depot {} QUALIFY row_number() OVER (PARTITION BY s.depot ORDER BY o.id) = 1",
+        "SELECT s.depot, count(*) AS n {} GROUP BY s.depot",
+        "SELECT o.id, d.id AS depot {} LEFT JOIN db.d ON d.id = s.depot",
+    ],
+    ids=["ranking", "aggregate", "join"],
+)
+def test_row_with_an_unknown_partition_key_is_deleted_from_its_partition(template, worker_count):
+    tables = LiteralTables(
+        o=("id BIGINT", 10**8, "FROM range(20)"),
+        s=("id BIGINT; ref BIGINT; depot BIGINT", 10**8, "SELECT range, range, range % 5 FROM range(20)"),
+        p=("id BIGINT; text VARCHAR", 10**8, "SELECT range, '1' FROM range(20)"),
+        d=("id BIGINT", 10**8, "FROM range(5)"),
+    )
+    sql = template.format(
+        "FROM db.o LEFT JOIN (SELECT s.* FROM db.s JOIN db.p USING (id) WHERE text::INT < 8) s ON ref = o.id"
+    )
+    cluster = tables.load_view(sql, worker_count)
+    for text in "x1":
+        tables.database.execute(f"UPDATE db.p SET text = '{text}' WHERE id < 8")
+        tables.upsert_tables(cluster, "p")
+        assert bool(cluster.errors.blocking.count) == (text == "x")
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a ranking blocks on an error in any group, also one with no outer row"
+)
+def test_error_in_the_sort_key_of_an_unused_correlated_limit_does_not_block():
+    tables = LiteralTables(
+        o=("id BIGINT", 10**6, "VALUES (1)"),
+        s=("id BIGINT; ref BIGINT; text VARCHAR", 10**6, "VALUES (7, 1, '5'), (8, 2, 'x')"),
+    )
+    sql = "SELECT (SELECT s.id FROM db.s WHERE s.ref = o.id ORDER BY text::INT LIMIT 1) AS first FROM db.o"
+    assert count_view_rows(tables.load_view(sql)) == {(7,): 1}

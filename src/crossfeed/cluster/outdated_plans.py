@@ -8,7 +8,10 @@ import math
 import re
 
 from crossfeed.cluster.source_catalog import SourceCatalog
+from crossfeed.engine.layout import build_layouts, get_lineage_name
 from crossfeed.model.operations import Aggregate, TopRows, UnionAll
+from crossfeed.model.plan import Plan
+from crossfeed.planner.dimensions import find_range_inputs
 from crossfeed.storage.records import ViewDefinition
 
 PLANNER_VERSION = 1
@@ -28,6 +31,23 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
         or any(isinstance(item, TopRows) for item in plan.stages)  # Row ids broke ties.
         or any(isinstance(item, Aggregate) for item in plan.stages)  # Names in HAVING, and outer columns.
         or any(join.condition for stage in plan.join_stages for join in stage.joins)  # Repeated rows.
+        or _may_have_misrouted_deletes(plan)
+        or bool(plan.binding and max(find_range_inputs(plan), default=0) >= plan.binding.fact_input_count)
+    )
+
+
+def _may_have_misrouted_deletes(plan: Plan) -> bool:
+    """A row whose left join had an unknown match was deleted from another partition than its own."""
+    layouts = build_layouts(plan)
+    return any(
+        stage.partition_by
+        and get_lineage_name(stage.name) not in layouts
+        and any(
+            join.kind == "left" and layouts[name].error_names and not layouts[name].table
+            for name, join in zip(stage.inputs[1:], stage.joins, strict=True)
+        )
+        for stage in plan.join_stages
+        if stage is not plan.view
     )
 
 

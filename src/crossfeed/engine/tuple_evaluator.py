@@ -107,6 +107,18 @@ class TupleEvaluator:
         values = self._evaluator.evaluate_outputs(outputs, columns.__getitem__, row_count)
         return EvaluatedTuples(tuples, values, pa.nulls(row_count, pa.int64()), _build_null_causes(tuples))
 
+    def read_copied_output(self, output: Output, tuples: Tuples) -> pa.Array:
+        """Return what `evaluate_tuples` gave for `output`, a plain column of a stage without conditions.
+
+        That is NULL where the match of the column's input is unknown, which the stored rows alone decide.
+        """
+        [column] = output.expression.arguments
+        values = self._reader.read_column(column, tuples)
+        if column.input_index == 0 or not self._may_have_errors(tuples):
+            return values
+        is_known = ~get_validity(self._trace_joins(tuples)[0][column.input_index])
+        return scatter_values(values.filter(is_known), is_known)
+
     def _may_have_errors(self, tuples: Tuples) -> bool:
         return self._has_failed_match or any(
             relation.has_errors(slots)

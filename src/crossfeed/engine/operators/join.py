@@ -77,7 +77,7 @@ class JoinOperator(Operator):
             added = join.evaluator.evaluate_tuples(select_own_tuples(join.find_added()))
             deleted_keys = self._hot_keys.read_keys(reader, deleted)
             deleted_values = [
-                reader.read_column(self._stage.outputs[index].expression.arguments[0], deleted)
+                join.evaluator.read_copied_output(self._stage.outputs[index], deleted)
                 for index in self._partition_indexes
             ]
         added_keys = self._hot_keys.read_keys(reader, added.tuples)
