@@ -1,12 +1,16 @@
 """A view that an earlier release may have computed wrongly is rebuilt from its mirrors, and no other is."""
 
+import pytest
 from msgspec.structs import replace
 
+from crossfeed.cluster.catalog import compute_sql_digest, reconcile_catalog
+from crossfeed.cluster.outdated_plans import has_outdated_plan
 from crossfeed.config.loader import load_config
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import CATALOG_KEY, Catalog
+from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition
 from crossfeed.testbed.servers import PostgresServer
+from tests.planner.catalog import build_table, plan_sql
 from tests.rebuild.support import ObservedPipeline, Shop
 
 OUTDATED_VIEWS = {
@@ -48,3 +52,46 @@ def test_plans_of_an_earlier_release_are_replaced(tmp_path):
         assert new["unaffected"].build == old["unaffected"].build
         for name in OUTDATED_VIEWS:
             assert not any(map(new[name].get_scanned_table, new[name].plan.mirrors))
+
+
+def test_outdated_plan_stops_only_if_its_sql_is_refused(tmp_path):
+    def store_earlier_plans(catalog):
+        definitions = (
+            replace(item, planner_version=0, sql_digest=compute_sql_digest(config, item.name))
+            for item in catalog.definitions
+        )
+        return replace(catalog, definitions=tuple(definitions))
+
+    template = "SELECT id, (SELECT sum({}.ref) FROM shop.orders b WHERE b.id = a.id) AS n FROM shop.orders a"
+    with PostgresServer(tmp_path / "postgres") as server:
+        shop = Shop(server.url, tmp_path)
+        shop.execute("CREATE TABLE orders (id int PRIMARY KEY, ref int); INSERT INTO orders VALUES (1, 1)")
+        shop.views = {"totals": template.format("b"), "other": "SELECT max(ref) AS n FROM shop.orders"}
+        shop.write_config()
+        with shop.pipeline:
+            shop.wait_until_exact()
+        shop.views["totals"] = template.format("a")
+        shop.write_config()
+        config = load_config(shop.pipeline.config_path)
+        storage = open_storage(config)
+        OwnedRecord.acquire(storage.metadata, CATALOG_KEY, Catalog, store_earlier_plans)
+        stored = shop.pipeline.read_views()
+        shop.pipeline = ObservedPipeline(shop.pipeline.config_path)
+        with shop.pipeline:
+            shop.pipeline.wait_for_status("totals", "stale", "only the enclosing query's columns")
+            shop.execute("INSERT INTO orders VALUES (2, 2)")
+            shop.wait_until_exact("other")
+            assert shop.read_rows("totals") == {(1, 1): 1}
+            shop.set_views(**shop.views | {"totals": template.format("b")})
+            shop.wait_until_exact()
+    without_source = reconcile_catalog(config, storage.pipeline_id, stored).definitions
+    assert [(bool(item.planning_error), item.is_frozen) for item in without_source] == [(True, False)] * 2
+
+
+@pytest.mark.parametrize(("condition", "is_outdated"), [("WHERE p.ref < s.ref", True), ("", False)])
+def test_plan_that_may_have_misrouted_deletes_is_outdated(condition, is_outdated):
+    tables = [build_table(f"db.{name}", "id BIGINT; ref BIGINT", 10**8) for name in "ospd"]
+    sql = f"""SELECT o.id, d.ref FROM db.o
+        LEFT JOIN (SELECT s.* FROM db.s JOIN db.p USING (id) {condition}) s ON s.ref = o.id
+        LEFT JOIN db.d ON d.id = s.id"""
+    assert has_outdated_plan(ViewDefinition("v", 1, "", (), plan_sql(sql, tables))) == is_outdated

@@ -291,9 +291,7 @@ class _Reconciliation:
                 self._definitions = _freeze_altered(self._definitions, source, shard_id in blocked_shards)
         self._plan_missing_builds()
         self._definitions = [
-            _freeze(item, item.plan.mirrors[0], "the type or the collation of a column has changed")
-            if item.is_outdated and item.name in self._planning_errors
-            else item
+            self._freeze_if_incorrect(item) if item.name in self._planning_errors else item
             for item in self._definitions
         ]
 
@@ -312,6 +310,28 @@ class _Reconciliation:
             self._stored.catalog, definitions=tuple(definitions), next_build=next_build, reloaded_views=()
         )
         return prune_catalog(ViewSnapshot(catalog, self._stored.records))
+
+    def _freeze_if_incorrect(self, definition: ViewDefinition) -> ViewDefinition:
+        """Stop a build that has no successor, if it might publish wrong rows until the user acts."""
+        mirror = definition.plan.mirrors[0]
+        if definition.is_outdated:
+            return _freeze(definition, mirror, "the type or the collation of a column has changed")
+        if not definition.is_frozen and has_outdated_plan(definition) and self._is_sql_refused(definition):
+            return _freeze(definition, mirror, "the plan of an earlier release may give wrong rows")
+        return definition
+
+    def _is_sql_refused(self, definition: ViewDefinition) -> bool:
+        """Return whether the planner rejects the view, although its sources describe all of its tables."""
+        try:
+            for mirror in definition.plan.mirrors:
+                self._sources.describe_table(mirror.table.source, definition.table_references[mirror.name])
+        except CrossfeedError:
+            return False
+        try:
+            self._plan_build(definition.name)
+        except CrossfeedError as error:
+            return isinstance(error, ConfigError)
+        return False
 
     def _list_kept_builds(self, name: str) -> list[ViewDefinition]:
         """Return the view's last published build, and its unpublished successor if that is still of use."""
