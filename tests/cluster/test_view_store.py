@@ -2,6 +2,8 @@
 
 import asyncio
 
+import msgspec
+import pytest
 from msgspec.structs import replace
 
 from crossfeed.cluster.coordinator.membership import Membership
@@ -13,15 +15,22 @@ from crossfeed.config.pipeline import ClusterConfig, Config
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import TransientError
 from crossfeed.model.partitions import ALL_PARTITIONS
-from crossfeed.model.positions import Position
+from crossfeed.model.positions import Checkpoint, Position
 from crossfeed.model.row_errors import ErrorSample, ViewErrors
 from crossfeed.storage.encoding import Extent
 from crossfeed.storage.layers import Piece, PieceKind
 from crossfeed.storage.manifest import read_manifest
-from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.pipeline_storage import PipelineStorage
-from crossfeed.storage.records import Cursor, ShardId, ViewDefinition, read_view_snapshot
+from crossfeed.storage.records import (
+    CaptureRecord,
+    Cursor,
+    ShardId,
+    Stream,
+    ViewDefinition,
+    read_view_snapshot,
+)
 from tests.planner.catalog import plan_sql
 
 CONFIG = Config.model_construct(views={})
@@ -101,3 +110,15 @@ def test_version_that_an_error_holds_keeps_its_reported_time(tmp_path):
     stored = read_view_snapshot(storage.metadata).records[1]
     for item in (stored, store.get_published_record(store.record)):
         assert (item.version, item.cursors[0].complete_at) == (1, 200.0)
+
+
+@pytest.mark.parametrize(("capture_offset", "expected_time"), [(5, 100.0), (6, 0.0)])
+def test_first_version_of_format_2_gets_the_time_of_its_position(tmp_path, capture_offset, expected_time):
+    storage = PipelineStorage("id", SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path))
+    shard_id, checkpoint = ShardId("erp", 0), Checkpoint(Position(1, capture_offset), b"")
+    capture = CaptureRecord(1, Stream("log"), Stream("state"), checkpoint, complete_at=100.0)
+    storage.metadata.compare_and_swap(shard_id.key, ABSENT, msgspec.msgpack.encode(capture))
+    record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
+    record.write(replace(record.value, version=1, cursors=(Cursor(shard_id, 0, Position(1, 5), "", 0.0),)))
+    [cursor] = read_view_snapshot(storage.metadata).records[1].cursors
+    assert cursor.complete_at == expected_time

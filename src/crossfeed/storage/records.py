@@ -436,6 +436,15 @@ class CaptureRecord(msgspec.Struct, frozen=True):
     def find_backfill(self, build: int, table_name: str, repair_number: int = 0) -> Backfill | None:
         return next((item for item in self.backfills if item.matches(build, table_name, repair_number)), None)
 
+    def get_complete_at(self, sequence: int, position: Position) -> float:
+        """Return the `complete_at` of a cursor at the end of the log, and 0 for an earlier one."""
+        is_at_end = (
+            self.checkpoint is not None
+            and position.log_offset >= self.checkpoint.position.log_offset
+            and sequence >= self.log.next_sequence
+        )
+        return self.complete_at if is_at_end else 0.0
+
 
 @dataclass(frozen=True)
 class ViewSnapshot:
@@ -504,12 +513,37 @@ def read_view_snapshot(metadata: MetadataStore) -> ViewSnapshot:
     """Only the records that have changed since the last call are transferred and decoded."""
     entries = dict(metadata.get_decoded_prefix(VIEWS_PREFIX, _decode_view_entry))
     catalog, catalog_revision = entries.pop(CATALOG_KEY, (Catalog(), ABSENT))
+    records = {record.build: record for record, _ in entries.values()}
     return ViewSnapshot(
         catalog,
-        {record.build: record for record, _ in entries.values()},
+        records | _fill_missing_times(metadata, records.values()),
         catalog_revision,
         {record.build: revision for record, revision in entries.values()},
     )
+
+
+def _fill_missing_times(metadata: MetadataStore, records: Iterable[ViewRecord]) -> dict[int, ViewRecord]:
+    """Return, by build, the published records that lack a `complete_at`, with the times of their captures.
+
+    Formats 1 and 2 store 0 in a view's first version, which stays its last while the sources are idle.
+    """
+    incomplete = [
+        record
+        for record in records
+        if record.version is not None and not all(cursor.complete_at for cursor in record.cursors)
+    ]
+    captures = read_capture_records(metadata) if incomplete else {}
+
+    def fill_time(cursor: Cursor) -> Cursor:
+        if cursor.complete_at or (capture := captures.get(cursor.shard_id)) is None:
+            return cursor
+        complete_at = capture.get_complete_at(cursor.sequence, cursor.position)
+        return msgspec.structs.replace(cursor, complete_at=complete_at)
+
+    return {
+        record.build: msgspec.structs.replace(record, cursors=tuple(map(fill_time, record.cursors)))
+        for record in incomplete
+    }
 
 
 def _decode_view_entry(key: str, value: bytes) -> Any:

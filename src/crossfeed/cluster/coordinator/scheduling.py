@@ -228,13 +228,7 @@ class Scheduler:
 
     def _create_first_cursor(self, shard_id: ShardId, starts: Mapping[str, ReplayStart]) -> Cursor:
         first = min(starts.values(), key=lambda start: (start.position.log_offset, start.sequence))
-        capture = self.captures[shard_id]
-        is_at_end = (
-            capture.checkpoint is not None
-            and first.position.log_offset >= capture.checkpoint.position.log_offset
-            and first.sequence >= capture.log.next_sequence
-        )
-        complete_at = capture.complete_at if is_at_end else 0.0
+        complete_at = self.captures[shard_id].get_complete_at(first.sequence, first.position)
         return self._create_cursor(shard_id, first.sequence, first.position, complete_at)
 
     def _list_chunks(self, record: ViewRecord, mirror: Mirror) -> tuple[dict[str, list[str]], bool]:
