@@ -16,10 +16,9 @@ from crossfeed.export.location import TableLocation
 from crossfeed.export.row_index import RowIndex
 from crossfeed.export.schema import ExportSchema
 from crossfeed.export.table_log import TableLog
-from crossfeed.model.errors import CacheCorruptionError, FencedError, TransientError
+from crossfeed.model.errors import CacheCorruptionError, FencedError, TransientError, UnreadableObjectError
 from crossfeed.storage.export_record import ExportRecord, get_export_key
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
-from crossfeed.storage.object_store import ObjectNotFoundError
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import ViewRecord, read_view_snapshot
@@ -136,7 +135,7 @@ class TableExporter:
         except CacheCorruptionError:
             self._index = None
             raise
-        except ObjectNotFoundError as error:
+        except UnreadableObjectError as error:
             _logger.warning("the export of view %r rewrites all rows: %s", view.name, error)
             return False
         if view.version != head.view_version or set(files) != set(log.head.files):

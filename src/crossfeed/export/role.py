@@ -24,7 +24,13 @@ from crossfeed.cluster.node import (
 from crossfeed.cluster.reload import ConfigWatcher
 from crossfeed.config.export import ExportConfig
 from crossfeed.export.exporter import TableExporter
-from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, TransientError
+from crossfeed.model.errors import (
+    ConfigError,
+    CrossfeedError,
+    FencedError,
+    TransientError,
+    UnreadableObjectError,
+)
 from crossfeed.storage.export_record import read_export_records
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import read_catalog
@@ -36,10 +42,14 @@ _UNPUBLISHED_POLL_INTERVAL = 1.0
 _MAX_RETRY_DELAY = 30.0
 _logger = logging.getLogger(__name__)
 
+_UnreadableObjects = dict[str, str]
+"""By table URL, the view's object that the last attempt found missing or corrupt."""
+
 
 async def run_exporter(node: Node, watcher: ConfigWatcher) -> None:
     """Return once no view asks for an export."""
     report = GatewayReport({}, is_exporter=True)
+    unreadable_objects: _UnreadableObjects = {}
     link = CoordinatorLink(node, ignore_message, lambda: report)
 
     def adopt_definitions() -> None:
@@ -52,38 +62,56 @@ async def run_exporter(node: Node, watcher: ConfigWatcher) -> None:
                 await asyncio.to_thread(adopt_definitions)
                 records = await asyncio.to_thread(read_export_records, node.storage.metadata, watcher.config)
                 pins = sorted((pin for item in records.values() for pin in item.pins.items()), reverse=True)
-                report = GatewayReport(dict(pins), is_exporter=True)
+                names = tuple(unreadable_objects.values())
+                report = GatewayReport(dict(pins), is_exporter=True, unreadable_object_names=names)
                 link.notify(report)
             await asyncio.sleep(_PIN_REPORT_INTERVAL)
 
     await retry_transient_errors(lambda: asyncio.to_thread(adopt_definitions))
-    tasks = [link.run(), report_pins(), asyncio.to_thread(_export_tables, node.storage, watcher)]
+    tasks = [
+        link.run(),
+        report_pins(),
+        asyncio.to_thread(_export_tables, node.storage, watcher, unreadable_objects),
+    ]
     await next(asyncio.as_completed(tasks))
 
 
-def _export_tables(storage: PipelineStorage, watcher: ConfigWatcher) -> None:
+def _export_tables(
+    storage: PipelineStorage, watcher: ConfigWatcher, unreadable_objects: _UnreadableObjects
+) -> None:
     while True:
         try:
-            return _export_while_elected(storage, watcher, Lease(storage.metadata, _LEASE_KEY))
+            return _export_while_elected(
+                storage, watcher, Lease(storage.metadata, _LEASE_KEY), unreadable_objects
+            )
         except FencedError as error:
             _logger.warning("waiting as a standby: %s", error)
             time.sleep(HANDOVER_DELAY)
 
 
-def _export_while_elected(storage: PipelineStorage, watcher: ConfigWatcher, lease: Lease) -> None:
+def _export_while_elected(
+    storage: PipelineStorage, watcher: ConfigWatcher, lease: Lease, unreadable_objects: _UnreadableObjects
+) -> None:
     threads: dict[str, threading.Thread] = {}
     # An export that is only in this node's file is about to be applied.
     while (exports := watcher.config.exports) or watcher.file_config.exports:
         lease.check()
         threads = {url: thread for url, thread in threads.items() if thread.is_alive()}
         for url in {export.url for export in exports.values()} - threads.keys():
-            threads[url] = threading.Thread(target=_export_periodically, args=(storage, watcher, lease, url))
+            arguments = (storage, watcher, lease, url, unreadable_objects)
+            threads[url] = threading.Thread(target=_export_periodically, args=arguments)
             threads[url].start()
         time.sleep(_POLL_INTERVAL)
     _logger.info("exiting, because no view has an [export] section")
 
 
-def _export_periodically(storage: PipelineStorage, watcher: ConfigWatcher, lease: Lease, url: str) -> None:
+def _export_periodically(
+    storage: PipelineStorage,
+    watcher: ConfigWatcher,
+    lease: Lease,
+    url: str,
+    unreadable_objects: _UnreadableObjects,
+) -> None:
     """Export to `url` for as long as the configuration names it."""
 
     def find_export() -> tuple[str, ExportConfig] | None:
@@ -103,15 +131,19 @@ def _export_periodically(storage: PipelineStorage, watcher: ConfigWatcher, lease
             is_published = exporter.export_latest_version()
             due_at += exporter.config.interval_seconds if is_published else _UNPUBLISHED_POLL_INTERVAL
             errors.set_error(None)
+            unreadable_objects.pop(url, None)
             retries.reset()
         except FencedError:
             lease.abandon()
-            return
+            break
         except CrossfeedError as error:
             errors.set_error(str(error))
+            if isinstance(error, UnreadableObjectError):
+                unreadable_objects[url] = error.object_name
             retries.record_attempt(time.monotonic() - started_at)
             if exporter:
                 with suppress(FencedError):
                     exporter.record_failure(str(error))
         while (time.monotonic() < due_at or not retries.is_due()) and find_export() == export:
             time.sleep(_POLL_INTERVAL)
+    unreadable_objects.pop(url, None)

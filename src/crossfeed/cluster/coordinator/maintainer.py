@@ -214,7 +214,8 @@ class ViewMaintainer:
 
     def _list_reported_objects(self) -> set[str]:
         """Workers hold their rows, so a lost object of the build may show only in another role."""
-        return self._membership.list_unreadable_objects(get_view_key(self.definition.build))
+        names = self._membership.list_unreadable_objects(get_view_key(self.definition.build))
+        return names | self.store.unreadable_object_names
 
     async def _recover_lost_object(self, error: CrossfeedError | None) -> None:
         """If `error` names a lost object, repair the shard whose log lacks it, or have the build replaced."""

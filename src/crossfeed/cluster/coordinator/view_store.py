@@ -17,7 +17,7 @@ from crossfeed.cluster.coordinator.merging import run_merges, split_merge
 from crossfeed.cluster.messages import Attempt, MergeLayers
 from crossfeed.config.pipeline import Config
 from crossfeed.engine.layout import build_layouts, build_stored_view
-from crossfeed.model.errors import CrossfeedError, TransientError
+from crossfeed.model.errors import CrossfeedError, TransientError, UnreadableObjectError
 from crossfeed.model.partitions import ALL_PARTITIONS
 from crossfeed.model.plan import Plan
 from crossfeed.storage.compaction import choose_layers_to_merge
@@ -87,6 +87,7 @@ class ViewStore:
 
     Attributes:
         load_error: Why the manifests could not be read. Until it is None, nothing may be committed or run.
+        unreadable_object_names: The objects that a merge has found missing or corrupt, until one reads them.
     """
 
     def __init__(
@@ -104,6 +105,7 @@ class ViewStore:
         self._membership = membership
         self._build = record.value.build
         self.load_error: TransientError | None = None
+        self.unreadable_object_names: set[str] = set()
         self.try_load_manifests(known_manifest)
         self._attempt_numbers = itertools.count(1)
         self._running_attempts: set[Attempt] = set()
@@ -279,9 +281,14 @@ class ViewStore:
                 range_count = self._membership.range_count
                 parts = await asyncio.to_thread(split_merge, whole, range_count, self._replicated_names)
                 merge.layer = await run_merges(parts, self._membership)
+                self.unreadable_object_names -= {
+                    piece.extent.object_name for layer in layers for piece in layer
+                }
                 await merge.is_committed.wait()
         except CrossfeedError as error:
             _logger.warning("compaction of view %r failed: %s", self.record.name, error)
+            if isinstance(error, UnreadableObjectError):
+                self.unreadable_object_names.add(error.object_name)
             await asyncio.sleep(_MERGE_RETRY_DELAY)
             self._merges.remove(merge)
 
