@@ -19,3 +19,6 @@ caller that still waits repeats it.
 
 **Test:** `test_position_of_a_replaced_log_does_not_end_the_wait`,
 `test_head_that_was_probed_before_the_request_is_no_answer`
+
+**Open:** `test_position_of_a_source_that_capture_cannot_reach_does_not_end_the_wait` is expected to fail. The gateway has the same inputs there as in a plain
+outage, so only making every call wait through an outage would close it. A call without a position does wait.

@@ -8,3 +8,4 @@ own, and follows an apply only if one of the view's sources has changed. What re
 through capture would not work for a new source, whose capture starts after its views are planned.
 
 Cost: planning many views of a capped source takes longer. Test: `test_catalogs_of_a_process_share_the_query_budget`.
+The separate budgets have `test_capture_and_the_coordinator_share_the_query_budget`, which is expected to fail.

@@ -201,3 +201,22 @@ def test_mirror_is_widened_only_if_its_log_is_within_the_history(build):
     build.report_history(ERP, (1, 150))
     mirrors = build.controller.list_outrun_mirrors(build.record)
     assert build.controller.widen_for_repair(build.record, mirrors).partial_mirrors.keys() == {"crm_tiers"}
+
+
+@pytest.mark.parametrize(
+    "log_offset",
+    [
+        300,
+        pytest.param(
+            150,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a view waits while its log is before the history"
+            ),
+        ),
+    ],
+)
+def test_mirror_whose_lookups_lack_their_history_is_widened(build, log_offset):
+    build.publish()
+    build.captures[ERP] = replace(build.captures[ERP], checkpoint=Checkpoint(Position(1, log_offset)))
+    build.report_history(ERP, (1, 200))
+    assert [mirror.name for mirror in build.controller.list_outrun_mirrors(build.record)] == ["erp_orders"]

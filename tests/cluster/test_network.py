@@ -7,9 +7,10 @@ import pytest
 from crossfeed.cluster.messages import CompactorHello, Done, FragmentDone, StepDone
 from crossfeed.cluster.network import Network
 from crossfeed.cluster.node import ignore_message, wait_for_event
-from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig, MetadataConfig
+from crossfeed.config.pipeline import SECRET_VARIABLE, ClusterConfig, Config, MetadataConfig, StorageConfig
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, DataError, TransientError
+from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.testbed.proxy import Proxy
 
 LOOPBACK = Address("127.0.0.1", 0)
@@ -72,9 +73,26 @@ def test_tls_accepts_only_the_cluster_authority(tmp_path):
             asyncio.run(send_payload(create_network(**trusted), create_network(**settings), 1))
 
 
-def test_listening_off_loopback_needs_tls():
+def test_listening_off_loopback_needs_tls(monkeypatch):
+    monkeypatch.delattr(asyncio, "start_server")  # Without the check, the test must fail before it binds.
     with pytest.raises(ConfigError, match="would not be encrypted"):
         asyncio.run(create_network().listen(Address("0.0.0.0", 0), None, ignore_message))
+
+
+def test_connecting_off_loopback_needs_tls(monkeypatch):
+    monkeypatch.delattr(asyncio, "open_connection")
+    with pytest.raises(ConfigError, match="would not be encrypted"):
+        asyncio.run(create_network().connect(Address("192.0.2.1", 1), ignore_message))
+
+
+def test_storage_with_plaintext_etcd_off_loopback_is_not_opened(monkeypatch, tmp_path):
+    monkeypatch.delattr("crossfeed.storage.pipeline_storage.EtcdMetadataStore")
+    config = Config.model_construct(
+        storage=StorageConfig(url=str(tmp_path), local_directory=tmp_path),
+        metadata=MetadataConfig(urls=["etcd://host:2379"]),
+    )
+    with pytest.raises(ConfigError, match="trusted_network"):
+        open_storage(config)
 
 
 def test_etcd_off_loopback_needs_tls_and_a_login():
@@ -88,6 +106,7 @@ def test_etcd_off_loopback_needs_tls_and_a_login():
 
 def test_listening_off_loopback_needs_a_secret(monkeypatch):
     monkeypatch.delenv(SECRET_VARIABLE, raising=False)
+    monkeypatch.delattr(asyncio, "start_server")
     with pytest.raises(ConfigError, match="no cluster secret"):
         asyncio.run(create_network(secret=None).listen(Address("0.0.0.0", 0), None, ignore_message))
 

@@ -1,8 +1,21 @@
 """What the status shows after the coordinator's own restart or stall."""
 
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from crossfeed.cluster.coordinator.membership import Membership
+from crossfeed.config.pipeline import Config
+from crossfeed.model.addresses import Address
+from crossfeed.monitoring import monitor as monitor_module
+from crossfeed.monitoring.monitor import Monitor
 from crossfeed.monitoring.node_history import NodeHistory
-from crossfeed.monitoring.report import NodeStatus, PipelineStatus
-from crossfeed.monitoring.sampler import RateEstimator
+from crossfeed.monitoring.report import BuildStatus, NodeStatus, PipelineStatus
+from crossfeed.monitoring.sampler import RateEstimator, StatusSampler
+from crossfeed.storage.metadata_store import ABSENT, SqliteMetadataStore
+from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.pipeline_storage import PipelineStorage
 
 
 def test_predecessor_at_the_same_address_is_lost():
@@ -31,3 +44,40 @@ def test_totals_from_before_a_stall_cause_no_spike():
     rates = [estimator.add_sample(now, 100 * now) for now in range(20)]
     rates += [estimator.add_sample(now, 1900 if now < 52 else 100 * now, now >= 60) for now in range(50, 80)]
     assert max(rates) == rates[-1] == 100
+
+
+@pytest.fixture
+def storage(tmp_path):
+    return PipelineStorage("id", SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path))
+
+
+def create_monitor(storage):
+    monitor = Monitor(lambda: Config.model_construct(sources={}, views={}), storage)
+    monitor.attach_coordinator(Address("127.0.0.1", 1), lambda: Membership(1, 0, 0), lambda: storage.metadata)
+    return monitor
+
+
+@pytest.mark.parametrize(("sample_gap_seconds", "expected_lost_count"), [(1, 1), (30, 0)])
+def test_monitor_notices_its_own_stall(storage, monkeypatch, sample_gap_seconds, expected_lost_count):
+    clock, nodes = SimpleNamespace(time=time.time, monotonic=lambda: 0), [NodeStatus("worker", "a:1")]
+    monkeypatch.setattr(monitor_module, "time", clock)
+    monkeypatch.setattr(monitor_module, "list_nodes", lambda _: nodes)
+    monitor = create_monitor(storage)
+    monitor._publish_status()
+    monitor._sample_status("")
+    clock.monotonic = lambda: sample_gap_seconds
+    nodes.clear()
+    monitor._sample_status("")
+    assert sum(role.lost_count for role in monitor.status.roles) == expected_lost_count
+
+
+def test_monitor_continues_the_stored_status(storage, monkeypatch):
+    served = BuildStatus("ids", 1, 7, "fresh", None, None, (), served_version=3)
+    stored = monitor_module.encode_status(PipelineStatus("id", 0, True, (served,)))
+    storage.metadata.compare_and_swap(monitor_module.STATUS_KEY, ABSENT, stored)
+    committed = BuildStatus("ids", 1, 8, "fresh", None, None, ())
+    monkeypatch.setattr(StatusSampler, "_describe_committed", lambda *_: [committed])
+    monitor = create_monitor(storage)
+    monitor._publish_status()
+    monitor._sample_status("")
+    assert monitor.status.views[0].last_served_version == 3

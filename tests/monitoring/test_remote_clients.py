@@ -33,6 +33,8 @@ def test_causes_reach_other_machines_only_if_allowed(peer, settings, has_details
             urllib3.request("GET", url + path, retries=False)
             for path in ("status.json", "health/fresh", "metrics")
         ]
+        if not has_details:
+            assert urllib3.request("GET", url, retries=False).status == 403
         server.shutdown()
     assert [item.status for item in responses] == [200 if has_details else 403, 503, 200]
     assert [b"987654" in item.data for item in responses] == [has_details, has_details, False]

@@ -17,7 +17,6 @@ from crossfeed.serving.planning.syntax import parse_query, walk_tree
 from crossfeed.serving.sql import compiler
 from crossfeed.serving.sql.analysis.node_text import parse_node_text
 from crossfeed.serving.sql.result_cache import ResultCache
-from crossfeed.serving.store.instance import QUERY_NICENESS
 from crossfeed.serving.wire.results import QueryResult
 from tests.serving.gateway import ENDLESS_SQL, FREIGHT_SQL, fetch_count, load_view
 from tests.serving.shards import ShardedGateway
@@ -105,8 +104,9 @@ def test_long_query_gets_no_priority_at_which_it_would_hold_the_gil_for_long(gat
                 with contextlib.suppress(ProcessLookupError):
                     nicenesses.append(os.getpriority(os.PRIO_PROCESS, thread.native_id or 0))
             time.sleep(0.05)
+        assert connection.pgconn.get_result().get_value(0, 1) == b"1000"
         connection.close()
-    assert max(nicenesses) <= os.nice(0) + QUERY_NICENESS
+    assert max(nicenesses) <= os.nice(0) + 5
 
 
 def test_queued_query_of_another_user_is_not_waited_for():

@@ -2,6 +2,7 @@
 
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -217,8 +218,10 @@ def test_wait_for_returns_once_the_position_is_served(gateway, earlier, later):
 def test_wait_for_without_a_position_waits_for_the_head_of_the_log(gateway):
     gateway.head = HeadRead(1, 7)
     with gateway.connect() as connection, ThreadPoolExecutor() as pool:
-        with pytest.raises(psycopg.errors.QueryCanceled):
-            connection.execute("SET LOCAL statement_timeout = 100; SELECT crossfeed.wait_for('erp')")
+        for status in (build_status(offset=6, complete_at=time.time() + 3600), build_status(offset=7)):
+            gateway.database.set_status(status)
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute("SET LOCAL statement_timeout = 100; SELECT crossfeed.wait_for('erp')")
         waiter = pool.submit(connection.execute, "SELECT crossfeed.wait_for('erp', view_name => 'freight')")
         wait_until(lambda: gateway.database.set_status(build_status(offset=7)) or waiter.done())
         assert waiter.result().fetchone() == (True,)

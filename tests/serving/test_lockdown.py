@@ -274,6 +274,8 @@ def test_listening_off_loopback_needs_users(host):
         check_listen_address(GatewayConfig(users=USERS), host)
     for settings in ({"allow_plaintext": True}, {"tls_certificate_file": "a.pem", "tls_key_file": "a.key"}):
         check_listen_address(GatewayConfig(users=USERS, **settings), host)
+        with pytest.raises(ConfigError, match="no users"):
+            check_listen_address(GatewayConfig(**settings), host)
     check_listen_address(GatewayConfig(), "127.0.0.1")
 
 

@@ -17,6 +17,7 @@ DEEP_ARRAY = build_array_sql(f"{MAX_DEPTH + 1} + order_id")
     ("outputs", "sqlstate"),
     [
         (f"json_contains({DEEP_ARRAY}, '1')", "54001"),
+        (f"json_contains('1', {DEEP_ARRAY})", "54001"),
         (f"system.main.json_contains({DEEP_ARRAY}, '1')", "42501"),
         (f"{DEEP_ARRAY}::JSON::VARIANT", "0A000"),
         (f"coalesce(from_json('1', '\"variant\"'), {DEEP_ARRAY}::JSON)", "0A000"),

@@ -174,3 +174,13 @@ def test_fragment_is_not_repeated_after_two_of_its_nodes_were_lost(sharded, conn
     finally:
         node.server = server
     assert len(node.fragments) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason="each shard sends all of its groups"
+)
+def test_top_groups_are_found_without_gathering_all_groups(tmp_path):
+    with ShardedGateway(tmp_path, 3, max_gathered_bytes="1MB") as gateway, gateway.connect() as connection:
+        gateway.load_view("numbers", "SELECT i, i // 2 AS pair FROM range(400000) t(i)")
+        sql = "SELECT pair, sum(i) FROM numbers GROUP BY 1 ORDER BY 2 DESC LIMIT 1"
+        assert connection.execute(sql).fetchall() == [(199_999, 799_997)]
