@@ -115,12 +115,15 @@ def test_fenced_exporter_cannot_commit_or_start_again(storage, view, export, exp
     assert open_table(export).version() == 0
 
 
-def test_collected_history_costs_a_rewrite(storage, view, export, exporter):
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_collected_history_costs_a_rewrite(storage, view, export, exporter, is_corrupt):
     view.commit_changes(1, 1)
     first_name = view.manifest.chain_names[-1]
     while first_name in view.manifest.get_object_names():
         view.commit_changes(1, 1)
     storage.objects.delete([first_name])
+    if is_corrupt:
+        storage.objects.put(first_name, bytes(1000))
     exporter.export_latest_version()
     view.commit_changes(1, 20)
     exporter.export_latest_version()

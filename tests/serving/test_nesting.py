@@ -11,6 +11,7 @@ def build_array_sql(depth):
 
 
 DEEP_ARRAY = build_array_sql(f"{MAX_DEPTH + 1} + order_id")
+DEEP_PATH = f"'$' || repeat('[*]', {MAX_DEPTH + 1})"
 
 
 @pytest.mark.parametrize(
@@ -25,6 +26,15 @@ DEEP_ARRAY = build_array_sql(f"{MAX_DEPTH + 1} + order_id")
         (f"""from_json('1', '{"[" * (MAX_DEPTH + 1)}"INT"{"]" * (MAX_DEPTH + 1)}')""", "54001"),
         (f"{DEEP_ARRAY} -> '${'[*]' * (MAX_DEPTH + 1)}'", "54001"),
         (f"'$' || repeat('[*]', 2000) AS path, json_extract({DEEP_ARRAY}, path)", "0A000"),
+        (f"{DEEP_PATH} AS path, (SELECT json_extract('1', path))", "0A000"),
+        (f"{DEEP_PATH} AS path, json_extract('1', alias.path)", "0A000"),
+        (f"{{'path': {DEEP_PATH}}} AS item, json_extract('1', item.path)", "0A000"),
+        (f"order_id AS path, {DEEP_PATH} AS path, json_extract('1', path)", "0A000"),
+        (f"'{'[*]' * MAX_DEPTH}' AS half, json_extract('1', '$' || half || half)", "0A000"),
+        (f"{DEEP_ARRAY} AS document, document.json_contains('1')", "54001"),
+        (f"({DEEP_ARRAY}).json_contains('1')", "54001"),
+        (f"main.json_contains({DEEP_ARRAY}, '1')", "42501"),
+        (f"System.json_contains({DEEP_ARRAY}, '1')", "42501"),
     ],
     ids=lambda value: value[:20],
 )
@@ -50,3 +60,23 @@ def test_deep_nesting_is_refused(duckdb_connection, outputs, sqlstate):
 def test_ordinary_json_is_accepted(duckdb_connection, condition):
     sql = f"SELECT {condition} FROM freight WHERE order_id = 3"
     assert duckdb_connection.execute(sql).fetchone() == (True,)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "WITH keys AS (SELECT unnest(['a']) AS key) SELECT doc->>key FROM {events}, keys",
+        "SELECT doc->>key FROM {events}, (SELECT chr(97) AS key)",
+        "SELECT doc->'l'->>n FROM (SELECT doc, row_number() OVER () AS n FROM {events})",
+        "SELECT doc->'l'->>(row_number() OVER ()) FROM {events}",
+        "SELECT doc->'l'->>count(*) FROM {events} GROUP BY doc",
+        "SELECT doc->>unnest(['a']) FROM {events}",
+        "SELECT doc->>e.name, chr(98) AS name FROM {events}",
+        "SELECT doc->>name, lower('B') AS name FROM {events}",
+        "SELECT value, chr(98) AS name FROM (SELECT doc->>name AS value FROM {events})",
+        "SELECT '7' FROM {events} WHERE doc.json_contains('7') AND e.doc.json_contains('7')",
+    ],
+)
+def test_json_key_that_is_no_constant_is_accepted(duckdb_connection, sql):
+    events = """(VALUES ('{"a": 7, "l": [6, 7]}'::JSON, 'a')) AS e(doc, name)"""
+    assert duckdb_connection.execute(sql.format(events=events)).fetchone()[0] == "7"

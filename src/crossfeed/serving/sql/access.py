@@ -18,7 +18,7 @@ from crossfeed.serving.sql.allowed_functions import ALLOWED_FUNCTIONS
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.functions import VALUE_KEYWORDS
 from crossfeed.serving.sql.lexer import fold_case
-from crossfeed.serving.sql.nesting import check_nesting
+from crossfeed.serving.sql.nesting import Aliases, add_aliases, check_nesting
 from crossfeed.serving.store.instance import STATUS_SCHEMA, SystemCatalog
 
 Node = dict[str, Any]
@@ -31,6 +31,7 @@ _DENIED_FRAGMENT_FUNCTIONS = {
     *("json_serialize_plan", "get_block_size", "index_key", "pg_get_constraintdef", "pg_get_viewdef"),
     *("write_log", "nextval", "currval", "setval"),
 }
+_SYSTEM_QUALIFIERS = {"main", "pg_catalog", "system"}
 _READ_NODE_TYPES = {"SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE"}
 
 
@@ -76,7 +77,7 @@ def check_query(
             )
         root = tree["statements"][0]["node"]
         checker = _Checker(view_names, catalog, is_client_text)
-        checker.visit(root, frozenset())
+        checker.visit(root, frozenset(), {})
     except RecursionError:
         raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, "the query is nested too deeply") from None
     select_list = root.get("select_list", [])
@@ -99,24 +100,21 @@ def _get_column_name(expression: Node) -> str | None:
 class _Checker:
     def __init__(self, view_names: Collection[str], catalog: SystemCatalog, is_client_text: bool) -> None:
         self._is_client_text = is_client_text
-        self._aliases: dict[str, list[Node]] = {}
         self._view_names = {fold_case(name): name for name in view_names}
         self._catalog = catalog
         self.references = QueryReferences()
 
-    def visit(self, node: Node, cte_names: frozenset[str]) -> None:
+    def visit(self, node: Node, cte_names: frozenset[str], aliases: Aliases) -> None:
         node_type = node.get("type")
         if self._is_client_text:
-            check_nesting(node, self._aliases)
+            check_nesting(node, aliases, self._catalog.functions)
         if "cte_map" in node:
             if node_type not in _READ_NODE_TYPES:
                 raise build_read_only_error(str(node_type).partition("_")[0])
             check_column_count(len(node.get("select_list", ())))
             for entry in node["cte_map"].get("map", []):
-                self.visit(entry["value"], cte_names)
+                self.visit(entry["value"], cte_names, aliases)
                 cte_names |= {fold_case(entry["key"])}
-            for item in node.get("select_list", ()):
-                self._aliases.setdefault(fold_case(item.get("alias", "")), []).append(item)
         elif node_type == "BASE_TABLE":
             self._check_table(node["qualified_name"]["path"], cte_names)
         elif node_type == "TABLE_FUNCTION":
@@ -129,6 +127,7 @@ class _Checker:
         is_keyword = node_type == "COLUMN_REF" and fold_case(node["column_names"][-1]) in VALUE_KEYWORDS
         self.references.is_deterministic &= not (is_keyword or node.get("sample"))
 
+        own_aliases = add_aliases(aliases, node.get("select_list", ()))
         for key, value in node.items():
             # A recursive CTE is in scope in its own second branch only.
             is_recursive_branch = node_type == "RECURSIVE_CTE_NODE" and key == "right"
@@ -137,7 +136,7 @@ class _Checker:
             while children:
                 child = children.pop()
                 if isinstance(child, dict):
-                    self.visit(child, scope)
+                    self.visit(child, scope, aliases if key == "from_table" else own_aliases)
                 elif isinstance(child, list):
                     children += child
 
@@ -156,8 +155,9 @@ class _Checker:
             raise build_undefined_table_error(".".join(path))
 
     def _check_function(self, name: str, path: list[str]) -> None:
-        # A qualifier would reach DuckDB's own function behind the catalog's macro of that name.
-        is_shadowed = len(path) > 1 and name in self._catalog.functions.catalog_macros
+        # These reach DuckDB's own function behind the catalog's macro. Any other is a method's receiver.
+        has_system_qualifier = not _SYSTEM_QUALIFIERS.isdisjoint(map(fold_case, path[:-1]))
+        is_shadowed = has_system_qualifier and name in self._catalog.functions.catalog_macros
         is_allowed = name in ALLOWED_FUNCTIONS or not (
             self._is_client_text or name in _DENIED_FRAGMENT_FUNCTIONS or name.startswith("__internal")
         )

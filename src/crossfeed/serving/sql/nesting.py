@@ -6,7 +6,7 @@ so they are checked in its tree.
 """
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import duckdb
@@ -15,9 +15,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from crossfeed.serving.errors import SqlError, SqlState, encode_error
+from crossfeed.serving.sql.functions import FunctionClasses
 from crossfeed.serving.sql.lexer import fold_case
 
 Node = dict[str, Any]
+Aliases = Mapping[str, Sequence[Node]]
 
 MAX_DEPTH = 1000
 _DEPTH_FUNCTION = "crossfeed_check_depth"
@@ -33,7 +35,8 @@ _PATH_FUNCTIONS = {
     ),
     *("json_extract_string", "json_keys", "json_type", "json_value"),
 }
-_JOINING_FUNCTIONS = {"concat", "list_value"}
+_TEXT_FUNCTIONS = {"concat", "list_value", "lower", "ltrim", "rtrim", "trim", "upper"}
+"""These repeat no part of their arguments."""
 _JSON_STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"', re.DOTALL)
 _DEPTH_MESSAGE = f"a JSON value or path has more than {MAX_DEPTH} levels"
 
@@ -52,18 +55,27 @@ def register_depth_function(instance: duckdb.DuckDBPyConnection) -> None:
     )
 
 
-def check_nesting(node: Node, aliases: Mapping[str, Sequence[Node]]) -> None:
-    """Raise SqlError if `node` could recurse too deeply. `aliases` has the select lists' named items."""
+def add_aliases(aliases: Aliases, select_list: Sequence[Node]) -> Aliases:
+    """Return the aliases in scope in a select whose enclosing selects have `aliases`."""
+    added: dict[str, list[Node]] = {}
+    for item in select_list:
+        if name := fold_case(item.get("alias", "")):
+            added.setdefault(name, [*aliases.get(name, ())]).append(item)
+    return {**aliases, **added} if added else aliases
+
+
+def check_nesting(node: Node, aliases: Aliases, functions: FunctionClasses) -> None:
+    """Raise SqlError if `node` could recurse too deeply. `aliases` has the named select items in scope."""
     name = fold_case(node.get("function_name", ""))
     arguments = [item["expression"] for item in node.get("arguments", ())]
     if node.get("class") == "TYPE":
         _refuse_variant(node["type_name"])
     elif node.get("syntax_type") == "SINGLE_ARROW":
-        _check_path(node["expr"], aliases)
+        _check_path(node["expr"], aliases, functions)
     elif name in _PATH_FUNCTIONS and len(arguments) + len(node["qualified_name"]["path"]) > 2:
-        _check_path(arguments[-1], aliases)
+        _check_path(arguments[-1], aliases, functions)
     elif name in _STRUCTURE_FUNCTIONS and arguments:
-        structure = _join_constants(list(_walk_expression(arguments[-1], aliases, set())))
+        structure = _join_constants(_walk_expression(arguments[-1], aliases, set()))
         if _measure_depth(structure) > MAX_DEPTH:
             raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, _DEPTH_MESSAGE)
         for type_name in re.findall(r'"(\w+)[][\d]*"(?!\s*:)', structure):
@@ -75,29 +87,57 @@ def _refuse_variant(type_name: str) -> None:
         raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, "the type VARIANT is not supported", "use JSON")
 
 
-def _check_path(path: Node, aliases: Mapping[str, Sequence[Node]]) -> None:
-    nodes = list(_walk_expression(path, aliases, set()))
-    is_constant = all(node.get("class") not in ("COLUMN_REF", "SUBQUERY") for node in nodes)
-    if is_constant and _join_constants(nodes).count("*") > MAX_DEPTH:
+def _check_path(path: Node, aliases: Aliases, functions: FunctionClasses) -> None:
+    constant_aliases: dict[str, bool] = {}
+
+    def is_constant(part: Any) -> bool:
+        """A name that may be either a column or the alias of a constant counts as the alias."""
+        if not isinstance(part, dict):
+            return not isinstance(part, list) or all(map(is_constant, part))
+        if part.get("class") == "COLUMN_REF":
+            if (name := _get_alias_name(part)) not in constant_aliases:
+                constant_aliases[name] = False  # Inside its own expression, the name is a column's.
+                constant_aliases[name] = any(map(is_constant, aliases.get(name, ())))
+            return constant_aliases[name]
+        name = fold_case(part.get("function_name", ""))
+        varies = name in functions.aggregates or name in functions.unnesting or name in functions.volatile
+        return (
+            not varies and part.get("class") not in ("SUBQUERY", "WINDOW") and is_constant([*part.values()])
+        )
+
+    if is_constant(path) and _join_constants(_walk_expression(path, aliases, set())).count("*") > MAX_DEPTH:
         raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, _DEPTH_MESSAGE)
 
 
-def _join_constants(nodes: Sequence[Node]) -> str:
+def _join_constants(nodes: Iterable[Node]) -> str:
     """Return all text of a constant expression. Raises SqlError if it could compute a longer one."""
+    texts = []
     for node in nodes:
-        name = node.get("function_name")
-        if name and not node.get("is_operator") and fold_case(name) not in _JOINING_FUNCTIONS:
-            message = f"a constant JSON path or structure cannot be computed with {name}"
-            raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, message, "write it as a literal")
-    return "".join(node["literal"].get("text", "") for node in nodes if "literal" in node)
+        name = ".".join(node.get("column_names", ())) or node.get("function_name")
+        if (
+            name
+            and not node.get("is_operator")
+            and fold_case(node.get("function_name", "")) not in _TEXT_FUNCTIONS
+        ):
+            raise SqlError(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                f"a constant JSON path or structure cannot be computed with {name}",
+                "write it as a literal; if a column has the name of an alias, qualify it with its table",
+            )
+        texts.append(node.get("literal", {}).get("text", ""))
+    return "".join(texts)
 
 
-def _walk_expression(
-    part: Any, aliases: Mapping[str, Sequence[Node]], seen_names: set[str]
-) -> Iterator[Node]:
+def _get_alias_name(reference: Node) -> str:
+    """Return the alias that a column reference would name, also in `name.field` and `alias.name`."""
+    first, *others = map(fold_case, reference["column_names"])
+    return others[0] if first == "alias" and others else first
+
+
+def _walk_expression(part: Any, aliases: Aliases, seen_names: set[str]) -> Iterator[Node]:
     """Yield the nodes of `part`, with an alias's expression in place of the first reference to it."""
     if isinstance(part, dict):
-        name = fold_case(".".join(part["column_names"])) if part.get("class") == "COLUMN_REF" else None
+        name = _get_alias_name(part) if part.get("class") == "COLUMN_REF" else None
         if name and name in aliases and name not in seen_names:
             seen_names.add(name)
             part = list(aliases[name])
