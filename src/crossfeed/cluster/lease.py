@@ -39,6 +39,8 @@ HANDOVER_DELAY = 1.0
 _RENEWAL_INTERVAL = 0.5
 _POLL_INTERVAL = 0.2
 _MAX_STORE_WAIT = 1.0
+_RENEWAL_ERROR_DELAY = 5.0
+"""Longer than an election in etcd."""
 _OFFER_DELAY = 1.5
 """Lets the holder withdraw its offer, if the fault has ended for it too."""
 _SUSPECT_OVERSLEEP, _SUSPECT_REQUEST_SECONDS = 0.04, 0.2
@@ -126,6 +128,12 @@ class Lease:
         """Return whether another process may have taken over, unknown to this one."""
         is_being_compared = 1 < len(self._slow_delays) < _PROMPT_PROBE_COUNT
         return is_being_compared or time.monotonic() - self._renewed_at >= LEASE_DURATION * self._time_scale
+
+    def get_renewal_error(self) -> str | None:
+        """Return why the metadata store has accepted no renewal for `_RENEWAL_ERROR_DELAY` seconds."""
+        return (
+            self._record.write_error if time.monotonic() - self._renewed_at > _RENEWAL_ERROR_DELAY else None
+        )
 
     def report_progress(self, is_behind: bool) -> None:
         """A role that falls behind its input may have a slow host."""

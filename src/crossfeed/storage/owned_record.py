@@ -24,6 +24,9 @@ class OwnedRecord(Generic[ValueT]):
 
     Values must identify their writer, for example by an epoch, so that a write whose outcome is unknown
     can be settled by reading the key back.
+
+    Attributes:
+        write_error: Why the running `write` is being retried.
     """
 
     def __init__(self, metadata: MetadataStore, key: str, value: ValueT, revision: int) -> None:
@@ -31,6 +34,7 @@ class OwnedRecord(Generic[ValueT]):
         self._key = key
         self.value = value
         self.revision = revision
+        self.write_error: str | None = None
 
     @classmethod
     def acquire(
@@ -65,8 +69,9 @@ class OwnedRecord(Generic[ValueT]):
             except TransientError as error:
                 if not is_outcome_unknown:
                     _logger.warning("retrying the write of %s: %s", self._key, error)
-                is_outcome_unknown = True
+                is_outcome_unknown, self.write_error = True, str(error)
                 time.sleep(0.1)
+        self.write_error = None
         if revision is None:
             raise FencedError(f"another process has taken over {self._key}")
         self.value, self.revision = value, revision

@@ -63,6 +63,7 @@ class Builds:
 
     Attributes:
         single_range_limit: The rows up to which a build runs on one worker.
+        metadata_error: Why the metadata store accepts no writes. A commit only waits meanwhile.
         maintainers: By build.
         catalog_lock: Held while the catalog is reconciled, and while a build commits its first version.
     """
@@ -74,6 +75,7 @@ class Builds:
     stragglers: StragglerDetector
     queue: VersionQueue
     single_range_limit: float = -1
+    metadata_error: str | None = None
     maintainers: dict[int, "ViewMaintainer"] = field(default_factory=dict)
     catalog_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     pacer: VersionPacer = field(default_factory=VersionPacer)
@@ -136,7 +138,8 @@ class ViewMaintainer:
     def publish_report(self) -> None:
         successors = self._list_successors() if self.definition.is_frozen else []
         blocking = (item._latest.errors.describe_blocking() for item in successors)
-        causes = dict.fromkeys([self._state.error, transitions.describe_repair(self._latest), *blocking])
+        repair = transitions.describe_repair(self._latest)
+        causes = dict.fromkeys([self._state.error, self._builds.metadata_error, repair, *blocking])
         error = "\n".join(filter(None, causes)) or None
         is_backfilling = self._latest.version is None
         captures = filter(None, map(self._membership.captures.get, self._shard_ids))

@@ -132,6 +132,7 @@ class _ActiveCoordinator:
         """Keep the gateways' `complete_at` times current, also for views that have no new version."""
         while True:
             self._builds.update_single_range_limit()
+            self._builds.metadata_error = self._lease.get_renewal_error()
             builds = list(self._builds.maintainers)
             for start in range(0, len(builds) or 1, _REPORTS_PER_INTERVAL):
                 for build in self._builds.maintainers.keys() & builds[start : start + _REPORTS_PER_INTERVAL]:
