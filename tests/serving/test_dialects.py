@@ -136,6 +136,29 @@ def test_clock_words_and_age_use_the_start_of_the_transaction(request, source, m
     assert fetch_value(connection, f"SELECT %s::date::text {source}", "tomorrow") == "2024-03-02"
 
 
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "('no' || 'w')::timestamptz = now()",
+        "CAST(CAST('n' AS varchar) || 'OW' AS timestamp(6)) = localtimestamp",
+        "pg_catalog.timestamptz(reverse('won')) = now()",
+        "(('no' || 'w')::timestamptz::text::timestamptz, ('to' || 'day')::date) = (now(), current_date)",
+        "string_to_array('no' || 'w', ',')::timestamptz[] = ARRAY[now()]",
+        "('[no' || 'w,)')::tstzrange = tstzrange(now(), NULL)",
+        "(2024 || '-01-31')::date = date '2024-01-31' AND nullif('a', 'a')::date IS NULL",
+    ],
+)
+def test_word_computed_without_a_view_has_the_time_of_the_transaction(connection, condition):
+    with connection.transaction():
+        connection.execute("SELECT now()")
+        assert fetch_value(connection, f"SELECT {condition}") is True
+
+
+def test_text_computed_inside_an_array_of_dates_is_refused(connection):
+    with pytest.raises(errors.FeatureNotSupported, match="each element"):
+        connection.execute("SELECT ARRAY['no' || 'w']::timestamptz[]")
+
+
 @pytest.mark.parametrize("source", ["", ", freight"])
 @pytest.mark.parametrize("text_sql", ["word", "lower('TODAY')"])
 def test_computed_clock_word_is_refused(connection, source, text_sql):

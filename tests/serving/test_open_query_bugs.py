@@ -7,13 +7,6 @@ from tests.serving.gateway import Gateway
 from tests.serving.shards import ShardedGateway
 
 
-@pytest.mark.xfail(strict=True, reason="PostgreSQL reads the word by the clock of its own transaction")
-def test_word_computed_without_a_view_has_the_time_of_the_transaction(connection):
-    with connection.transaction():
-        connection.execute("SELECT now()")
-        assert connection.execute("SELECT ('no' || 'w')::timestamptz = now()").fetchone() == (True,)
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DuckDB does not count one value")
 def test_value_beyond_the_memory_limit_is_refused(tmp_path):
     sql = "SELECT strlen(repeat('x', n)) FROM (VALUES (600000000), (1)) sizes(n)"

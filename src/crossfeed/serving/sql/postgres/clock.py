@@ -121,17 +121,27 @@ def refuse_computed_words(analysis: Analysis, tokens: Sequence[Token], parameter
         raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
 
 
+def list_time_casts(analysis: Analysis) -> list[RawNode]:
+    """Return the casts through an input function that `accepts_clock_words`."""
+    if "COERCEVIAIO" not in analysis.tree_text:
+        return []
+    return [node for node in _list_time_nodes(analysis) if node["node"] == "COERCEVIAIO"]
+
+
 def _list_inputs(analysis: Analysis) -> list[RawNode]:
     """Return the nodes whose text is read by an input function that `accepts_clock_words`."""
+    return [node.get("arg", node) for node in _list_time_nodes(analysis)]
 
-    def find_inputs(part: Any) -> Iterator[RawNode]:
+
+def _list_time_nodes(analysis: Analysis) -> list[RawNode]:
+    def find_nodes(part: Any) -> Iterator[RawNode]:
         if isinstance(part, dict):
             oid = part["resulttype"] if part["node"] == "COERCEVIAIO" else part.get("consttype")
             if oid and accepts_clock_words(analysis.catalog.get_type(int(oid))):
-                yield part.get("arg", part)
+                yield part
             part = list(part.values())
         for child in part if isinstance(part, list) else ():
-            yield from find_inputs(child)
+            yield from find_nodes(child)
 
     with limit_nesting():
-        return list(find_inputs(parse_node_text(analysis.tree_text)))
+        return list(find_nodes(parse_node_text(analysis.tree_text)))

@@ -21,6 +21,7 @@ from crossfeed.serving.sql.postgres.clock import (
     refuse_computed_words,
     replace_clock_functions,
 )
+from crossfeed.serving.sql.postgres.computed_casts import convert_computed_texts
 from crossfeed.serving.sql.postgres.connection import list_rows
 from crossfeed.serving.sql.postgres.relations import Relation
 from crossfeed.serving.sql.settings import SessionSettings
@@ -148,7 +149,7 @@ class FrontEnd:
         """Run a query that reads no view. Yield each chunk of its messages, and whether it is the last."""
         check_parameter_count(query.parameters, len(analysis.parameter_types))
         parameters = self._clock_words.replace_in_parameters(query.parameters, analysis.parameter_types)
-        tokens = list(tokenize_sql(analysis.sql))
+        tokens = list(tokenize_sql(convert_computed_texts(analysis)))
         refuse_computed_words(analysis, tokens, parameters)
         flags = expand_format_flags(row_format.binary_flags, len(columns))
         settings = self._settings.get_execution_values()

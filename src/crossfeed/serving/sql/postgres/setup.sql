@@ -68,5 +68,18 @@ CREATE OR REPLACE FUNCTION pg_catalog.age(timestamp) RETURNS interval STABLE STR
 CREATE OR REPLACE FUNCTION pg_catalog.age(timestamptz) RETURNS interval STABLE STRICT
     RETURN age(information_schema.current_date()::timestamptz, $1);
 
+-- computed_casts.py passes text through this type before its cast to a date or a time.
+CREATE TYPE information_schema.clock_text AS (value text);
+CREATE FUNCTION information_schema.replace_clock_words(value text) RETURNS information_schema.clock_text STABLE STRICT
+    RETURN ROW(regexp_replace(regexp_replace(regexp_replace(regexp_replace(value,
+        '\mnow\M', to_char(information_schema.now(), 'YYYY-MM-DD HH24:MI:SS.USOF'), 'gi'),
+        '\myesterday\M', (information_schema.current_date() - 1)::text, 'gi'),
+        '\mtoday\M', information_schema.current_date()::text, 'gi'),
+        '\mtomorrow\M', (information_schema.current_date() + 1)::text, 'gi'))::information_schema.clock_text;
+CREATE FUNCTION information_schema.get_clock_text(information_schema.clock_text) RETURNS text IMMUTABLE STRICT
+    RETURN ($1).value;
+CREATE CAST (text AS information_schema.clock_text) WITH FUNCTION information_schema.replace_clock_words;
+CREATE CAST (information_schema.clock_text AS text) WITH FUNCTION information_schema.get_clock_text;
+
 UPDATE pg_database SET datname = 'crossfeed';
 
