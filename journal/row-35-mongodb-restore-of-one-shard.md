@@ -9,7 +9,7 @@ an event in the window. Restarts and elections keep every majority-committed eve
 
 Cost: a session's start reads the window again (only the events' tokens are sent). Removing a shard that had an event in the window causes a repair.
 
-Open: a shard whose last captured event precedes the window, or that has had none since the backfill or since the captured columns changed. A proof needs
+Open: a shard whose last captured event precedes the window, or that has had none since the backfill. A proof needs
 each shard's last event, or the knowledge that no shard has restarted:
 
 | Option | Why not |

@@ -44,6 +44,19 @@ def create_shipments(client, database_name):
     return client[database_name].shipments
 
 
+def back_up_shard(shard, backup_directory):
+    shard.kill()
+    shutil.copytree(shard.data_directory, backup_directory)
+    shard.start()
+
+
+def restore_shard(shard, backup_directory):
+    shard.kill()
+    shutil.rmtree(shard.data_directory)
+    shutil.move(backup_directory, shard.data_directory)
+    shard.start()
+
+
 @pytest.mark.xfail(strict=True, reason="the list of prepared transactions does not name their databases")
 def test_two_phase_commit_in_another_database_delays_nothing(cluster, client):
     def insert_on_both_shards():
@@ -111,22 +124,58 @@ def test_restarts_and_elections_of_shards_under_load_are_no_gap(cluster, client)
 )
 def test_restore_of_a_shard_that_lacks_an_earlier_change_is_a_gap(cluster, client, tmp_path, later_count):
     shipments, shard = create_shipments(client, f"restored{later_count}"), cluster.shards[1]
-    shard.kill()
-    shutil.copytree(shard.data_directory, tmp_path / "backup")
-    shard.start()
+    back_up_shard(shard, tmp_path / "backup")
     with build_replica(get_url(shipments.database)) as replica:
         replica.backfill()
         shipments.insert_one({"_id": 1})
         shipments.insert_many({"_id": -1 - index} for index in range(later_count))
         replica.catch_up()
         replica.session.close()
-        shard.kill()
-        shutil.rmtree(shard.data_directory)
-        shutil.move(tmp_path / "backup", shard.data_directory)
-        shard.start()
+        restore_shard(shard, tmp_path / "backup")
         assert shipments.find_one({"_id": 1}) is None
         with pytest.raises(LogGapError):
             catch_up_with_retries(replica)
+
+
+def test_restore_of_a_shard_is_a_gap_after_the_captured_columns_have_changed(cluster, client, tmp_path):
+    shipments, shard = create_shipments(client, "edited"), cluster.shards[1]
+    back_up_shard(shard, tmp_path / "backup")
+    with build_replica(get_url(shipments.database)) as replica:
+        replica.backfill()
+        shipments.insert_one({"_id": 1})
+        replica.catch_up()
+        table = replica.tables["shipments"]
+        for key, names in ((-1, ["order_id"]), (-2, [])):
+            replica.tables["shipments"] = table.select_columns(names)
+            replica.reopen()
+            shipments.insert_one({"_id": key})
+            replica.catch_up()
+        replica.session.close()
+        restore_shard(shard, tmp_path / "backup")
+        with pytest.raises(LogGapError, match="a shard was restored"):
+            catch_up_with_retries(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the oplog shows a shard's restore")
+def test_session_start_does_not_read_the_oplog_between_captured_changes_again(cluster, client):
+    def count_scanned_documents():
+        return shard.admin.command("serverStatus")["metrics"]["queryExecutor"]["scannedObjects"]
+
+    shipments, update_count = create_shipments(client, "reread"), 5000
+    shipments.insert_many({"_id": key} for key in range(update_count))
+    with (
+        build_replica(get_url(shipments.database)) as replica,
+        pymongo.MongoClient(cluster.shards[1].url) as shard,
+    ):
+        replica.backfill()
+        shipments.insert_one({"_id": -1})
+        shipments.update_many({}, {"$set": {"unused": 1}})
+        shipments.insert_one({"_id": -2})
+        replica.catch_up()
+        start_count = count_scanned_documents()
+        replica.reopen()
+        replica.catch_up()
+        assert count_scanned_documents() - start_count < update_count
 
 
 def test_lookup_in_a_collection_that_moved_with_its_database_starts_a_repair(client):

@@ -6,15 +6,17 @@ shards. The resume token therefore counts the events of a recent interval, and t
 again. A restore or failover ends the stream, so there always is a next session.
 
 The stored count is a lower bound: the events at the interval's first and last time may be counted in part.
+A count holds only for the pipeline that gave it, so the token has that too, and those of earlier sessions.
 """
 
-import hashlib
+import zlib
 from contextlib import suppress
 from typing import Any
 
 import bson
 import msgspec
 import numpy as np
+from bson.raw_bson import RawBSONDocument
 from numpy.typing import NDArray
 
 from crossfeed.model.errors import LogGapError
@@ -28,22 +30,26 @@ _SEGMENT_COUNT = 30
 
 
 class EventCounts(msgspec.Struct, frozen=True):
-    """`segments` has the first cluster time and the event count of consecutive intervals up to `end_time`."""
+    """The output of one pipeline, whose `stages` are compressed BSON.
 
-    stages_digest: bytes = b""
+    `segments` has the first cluster time and the event count of consecutive intervals up to `end_time`.
+    """
+
+    stages: bytes
     segments: list[tuple[int, int]] = []
     end_time: int = 0
 
 
 class EventWindow:
-    """Counts the output of a change stream's `stages`, and continues `stored` if it has the same ones."""
+    """Counts the output of a change stream's `stages`. `counts` continues `stored`, and ends with theirs."""
 
-    def __init__(self, client: Client, stages: list[dict[str, Any]], stored: EventCounts) -> None:
+    def __init__(self, client: Client, stages: list[dict[str, Any]], stored: list[EventCounts]) -> None:
         self._client = client
-        self._stages = stages
-        digest = hashlib.sha256(bson.encode({"stages": stages})).digest()[:8]
-        self.counts = stored if stored.stages_digest == digest else EventCounts(digest)
-        self._stored_end_time = self.counts.end_time
+        self.counts = [item for item in stored if item.segments]
+        encoded_stages = zlib.compress(bson.encode({"stages": stages}))
+        if not self.counts or self.counts[-1].stages != encoded_stages:
+            self.counts.append(EventCounts(encoded_stages))
+        self._stored_end_time = self.counts[-1].end_time
 
     def record_events(self, documents: RawValues) -> None:
         """Count the stream's next events."""
@@ -51,7 +57,8 @@ class EventWindow:
         times = times[times > self._stored_end_time]
         if not len(times):
             return
-        segments, end_time = list(self.counts.segments), int(times[-1])
+        *earlier, current = self.counts
+        segments, end_time = list(current.segments), int(times[-1])
         if (
             segments
             and segments[-1][1] < MAX_EVENT_COUNT / _SEGMENT_COUNT
@@ -60,21 +67,20 @@ class EventWindow:
             segments[-1] = (segments[-1][0], segments[-1][1] + len(times))
         else:
             segments.append((int(times[0]), len(times)))
-        while len(segments) > 1 and (
-            sum(count for _, count in segments[1:]) >= MAX_EVENT_COUNT
-            or end_time - segments[0][0] > _MAX_DURATION
-        ):
-            del segments[0]
-        self.counts = EventCounts(self.counts.stages_digest, segments, end_time)
+        self.counts = _drop_old_segments([*earlier, EventCounts(current.stages, segments, end_time)])
 
     def check_log(self, options: dict[str, Any]) -> None:
         """Raise `LogGapError` if the stream with `options` now has fewer events than were counted."""
-        segments = self.counts.segments
+        for counts in self.counts:
+            self._check_counts(options, counts)
+
+    def _check_counts(self, options: dict[str, Any], counts: EventCounts) -> None:
+        segments = counts.segments
         for index, (start_time, _) in enumerate(segments):
             expected_count = sum(count for _, count in segments[index:])
             found_count = None
             with suppress(LogGapError):  # An oplog has rolled over `start_time`.
-                found_count = self._count_events(options, start_time, expected_count)
+                found_count = self._count_events(options, counts, start_time, expected_count)
             if found_count is None:
                 continue
             if found_count < expected_count:
@@ -85,19 +91,41 @@ class EventWindow:
                 )
             return
 
-    def _count_events(self, options: dict[str, Any], start_time: int, max_count: int) -> int:
+    def _count_events(
+        self, options: dict[str, Any], counts: EventCounts, start_time: int, max_count: int
+    ) -> int:
         stream = {"$changeStream": options | {"startAtOperationTime": to_timestamp(start_time)}}
-        pipeline = [stream, *self._stages, {"$project": {"t": 1}}]
+        pipeline = [
+            stream,
+            *RawBSONDocument(zlib.decompress(counts.stages))["stages"],
+            {"$project": {"t": 1}},
+        ]
         count = 0
         with Cursor(
             self._client, {"aggregate": 1, "pipeline": pipeline, "cursor": {"batchSize": 0}}
         ) as cursor:
             batch = cursor.fetch_batch()
-            while count < max_count and batch.token_time <= self.counts.end_time and not cursor.is_exhausted:
+            while count < max_count and batch.token_time <= counts.end_time and not cursor.is_exhausted:
                 batch = cursor.fetch_batch(batchSize=max_count - count, maxTimeMS=100)
                 if len(batch.documents):
-                    count += int(np.count_nonzero(_read_times(batch.documents) <= self.counts.end_time))
+                    count += int(np.count_nonzero(_read_times(batch.documents) <= counts.end_time))
         return count
+
+
+def _drop_old_segments(all_counts: list[EventCounts]) -> list[EventCounts]:
+    """Keep the last segment, and those before it that are within the window's limits."""
+    kept: list[EventCounts] = []
+    later_count, min_time = 0, all_counts[-1].end_time - _MAX_DURATION
+    for counts in reversed(all_counts):
+        segments: list[tuple[int, int]] = []
+        for start_time, count in reversed(counts.segments):
+            if later_count and (later_count >= MAX_EVENT_COUNT or start_time < min_time):
+                break
+            segments.insert(0, (start_time, count))
+            later_count += count
+        if segments:
+            kept.insert(0, msgspec.structs.replace(counts, segments=segments))
+    return kept
 
 
 def _read_times(documents: RawValues) -> NDArray[np.uint64]:

@@ -49,7 +49,7 @@ class ResumeToken(msgspec.Struct, frozen=True):
     config_version: int | None = None
     primary_id: bytes = b""
     unresolved_tables: list[str] = []
-    event_counts: EventCounts = EventCounts()
+    event_counts: list[EventCounts] = []
 
 
 class History:
