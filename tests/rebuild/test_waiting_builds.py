@@ -1,5 +1,6 @@
 """A new build that waits for one source, or for a correction."""
 
+import psycopg
 from msgspec.structs import replace
 
 from crossfeed.cluster.catalog import compute_sql_digest
@@ -58,3 +59,24 @@ def test_outdated_build_stops_while_an_error_blocks_its_successor(tmp_path):
             execute_sql(east.url, "DELETE FROM orders WHERE id = 2")
             pipeline.wait_for(lambda: pipeline.query("SELECT amount FROM amounts") == [(10,)])
             pipeline.wait_for_status("amounts", "fresh")
+
+
+def test_repair_of_a_locked_table_blocks_no_other_repair(tmp_path):
+    views = {name: f"SELECT amount FROM east.{name}" for name in ("orders", "rates")}
+    with PostgresServer(tmp_path / "east") as east, psycopg.connect(east.url, autocommit=True) as locker:
+        locker.execute("""
+            CREATE TABLE orders (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+            CREATE TABLE orders_0 PARTITION OF orders FOR VALUES FROM (0) TO (10);
+            CREATE TABLE orders_1 (LIKE orders INCLUDING ALL); INSERT INTO orders_1 VALUES (11, 1);
+            CREATE TABLE rates (LIKE orders INCLUDING ALL); INSERT INTO rates VALUES (1, 10)""")
+        with ObservedPipeline(write_config(tmp_path, {"east": east.url}, views), worker_count=1) as pipeline:
+            for name in views:
+                pipeline.wait_for_status(name, "fresh")
+            with pipeline.pause_role("capture"):
+                locker.execute("ALTER TABLE orders ATTACH PARTITION orders_1 FOR VALUES FROM (10) TO (20)")
+                locker.execute("BEGIN; CLUSTER orders_1 USING orders_1_pkey")
+            pipeline.wait_for(lambda: "comparing east.orders" in pipeline.log_path.read_text())
+            execute_sql(east.url, "ALTER TABLE rates ALTER amount TYPE int USING amount + 1")
+            pipeline.wait_for(lambda: pipeline.query("SELECT amount FROM rates") == [(11,)])
+            locker.execute("COMMIT")
+            pipeline.wait_for(lambda: pipeline.query("SELECT amount FROM orders") == [(1,)])

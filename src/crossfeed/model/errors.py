@@ -56,6 +56,10 @@ class UnreadableObjectError(TransientError):
         self.object_name = object_name
 
 
+class TableLockedError(TransientError):
+    """Another transaction has held a lock for too long. The source's other tables can still be read."""
+
+
 class LocalDiskError(TransientError):
     """This node cannot write to its own disk. Another node may be able to do the work."""
 

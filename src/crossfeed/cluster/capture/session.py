@@ -34,7 +34,13 @@ from crossfeed.cluster.capture.retention import (
     release_consumed,
 )
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.errors import DataError, LogGapError, TransientError, UnreadableObjectError
+from crossfeed.model.errors import (
+    DataError,
+    LogGapError,
+    TableLockedError,
+    TransientError,
+    UnreadableObjectError,
+)
 from crossfeed.model.positions import LogOffset, Position
 from crossfeed.model.schema import TableSchema
 from crossfeed.sources.base import LogBatch, SessionRequest, Source, StateUpdate
@@ -46,6 +52,7 @@ from crossfeed.storage.segments import Segment, Stream, write_segment
 
 _HEAD_PROBE_INTERVAL = 0.5
 _IDLE_REPORT_INTERVAL = 1.0
+_LOCK_RETRY_INTERVAL = 1.0
 _MAX_READ_DURATION = 1.0
 _READ_THREAD_COUNT = 32
 
@@ -115,6 +122,7 @@ class CaptureSession:
         self.background_error: Exception | None = None
         self._head_probes: deque[tuple[float, LogOffset]] = deque(maxlen=10_000)
         self._stored_objects: deque[StoredObject] = deque()
+        self._written_prefixes: set[str] = set()
 
         source_type, value = source.context.config.type, record.value
         if value.checkpoint and value.source_type != source_type:
@@ -285,17 +293,36 @@ class CaptureSession:
             self._is_closed.wait(_HEAD_PROBE_INTERVAL)
 
     def _run_backfills(self, backfills: Sequence[Backfill]) -> None:
-        for backfill in list_unfinished_reads(backfills, self.requests):
+        """A locked table waits until the others have been read."""
+        locked = self._run_unlocked_backfills(list_unfinished_reads(backfills, self.requests))
+        names = ", ".join(backfill.table.label for backfill, _ in locked)
+        with self._waits.track(f"another transaction to release its lock on {names}"):
+            while locked and not self._is_closed.wait(_LOCK_RETRY_INTERVAL):
+                if self._stored_objects:  # They are lost if the session ends before the log reaches them.
+                    continue
+                for backfill, error in locked:
+                    # Only a new session can continue a stream, or take a keyless table's snapshot again.
+                    if backfill.stream.prefix in self._written_prefixes or not backfill.table.primary_key:
+                        raise error
+                locked = self._run_unlocked_backfills([backfill for backfill, _ in locked])
+
+    def _run_unlocked_backfills(self, reads: Sequence[Backfill]) -> list[tuple[Backfill, TableLockedError]]:
+        """Return those of `reads` that a lock has interrupted."""
+        locked = []
+        for backfill in reads:
             if self._is_closed.is_set():
-                return
+                break
             started_at = time.monotonic()
             try:
                 with self._totals.meter.attribute_to("repair" if backfill.repair_number else "backfill"):
                     self._run_backfill(backfill)
+            except TableLockedError as error:
+                locked.append((backfill, error))
             except LogGapError:
                 raise
             except (DataError, UnreadableObjectError) as error:
                 raise BackfillError(error, backfill, started_at) from error
+        return locked
 
     def _run_backfill(self, backfill: Backfill) -> None:
         if not backfill.is_resumable:
@@ -313,6 +340,7 @@ class CaptureSession:
                 if (stored := next(objects, None)) is None:
                     return
             self._stored_objects.append(stored)
+            self._written_prefixes.add(stored.prefix)
             is_needed = any(item.stream.prefix == stored.prefix for item in self._record.value.backfills)
             if self._is_closed.is_set() or not is_needed:
                 return

@@ -14,7 +14,14 @@ from psycopg import generators, pq
 from psycopg.abc import Params, PQGen, Query
 from psycopg.conninfo import conninfo_to_dict
 
-from crossfeed.model.errors import ConfigError, CrossfeedError, DataError, LogGapError, TransientError
+from crossfeed.model.errors import (
+    ConfigError,
+    CrossfeedError,
+    DataError,
+    LogGapError,
+    TableLockedError,
+    TransientError,
+)
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.rate_limit import ThrottledError, retry_throttled
 
@@ -228,6 +235,8 @@ def _translate_error(context: ShardContext, error: psycopg.Error) -> CrossfeedEr
         return ConfigError(message, "Run `crossfeed check`, which prints the missing grant.")
     if sqlstate == "53400":
         return ConfigError(message, error.diag.message_hint)
+    if sqlstate == "55P03":
+        return TableLockedError(message)
     if sqlstate == "58P01" and "WAL segment" in cause:
         return LogGapError(message)
     if sqlstate.startswith(("22", "42", "3F", "54")):
