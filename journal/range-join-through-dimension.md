@@ -9,4 +9,12 @@ Fix: an input stays among the fact's if a conjunct reads it together with anothe
 (`find_range_inputs`). One join from input 0 to its children is exempt, since it cannot give more rows than its tables
 have. Stored plans that bind such an input late are rebuilt. Cost: a change to that table rewrites its joined rows.
 
-Test: `test_periods_do_not_multiply_if_a_dimension_has_the_day`.
+The join order had the same mistake. A calendar on `o.time::DATE` has a fallible key, so it was joined after the periods,
+and the stage before it stored their product. Now a many-to-many join waits while a condition on its rows needs a further
+table, and then runs in written order. The first attempt made a fallible equality the key of such a join, which lost the
+protection of its infallible key. A calendar with a fallible key that is written after the periods is still joined after
+them, since they may exclude the rows on which it fails.
+
+Tests: `test_periods_do_not_multiply_if_a_dimension_has_the_day`,
+`test_table_with_a_computed_key_is_joined_before_the_periods_that_need_it`,
+`test_infallible_key_protects_a_fallible_equality_of_a_deferred_join`.

@@ -219,3 +219,14 @@ def test_error_in_the_sort_key_of_an_unused_correlated_limit_does_not_block():
     )
     sql = "SELECT (SELECT s.id FROM db.s WHERE s.ref = o.id ORDER BY text::INT LIMIT 1) AS first FROM db.o"
     assert count_view_rows(tables.load_view(sql)) == {(7,): 1}
+
+
+def test_infallible_key_protects_a_fallible_equality_of_a_deferred_join():
+    tables = LiteralTables(
+        o=("id BIGINT; code BIGINT; ref BIGINT; day BIGINT", 10**6, "VALUES (1, 1, 5, 3)"),
+        x=("id BIGINT; code BIGINT; text VARCHAR", 100, "VALUES (1, 1, '5'), (2, 2, 'x')"),
+        y=("id BIGINT; code BIGINT", 100, "VALUES (2, 1)"),
+    )
+    sql = """SELECT o.id FROM db.o JOIN db.x ON x.text::BIGINT = o.ref AND x.code = o.code
+        JOIN db.y ON y.code = o.code AND x.id < y.id"""
+    assert count_view_rows(tables.load_view(sql)) == {(1,): 1}

@@ -88,3 +88,23 @@ def test_periods_do_not_multiply_if_a_dimension_has_the_day(
     cluster = tables.load_view(sql)
     assert len(cluster.stored["view"]) == ROW_COUNT and sum(match_counts) < ROW_COUNT**3
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+
+
+@pytest.mark.parametrize("calendar_join", ["JOIN", "LEFT JOIN"])
+@pytest.mark.parametrize("key", ["d.id = o.text::BIGINT", "d.day = o.text::BIGINT", "d.date = o.time::DATE"])
+def test_table_with_a_computed_key_is_joined_before_the_periods_that_need_it(
+    calendar_join, key, match_counts
+):
+    rows = f"SELECT range, 1, range, DATE '2026-01-01' + range::INT FROM range({ROW_COUNT})"
+    tables = LiteralTables(
+        o=("id BIGINT; code BIGINT; text VARCHAR; time TIMESTAMP", 10**6, rows),
+        d=("id BIGINT; code BIGINT; day BIGINT; date DATE", ROW_COUNT, rows),
+        x=(*PERIODS, PERIOD_ROWS),
+        y=(*PERIODS, PERIOD_ROWS),
+    )
+    sql = f"SELECT o.id, x.id AS x, y.id AS y FROM db.o {calendar_join} db.d ON {key}" + "".join(
+        f" JOIN db.{n} ON {n}.code = o.code AND d.day BETWEEN {n}.first_day AND {n}.last_day" for n in "xy"
+    )
+    cluster = tables.load_view(sql)
+    assert sum(match_counts) < ROW_COUNT**3
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)

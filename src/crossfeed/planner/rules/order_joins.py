@@ -4,6 +4,9 @@ Inner joins, filters and left joins of one block commute, provided that each ste
 they do not commute with errors: `CAST(x AS INTEGER)` may be defined only for the rows that an earlier join
 or filter lets through. So infallible steps run in any order, and a fallible step runs only when no
 infallible one can, and in written order. It then sees no row that the written order would have removed.
+
+A many-to-many join waits like a fallible step while a condition on its rows, such as a test for a validity
+period, needs a further table. Otherwise a stage would store the product that this condition reduces.
 """
 
 from collections.abc import Iterator, Sequence
@@ -73,9 +76,9 @@ class _JoinOrderer:
             candidates = [
                 c for step in self._steps for c in self._find_candidates(step, allow_fallible=False)
             ]
-            if candidates:
-                self._apply_join(min(candidates, key=self._rank_candidate))
-            elif not any(self._apply_fallible_step(step) for step in list(self._steps)):
+            if ready := [c for c in candidates if not self._is_premature(c)]:
+                self._apply_join(min(ready, key=self._rank_candidate))
+            elif not any(self._apply_fallible_step(step, candidates) for step in list(self._steps)):
                 break
         if self._steps or len(self._pipelines) > 1:
             raise build_refusal(
@@ -94,6 +97,21 @@ class _JoinOrderer:
     def _rank_candidate(self, candidate: _Candidate) -> tuple[int, int, int]:
         cost = rank_join(candidate.left, candidate.right, candidate.pairs, self._is_selective(candidate))
         return -candidate.left.estimated_row_count, self._pipelines.index(candidate.left), cost
+
+    def _is_premature(self, join: _Candidate) -> bool:
+        """Return whether `join` multiplies rows, and a condition on them needs a table that is not joined."""
+        if join.right.is_identified_by([pair.right for pair in join.pairs]) or join.left.is_identified_by(
+            [pair.left for pair in join.pairs]
+        ):
+            return False
+        variables = join.left.input_indexes.keys() | join.right.input_indexes.keys()
+        return any(
+            isinstance(step, Predicate)
+            and step.keys is None
+            and not variables.isdisjoint(step.condition.variables)
+            and not variables.issuperset(step.condition.variables)
+            for step in self._steps
+        )
 
     def _is_selective(self, join: _Candidate) -> bool:
         """Return whether a condition on the right side's columns removes left rows during or after `join`."""
@@ -132,10 +150,13 @@ class _JoinOrderer:
                 return True
         return False
 
-    def _apply_fallible_step(self, step: _Step) -> bool:
+    def _apply_fallible_step(self, step: _Step, premature: Sequence[_Candidate]) -> bool:
+        """Apply `step`, or one of the infallible joins `premature` that has the same two sides."""
         if isinstance(step, Predicate) and self._apply_filter(step):
             return True
         candidates = list(self._find_candidates(step, allow_fallible=True))
+        sides = {(candidate.left, candidate.right) for candidate in candidates}
+        candidates = [c for c in premature if (c.left, c.right) in sides] or candidates
         if candidates:
             self._apply_join(min(candidates, key=self._rank_candidate))
         return bool(candidates)
