@@ -15,9 +15,16 @@ from crossfeed.model.errors import TransientError
 def test_clock_keeps_the_precision_of_the_shortest_round_trip(offset):
     clock = CoordinatorClock()
     for delay in (100, 0.5, 100):
-        clock.add_sample(1000 - delay, 1000 + offset, 1000 + 3 * delay)
+        now = time.monotonic()
+        clock.add_sample(now - delay, time.time() + offset, now + 3 * delay)
     earliest, estimate, latest = time.time(), clock.get_time(), time.time()
     assert earliest - 2 <= estimate - offset <= latest + 2
+
+
+def test_step_of_the_local_clock_does_not_move_the_estimate(monkeypatch):
+    clock, stepped_time = CoordinatorClock(), time.time() + 86_400
+    monkeypatch.setattr(time, "time", lambda: stepped_time)
+    assert clock.get_time() < stepped_time - 3600
 
 
 def test_head_that_was_probed_before_the_request_is_no_answer():

@@ -110,7 +110,7 @@ class Gateway:
         self._thread = threading.Thread(target=self._run_server)
 
     async def serve_clients(self, query_nodes=None):
-        context = ReaderContext(
+        self.context = context = ReaderContext(
             self.config,
             self.database,
             lambda: self.egress_rows,

@@ -57,3 +57,16 @@ def test_frozen_build_at_the_head_of_its_shards_does_not_end_the_wait(gateway):
     gateway.database.set_status(build_status(status="stale"))
     with gateway.connect() as connection:
         check_wait_times_out(connection, "'erp'")
+
+
+def test_wait_follows_a_correction_of_the_clock(gateway):
+    offsets = iter([3600])  # Only the call's own reading is ahead.
+
+    def get_time():
+        return time.time() + next(offsets, 0)
+
+    gateway.database.set_status(build_status(complete_at=time.time() + 1800))
+    with gateway.connect() as connection:
+        connection.execute("SET statement_timeout = '20s'")
+        gateway.context.get_time = get_time
+        assert connection.execute("SELECT crossfeed.wait_for('erp')").fetchone() == (True,)

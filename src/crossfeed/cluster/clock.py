@@ -4,14 +4,17 @@ import time
 
 
 class CoordinatorClock:
-    """Its error is at most the shortest round trip to the coordinator since either clock was last set."""
+    """Its error is at most the shortest round trip to the coordinator since that clock was last set.
+
+    It runs on the local monotonic clock, so setting this node's time has no effect.
+    """
 
     def __init__(self) -> None:
-        self._offset = 0.0
+        self._offset = time.time() - time.monotonic()
 
     def get_time(self) -> float:
-        return time.time() + self._offset
+        return time.monotonic() + self._offset
 
     def add_sample(self, sent_at: float, coordinator_time: float, received_at: float) -> None:
-        """Make the smallest correction that puts `coordinator_time` between the two local times."""
+        """Make the smallest correction that puts `coordinator_time` between the two monotonic times."""
         self._offset = min(max(self._offset, coordinator_time - received_at), coordinator_time - sent_at)

@@ -166,13 +166,13 @@ class CoordinatorLink:
     async def synchronize_clock(self) -> None:
         """Keep `Node.clock` at the time of whichever coordinator `run` is connected to."""
         while True:
-            sent_at = time.time()
+            sent_at = time.monotonic()
             try:
                 reply = await self.request(ReadClock(), ClockRead)
             except TransientError:
                 await asyncio.sleep(_MIN_POLL_INTERVAL)
             else:
-                self._node.clock.add_sample(sent_at, reply.unix_time, time.time())
+                self._node.clock.add_sample(sent_at, reply.unix_time, time.monotonic())
                 await asyncio.sleep(_CLOCK_SAMPLE_INTERVAL * self._node.config.polling_scale)
 
     async def _wait_for_next_poll(self) -> None:

@@ -18,6 +18,7 @@ from functools import partial
 from typing import Any
 
 import duckdb
+import msgspec
 import pyarrow as pa
 
 from crossfeed.cluster.messages import HeadRead
@@ -494,7 +495,10 @@ class SnapshotReader:
 
     def _wait_for_position(self, target: WaitTarget) -> None:
         heads: dict[ShardId, HeadRead] = {}
+        started_at = time.monotonic()
         while True:
+            elapsed_seconds = time.monotonic() - started_at  # The clock may have been corrected since.
+            target = msgspec.structs.replace(target, called_at=self._context.get_time() - elapsed_seconds)
             if missing := target.list_missing_heads(self._select_readable(self._get_views()), heads):
                 request = self._context.read_heads(missing)
                 heads |= self._cancellation.wait_for_coroutine(request, self._context.loop)
