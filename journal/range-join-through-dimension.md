@@ -13,7 +13,7 @@ The join order had the same mistake. A calendar on `o.time::DATE` has a fallible
 and the stage before it stored their product. Now a many-to-many join waits while a condition on its rows needs a further
 table, and then runs in written order. The first attempt made a fallible equality the key of such a join, which lost the
 protection of its infallible key. A calendar with a fallible key that is written after the periods is still joined after
-them, since they may exclude the rows on which it fails.
+them, since they may exclude the rows on which it fails. That case is open, with a strict xfail in `test_join_memory.py`.
 
 Tests: `test_periods_do_not_multiply_if_a_dimension_has_the_day`,
 `test_table_with_a_computed_key_is_joined_before_the_periods_that_need_it`,

@@ -108,3 +108,17 @@ def test_table_with_a_computed_key_is_joined_before_the_periods_that_need_it(
     cluster = tables.load_view(sql)
     assert sum(match_counts) < ROW_COUNT**3
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+
+
+@pytest.mark.xfail(strict=True, reason="a fallible key waits for the joins that are written before it")
+def test_periods_do_not_multiply_if_the_table_with_a_computed_key_is_written_last(match_counts):
+    tables = LiteralTables(
+        o=("id BIGINT; code BIGINT; text VARCHAR", 10**6, f"SELECT range, 1, range FROM range({ROW_COUNT})"),
+        d=("id BIGINT; day BIGINT", ROW_COUNT, f"SELECT range, range FROM range({ROW_COUNT})"),
+        x=(*PERIODS, PERIOD_ROWS),
+        y=(*PERIODS, PERIOD_ROWS),
+    )
+    tables.load_view("""SELECT o.id FROM db.o JOIN db.x USING (code) JOIN db.y USING (code)
+        JOIN db.d ON d.id = o.text::BIGINT
+        WHERE d.day BETWEEN x.first_day AND x.last_day AND d.day BETWEEN y.first_day AND y.last_day""")
+    assert sum(match_counts) < ROW_COUNT**3
