@@ -80,3 +80,23 @@ def test_repair_of_a_locked_table_blocks_no_other_repair(tmp_path):
             pipeline.wait_for(lambda: pipeline.query("SELECT amount FROM rates") == [(11,)])
             locker.execute("COMMIT")
             pipeline.wait_for(lambda: pipeline.query("SELECT amount FROM orders") == [(1,)])
+
+
+def test_backfill_of_a_locked_table_without_a_key_blocks_no_other_backfill(tmp_path):
+    with PostgresServer(tmp_path / "east") as east, psycopg.connect(east.url, autocommit=True) as locker:
+        locker.execute(f"""{TABLE_SQL};
+            CREATE TABLE events (amount int, note text); ALTER TABLE events REPLICA IDENTITY FULL;
+            INSERT INTO events VALUES (1, 'a')""")
+        sources, views = {"east": east.url}, VIEWS | {"events": "SELECT amount FROM east.events"}
+        with ObservedPipeline(write_config(tmp_path, sources, views), worker_count=1) as pipeline:
+            for name in views:
+                pipeline.wait_for_status(name, "fresh")
+            views |= {f"{name}_notes": f"SELECT note FROM east.{name}" for name in ("events", "orders")}
+            with pipeline.pause_role("capture"):
+                write_config(tmp_path, sources, views)
+                assert pipeline.reload()
+                pipeline.wait_for(lambda: pipeline.list_builds("events_notes"))
+                locker.execute("BEGIN; LOCK events")
+            pipeline.wait_for(lambda: pipeline.query("SELECT note FROM orders_notes") == [(None,)])
+            locker.execute("COMMIT")
+            pipeline.wait_for(lambda: pipeline.query("SELECT note FROM events_notes") == [("a",)])
