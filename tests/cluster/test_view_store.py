@@ -112,8 +112,8 @@ def test_version_that_an_error_holds_keeps_its_reported_time(tmp_path):
         assert (item.version, item.cursors[0].complete_at) == (1, 200.0)
 
 
-@pytest.mark.parametrize(("capture_offset", "expected_time"), [(5, 100.0), (6, 0.0)])
-def test_first_version_of_format_2_gets_the_time_of_its_position(tmp_path, capture_offset, expected_time):
+def read_time_of_first_version(tmp_path, capture_offset):
+    """The version is at offset 5, and is stored as in format 2."""
     storage = PipelineStorage("id", SqliteMetadataStore(tmp_path / "metadata"), LocalObjectStore(tmp_path))
     shard_id, checkpoint = ShardId("erp", 0), Checkpoint(Position(1, capture_offset), b"")
     capture = CaptureRecord(1, Stream("log"), Stream("state"), checkpoint, complete_at=100.0)
@@ -121,4 +121,17 @@ def test_first_version_of_format_2_gets_the_time_of_its_position(tmp_path, captu
     record = open_view_record(storage, read_view_snapshot(storage.metadata), DEFINITION, 1)
     record.write(replace(record.value, version=1, cursors=(Cursor(shard_id, 0, Position(1, 5), "", 0.0),)))
     [cursor] = read_view_snapshot(storage.metadata).records[1].cursors
-    assert cursor.complete_at == expected_time
+    return cursor.complete_at
+
+
+def test_first_version_of_format_2_gets_the_time_of_its_position(tmp_path):
+    assert read_time_of_first_version(tmp_path, 5) == 100.0
+
+
+def test_first_version_behind_its_log_does_not_get_the_time_of_a_later_position(tmp_path):
+    assert read_time_of_first_version(tmp_path, 6) < 100.0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no stored time bounds the version's age")
+def test_first_version_behind_its_log_has_a_time(tmp_path):
+    assert read_time_of_first_version(tmp_path, 6) > 0

@@ -73,6 +73,14 @@ def test_ordinary_json_is_accepted(duckdb_connection, condition):
         "SELECT doc->>unnest(['a']) FROM {events}",
         "SELECT doc->>e.name, chr(98) AS name FROM {events}",
         "SELECT doc->>name, lower('B') AS name FROM {events}",
+        pytest.param(
+            "SELECT doc->>name, chr(98) AS name FROM {events}",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=psycopg.errors.FeatureNotSupported,
+                reason="the guard knows no table's columns",
+            ),
+        ),
         "SELECT value, chr(98) AS name FROM (SELECT doc->>name AS value FROM {events})",
         "SELECT '7' FROM {events} WHERE doc.json_contains('7') AND e.doc.json_contains('7')",
     ],
