@@ -1,7 +1,7 @@
 # A session on a sharded MongoDB starts by reading up to 300 s of the oplog again (open)
 
 The second tester of the connector fixes killed capture after 100 s of 29,000 updates a second to a field that no view uses. The next
-commit took 47 s to appear, against 5 s before the fix of ROW-35. The window's event limit bounds what passes the pipeline, not what the server
+commit took 47 s to appear, against 5 s before the fix of ROW-35. After 240 s of that load it took 79 s. The window's event limit bounds what passes the pipeline, not what the server
 transforms and drops. The rows are right, and the views are not `fresh` meanwhile.
 
 It is kept as a cost of that fix, since the old bug left wrong rows for good. None of these options was built:

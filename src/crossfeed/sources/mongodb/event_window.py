@@ -27,6 +27,7 @@ from crossfeed.sources.mongodb.raw_bson import RawValues
 MAX_EVENT_COUNT = 100_000
 _MAX_DURATION = 300 << 32
 _SEGMENT_COUNT = 30
+_SEGMENT_DURATION = _MAX_DURATION // _SEGMENT_COUNT
 
 
 class EventCounts(msgspec.Struct, frozen=True):
@@ -59,14 +60,16 @@ class EventWindow:
             return
         *earlier, current = self.counts
         segments, end_time = list(current.segments), int(times[-1])
-        if (
-            segments
-            and segments[-1][1] < MAX_EVENT_COUNT / _SEGMENT_COUNT
-            and end_time - segments[-1][0] < _MAX_DURATION / _SEGMENT_COUNT
-        ):
-            segments[-1] = (segments[-1][0], segments[-1][1] + len(times))
-        else:
-            segments.append((int(times[0]), len(times)))
+        while len(times):  # One reply of a backlog can span any time.
+            if (
+                not segments
+                or segments[-1][1] >= MAX_EVENT_COUNT / _SEGMENT_COUNT
+                or int(times[0]) >= segments[-1][0] + _SEGMENT_DURATION
+            ):
+                segments.append((int(times[0]), 0))
+            start_time, count = segments[-1]
+            added_count = int(times.searchsorted(np.uint64(start_time + _SEGMENT_DURATION)))
+            segments[-1], times = (start_time, count + added_count), times[added_count:]
         self.counts = _drop_old_segments([*earlier, EventCounts(current.stages, segments, end_time)])
 
     def check_log(self, options: dict[str, Any]) -> None:
@@ -115,7 +118,7 @@ class EventWindow:
 def _drop_old_segments(all_counts: list[EventCounts]) -> list[EventCounts]:
     """Keep the last segment, and those before it that are within the window's limits."""
     kept: list[EventCounts] = []
-    later_count, min_time = 0, all_counts[-1].end_time - _MAX_DURATION
+    later_count, min_time = 0, all_counts[-1].end_time - _MAX_DURATION - _SEGMENT_DURATION
     for counts in reversed(all_counts):
         segments: list[tuple[int, int]] = []
         for start_time, count in reversed(counts.segments):
