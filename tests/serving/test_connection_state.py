@@ -133,3 +133,32 @@ def test_paused_spool_keeps_the_order_of_rows(tmp_path):
     while len(rows := stream.take_rows(None)):
         values += rows.to_pylist()
     assert values == list(range(9))
+
+
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ("SELECT {late}, count(*) FROM {events} GROUP BY {late} ORDER BY 1", [(False, 1), (True, 1)]),
+        ("SELECT DISTINCT {late} FROM {events} ORDER BY {late}", [(False,), (True,)]),
+        ("SELECT 'é', id, {late} FROM {events} ORDER BY {late} DESC, id LIMIT 1", [("é", 2, True)]),
+        (
+            "SELECT {named}, {late} FROM {events} GROUP BY {late}, {named} ORDER BY 2",
+            [(True, False), (False, True)],
+        ),
+        ("SELECT DISTINCT at > 'now' FROM {events} ORDER BY at > 'now'", [(False,)]),
+        pytest.param(
+            "SELECT {late} FROM {events} GROUP BY at > '2024-01-02 11:00:00' ORDER BY 1",
+            [(False,), (True,)],
+            marks=pytest.mark.xfail(strict=True, reason="a merged literal is found only by an equal text"),
+        ),
+    ],
+)
+def test_repeated_literal_keeps_its_value_after_set(connection, query, expected):
+    events = (
+        "(VALUES (1, timestamptz '2024-01-02 15:00+00', '2024-01-02 11:00'), "
+        "(2, '2024-01-02 17:00+00', '')) e(id, at, name)"
+    )
+    query = query.format(events=events, late="at > '2024-01-02 11:00'", named="name = '2024-01-02 11:00'")
+    connection.execute(f"SET TimeZone = 'America/New_York'; PREPARE p AS {query}")
+    connection.execute("SET TimeZone = 'Asia/Tokyo'")
+    assert connection.execute("EXECUTE p").fetchall() == expected

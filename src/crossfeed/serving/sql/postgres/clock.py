@@ -15,6 +15,7 @@ from crossfeed.serving.sql.analysis.node_text import RawNode, parse_node_text
 from crossfeed.serving.sql.commands import Parameters
 from crossfeed.serving.sql.lexer import Token, TokenKind, join_tokens
 from crossfeed.serving.sql.postgres.analyzer import Analysis
+from crossfeed.serving.sql.postgres.merged_literals import find_merged_literals
 from crossfeed.serving.sql.values.clock_words import CLOCK_WORD, COMPUTED_WORD_MESSAGE, accepts_clock_words
 from crossfeed.serving.sql.values.expression import get_cast_name
 from crossfeed.serving.wire.pg_types import PgType
@@ -106,6 +107,8 @@ def _replace_literals(analysis: Analysis, replace_literal: Callable[[str, PgType
         for node in _list_inputs(analysis)
         if node["node"] == "CONST"
     }
+    merged = find_merged_literals(analysis) if type_oids else {}
+    type_oids |= {offset: type_oids[kept] for offset, kept in merged.items() if kept in type_oids}
     for offset in sorted(type_oids, reverse=True):
         if literal := find_string_literal(text, offset):
             replacement = replace_literal(literal, analysis.catalog.get_type(type_oids[offset]))
