@@ -13,3 +13,7 @@ A tester of the fix for ROW-30 gave three leads.
    the spaces, as in the second release, and the type does not say how many there were. A fix has to store them, which
    changes mirrors, keys, checksums and pushed-down predicates. It was not attempted. Strict xfail:
    `test_pattern_sees_the_trailing_spaces_of_a_bpchar_without_a_length`.
+
+A second tester then found that the first fix gave `'a ' UNION ALL 'b' UNION ALL char_col` the type `char`. PostgreSQL
+resolves a pair of branches at a time, so two leading literals or NULLs make the column `text`. The binder now does the
+same. Test: `test_union_resolves_its_type_for_one_pair_of_branches_at_a_time`.

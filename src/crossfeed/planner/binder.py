@@ -178,7 +178,11 @@ class Binder:
                     "Cast the column to one type, such as a DECIMAL, in every branch.",
                 )
             terms = [_get_output_term(b, index) for b in branches if b.outputs[index][1].type != NULL_TYPE]
-            union_types.append(source_types.pop() if len(source_types) == 1 else resolve_union_type(terms))
+            source_type = source_types.pop() if len(source_types) == 1 else resolve_union_type(terms)
+            # PostgreSQL resolves a pair of branches at a time. Two literals give `text`, which then stays.
+            starts_as_text = all(_get_output_term(branch, index).is_literal for branch in branches[:2])
+            is_text = source_type is not None and source_type.kind in ("char", "citext")
+            union_types.append(None if starts_as_text and is_text else source_type)
         padded = [index for index, source_type in enumerate(union_types) if source_type == PADDED_CHAR]
         branches = [self._convert_outputs(branch, padded, add_padding) for branch in branches]
         branches = [self._strip_outputs(branch, padded) for branch in branches]

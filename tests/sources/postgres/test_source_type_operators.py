@@ -120,3 +120,26 @@ def test_pattern_sees_the_trailing_spaces_of_a_bpchar_without_a_length(database)
     source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
     sql = "SELECT id, b LIKE 'q_', coalesce(a, b) LIKE 'q_' FROM pairs"
     assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(database.execute(sql))
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{literal} UNION ALL {literal} UNION ALL {column}",
+        "{null} UNION ALL {literal} UNION ALL {column}",
+        "{null} UNION ALL {null} UNION ALL {column}",
+        "{literal} UNION {literal} UNION ALL {column}",
+        "{literal} UNION ALL {column} UNION ALL {literal}",
+        "{null} UNION ALL {column} UNION ALL {literal}",
+        "{literal} UNION ALL ({literal} UNION ALL {column})",
+        "{column} UNION ALL ({literal} UNION ALL {literal})",
+    ],
+)
+@pytest.mark.parametrize("column_type", ["char(3)", "citext"])
+def test_union_resolves_its_type_for_one_pair_of_branches_at_a_time(database, template, column_type):
+    load_pairs(database, column_type, ["c", "C"])
+    source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
+    values = {"literal": "'c '", "null": "NULL", "column": "a"}
+    union = template.format_map({name: f"SELECT {value} AS c FROM pairs" for name, value in values.items()})
+    sql = f"SELECT c || '|', c LIKE 'c' FROM ({union}) r"
+    assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(database.execute(sql))
