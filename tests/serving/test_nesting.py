@@ -26,6 +26,15 @@ DEEP_PATH = f"'$' || repeat('[*]', {MAX_DEPTH + 1})"
         (f"""from_json('1', '{"[" * (MAX_DEPTH + 1)}"INT"{"]" * (MAX_DEPTH + 1)}')""", "54001"),
         (f"{DEEP_ARRAY} -> '${'[*]' * (MAX_DEPTH + 1)}'", "54001"),
         (f"'$' || repeat('[*]', 2000) AS path, json_extract({DEEP_ARRAY}, path)", "0A000"),
+        (f"json_extract('1', '${'[*]' * (MAX_DEPTH + 1)}' || left(typeof(order_id), 0))", "54001"),
+        (f"json_extract('1', concat('${'[*]' * (MAX_DEPTH + 1)}', tier || NULL))", "54001"),
+        pytest.param(
+            f"json_extract('1', {DEEP_PATH} || left(typeof(order_id), 0))",
+            "0A000",
+            marks=pytest.mark.xfail(
+                strict=True, reason="the guard does not know which columns DuckDB folds away"
+            ),
+        ),
         (f"{DEEP_PATH} AS path, (SELECT json_extract('1', path))", "0A000"),
         (f"{DEEP_PATH} AS path, json_extract('1', alias.path)", "0A000"),
         (f"{{'path': {DEEP_PATH}}} AS item, json_extract('1', item.path)", "0A000"),

@@ -105,7 +105,10 @@ def _check_path(path: Node, aliases: Aliases, functions: FunctionClasses) -> Non
             not varies and part.get("class") not in ("SUBQUERY", "WINDOW") and is_constant([*part.values()])
         )
 
-    if is_constant(path) and _join_constants(_walk_expression(path, aliases, set())).count("*") > MAX_DEPTH:
+    nodes = _walk_expression(path, aliases, set())
+    # DuckDB folds `typeof(column)` and `column || NULL`, so the literals of any path may become a constant.
+    texts = [_join_constants(nodes)] if is_constant(path) else map(_get_literal_text, nodes)
+    if sum(text.count("*") for text in texts) > MAX_DEPTH:
         raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, _DEPTH_MESSAGE)
 
 
@@ -124,8 +127,12 @@ def _join_constants(nodes: Iterable[Node]) -> str:
                 f"a constant JSON path or structure cannot be computed with {name}",
                 "write it as a literal; if a column has the name of an alias, qualify it with its table",
             )
-        texts.append(node.get("literal", {}).get("text", ""))
+        texts.append(_get_literal_text(node))
     return "".join(texts)
+
+
+def _get_literal_text(node: Node) -> str:
+    return str(node.get("literal", {}).get("text", ""))
 
 
 def _get_alias_name(reference: Node) -> str:
