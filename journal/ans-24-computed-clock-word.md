@@ -16,3 +16,8 @@ inside `ARRAY[...]::date[]`, so that form is refused for computed text. Function
 themselves, such as `json_to_record`, are not covered.
 
 **Test:** `test_word_computed_without_a_view_has_the_time_of_the_transaction`
+
+**Regression:** An independent tester found that `SELECT d::date ... GROUP BY d::date` then failed. PostgreSQL merges the two
+expressions, so only one was rewritten. A query that groups, sorts or has a cast inside an array is now left as it is, and no longer
+refused. There a computed word still has the statement's time: `test_word_computed_in_a_grouped_query_has_the_time_of_the_transaction`
+is an expected failure.

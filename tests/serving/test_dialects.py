@@ -154,9 +154,19 @@ def test_word_computed_without_a_view_has_the_time_of_the_transaction(connection
         assert fetch_value(connection, f"SELECT {condition}") is True
 
 
-def test_text_computed_inside_an_array_of_dates_is_refused(connection):
-    with pytest.raises(errors.FeatureNotSupported, match="each element"):
-        connection.execute("SELECT ARRAY['no' || 'w']::timestamptz[]")
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT d::date FROM {} GROUP BY d::date",
+        "SELECT DISTINCT CAST(d AS date) FROM {} ORDER BY CAST(d AS date)",
+        "SELECT DISTINCT ON (d::date) d::date FROM {}",
+        "SELECT (array_agg(DISTINCT d::date ORDER BY d::date))[1] FROM {}",
+        "SELECT (ARRAY[d, d]::date[])[1] FROM {} LIMIT 1",
+    ],
+)
+def test_computed_cast_that_postgres_merges_or_moves_is_accepted(connection, template):
+    sql = template.format("(VALUES ('2024-01-31'), ('2024-01-31')) days(d)")
+    assert str(fetch_value(connection, sql)) == "2024-01-31"
 
 
 @pytest.mark.parametrize("source", ["", ", freight"])

@@ -1,6 +1,5 @@
 """Makes casts of computed text read words such as `now` by the clock of the client's transaction."""
 
-from crossfeed.serving.errors import SqlError, SqlState
 from crossfeed.serving.sql.lexer import join_tokens, tokenize_sql
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 from crossfeed.serving.sql.postgres.clock import list_time_casts
@@ -10,12 +9,16 @@ _CONVERSION = "::pg_catalog.text::information_schema.clock_text::pg_catalog.text
 
 
 def convert_computed_texts(analysis: Analysis) -> str:
-    """Return the query's text, with `_CONVERSION` applied to the operand of each such cast."""
+    """Return the query's text, with `_CONVERSION` applied to the operand of each such cast.
+
+    The tree lacks the locations of casts inside an array, and of a grouping or sort key that equals an
+    output. Converting only one of two equal expressions would break the query, so it stays as it is.
+    """
     text = analysis.sql.encode()
     offsets = {int(node["location"]) for node in list_time_casts(analysis) if node["arg"]["node"] != "CONST"}
+    if -1 in offsets or "SORTGROUPCLAUSE" in analysis.tree_text:
+        return analysis.sql
     for offset in sorted(offsets, reverse=True):
-        if offset < 0:
-            raise _build_unsupported_error()
         text = text[:offset] + _convert_operand(text[offset:].decode()).encode()
     return text.decode()
 
@@ -35,11 +38,4 @@ def _convert_operand(sql: str) -> str:
                 )
                 return f"{head}({operand}){_CONVERSION} {tail}"
             depth += (keywords[end] == "(") - (keywords[end] == ")")
-    raise _build_unsupported_error()
-
-
-def _build_unsupported_error() -> SqlError:
-    return SqlError(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "this cast of computed text to a date or a time is not supported: cast each element with ::",
-    )
+    return sql

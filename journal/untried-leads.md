@@ -1,0 +1,23 @@
+# Leads that nobody has reproduced or ruled out
+
+From the independent testers and the developers. Each is a suspicion from reading the code or a single observation, and has no test.
+
+- **Views.** `verify` cannot finish a view with an unused scalar subquery that returns several rows. `--repair` may never settle where tied rows
+  have a failing expression. The cost of checking `TRY` over a fact and a dimension row by row is unmeasured. `_VariableWidthStore` counts
+  a failed insert's bytes as live.
+- **Queries.** A prepared `'today'::timestamptz` follows a later `SET TimeZone`. `generate_series(min(id), max(id))` in a select list is
+  limited to 100,000 values, although it has one input row. A large series under `LIMIT` is sorted first. `stddev` of very large integers
+  overflows. The text of a row value uses DuckDB's offset in the zones whose rules differ. `txid_current()` is denied in DuckDB's dialect.
+  The type `clock_text` shows in `pg_type`. A query that loses two nodes of a shard fails, also in a rolling restart.
+- **Gateway.** `/health/fresh` may stay 200 if a gateway is cut off only from its query nodes, or its PostgreSQL is paused. Zeroed pages
+  and `pg_xact` of that PostgreSQL have no checksum. A view's own SQL has no guard against deep JSON.
+- **PostgreSQL.** `pg_upgrade`. A new inheritance child under `CREATE INDEX` held other views for 10 s. Releasing the previous database
+  may race with a URL edit that is quickly reverted. A cut of the active capture's link to its source cost 11.4 s.
+- **MongoDB.** `removeShard` during an outage on 8.2. After `removeShard`, commits took 10 to 20 s until the shard was shut down.
+- **Valkey.** A suspended stream that outlives `repl-backlog-ttl` may force a scan. The Sentinels' replica count never falls after a
+  planned removal. No real module has been tested.
+- **Cluster.** Swapping two shards' URLs may serve duplicates briefly. `drop --abandon-source` for one dead shard abandons the others' slots.
+  `verify --repair` during an automatic rebuild that has already copied the damaged mirrors. An upgrade with separate `crossfeed node`
+  processes. The exporter under lost replies or wrong clocks. After a shard is removed, `status` showed its capture as missing.
+- **Fault tests.** The cluster fault tests never reach their first fault with about 0.6 cores each. The export test that once failed has not
+  been repeated many times.
