@@ -16,7 +16,8 @@ in PostgreSQL's zone files.
 That showed that Pacific/Norfolk changes twice between two samples, which the first bisection missed.
 
 **Cost and limits:** About 0.1 s once for each zone and process. Conversions in the differing zones leave the scan
-kernel. The text of a row value shows the right instant, but with DuckDB's offset. DuckDB's dialect and view SQL keep
-DuckDB's rules.
+kernel. DuckDB's dialect and view SQL keep DuckDB's rules.
+
+The first fix left DuckDB's offset in the text of a row value, such as `ROW(tz)`. Its fields now use the same lookup.
 
 **Test:** tests/serving/dialect/test_time_zones.py

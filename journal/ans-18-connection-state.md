@@ -16,3 +16,12 @@ all of its custom settings. The others are direct.
 fail a late fetch.
 
 **Test:** tests/serving/test_connection_state.py
+
+**Two spellings of one literal:** PostgreSQL merges `'11:00'` in an output with `'11:00:00'` in `ORDER BY`, so the second has no node, and
+was read in the new zone. The rewritten query's tree under the current settings must now equal the original's under the earlier ones,
+apart from locations. Otherwise the statement fails with 0A000. That covers every literal that the rewrite misses, such as one of a row type.
+Test: `test_literal_with_two_spellings_is_refused_after_set`.
+
+**Clock words:** A lead of a tester was right: `'today'` in a cursor or a prepared statement followed a later `SET TimeZone`. The words are now
+replaced under the earlier settings. They keep the documented time, the start of the transaction that runs them, where PostgreSQL keeps
+that of `PREPARE` until it plans again. Test: `test_clock_words_keep_their_time_zone_after_set`.

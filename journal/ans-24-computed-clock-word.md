@@ -11,13 +11,17 @@ one's clock. Text that contains the word was refused, but this text does not.
 would have failed `(year || '-01-01')::date`. Translating such queries, as with a view, would have refused catalog
 tables.
 
-**Cost and limits:** Four regular expressions for each value, without a view. The tree has no location for the casts
-inside `ARRAY[...]::date[]`, so that form is refused for computed text. Functions that call an input function
+**Regression:** An independent tester found that `SELECT d::date ... GROUP BY d::date` then failed. PostgreSQL merges the two
+expressions, so only one was rewritten. Leaving every grouped, sorted or array query as it was brought the wrong time back there.
+
+**Second fix:** The elements of `ARRAY[...]::date[]` are found from the array's location, and a merged copy of a cast by its tokens.
+The converted query is analyzed again. It is used only if it has as many casts as before, all of them converted, and otherwise the
+query fails with 0A000. Declaring casts from text in `pg_cast` would need no rewrite, but changes how `date(x)` resolves and the tree of
+every query of a view, so it was not built.
+
+**Cost and limits:** Without a view, four regular expressions for each value, and one or two more analyses, which are cached. A cast
+that is grouped by in another spelling, such as `d::date` and `CAST(d AS date)`, is refused. Functions that call an input function
 themselves, such as `json_to_record`, are not covered.
 
-**Test:** `test_word_computed_without_a_view_has_the_time_of_the_transaction`
-
-**Regression:** An independent tester found that `SELECT d::date ... GROUP BY d::date` then failed. PostgreSQL merges the two
-expressions, so only one was rewritten. A query that groups, sorts or has a cast inside an array is now left as it is, and no longer
-refused. There a computed word still has the statement's time: `test_word_computed_in_a_grouped_query_has_the_time_of_the_transaction`
-is an expected failure.
+**Test:** `test_word_computed_without_a_view_has_the_time_of_the_transaction`,
+`test_computed_cast_that_postgres_merges_with_another_spelling_is_refused`

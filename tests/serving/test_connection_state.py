@@ -4,6 +4,7 @@ import gc
 import time
 from pathlib import Path
 
+import psycopg
 import pyarrow as pa
 import pytest
 
@@ -146,11 +147,6 @@ def test_paused_spool_keeps_the_order_of_rows(tmp_path):
             [(True, False), (False, True)],
         ),
         ("SELECT DISTINCT at > 'now' FROM {events} ORDER BY at > 'now'", [(False,)]),
-        pytest.param(
-            "SELECT {late} FROM {events} GROUP BY at > '2024-01-02 11:00:00' ORDER BY 1",
-            [(False,), (True,)],
-            marks=pytest.mark.xfail(strict=True, reason="a merged literal is found only by an equal text"),
-        ),
     ],
 )
 def test_repeated_literal_keeps_its_value_after_set(connection, query, expected):
@@ -162,3 +158,30 @@ def test_repeated_literal_keeps_its_value_after_set(connection, query, expected)
     connection.execute(f"SET TimeZone = 'America/New_York'; PREPARE p AS {query}")
     connection.execute("SET TimeZone = 'Asia/Tokyo'")
     assert connection.execute("EXECUTE p").fetchall() == expected
+
+
+@pytest.mark.parametrize("clause", ["GROUP BY", "ORDER BY"])
+def test_literal_with_two_spellings_is_refused_after_set(connection, clause):
+    late = "day::timestamptz > '2024-01-02 11:00{}'"
+    connection.execute(f"PREPARE p AS SELECT {late.format('')} FROM freight {clause} {late.format(':00')}")
+    connection.execute("SET DateStyle = DMY; EXECUTE p; SET TimeZone = 'Asia/Tokyo'")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="spelling"):
+        connection.execute("EXECUTE p")
+
+
+@pytest.mark.parametrize("table", ["freight", "(VALUES (1)) t"])
+@pytest.mark.parametrize(
+    ("definition", "use"), [("DECLARE c CURSOR FOR", "FETCH c"), ("PREPARE p AS", "EXECUTE p")]
+)
+def test_clock_words_keep_their_time_zone_after_set(connection, table, definition, use):
+    query = f"SELECT 'today'::timestamptz, 'tomorrow'::date, 'now'::timestamp FROM {table} LIMIT 1"
+    connection.execute(f"BEGIN; SET TimeZone = 'Etc/GMT+12'; {definition} {query}")
+    expected = connection.execute(query).fetchone()
+    connection.execute("SET TimeZone = 'Etc/GMT-13'")
+    assert connection.execute(use).fetchone() == expected
+
+
+def test_clock_word_of_type_text_is_read_at_execution(connection):
+    connection.execute("BEGIN; PREPARE p AS SELECT 'now'::text::timestamp = localtimestamp")
+    connection.execute("SET TimeZone = 'Asia/Tokyo'")
+    assert connection.execute("EXECUTE p").fetchone() == (True,)

@@ -146,6 +146,12 @@ def test_clock_words_and_age_use_the_start_of_the_transaction(request, source, m
         "string_to_array('no' || 'w', ',')::timestamptz[] = ARRAY[now()]",
         "('[no' || 'w,)')::tstzrange = tstzrange(now(), NULL)",
         "(2024 || '-01-31')::date = date '2024-01-31' AND nullif('a', 'a')::date IS NULL",
+        "DISTINCT ('no' || 'w')::timestamptz = now()",
+        "w::timestamptz = now() FROM reverse('won') w GROUP BY w::timestamptz",
+        "('n' || w)::timestamptz = now() FROM lower('OW') w GROUP BY ('n' || w)::timestamptz",
+        "DISTINCT CAST(w AS time) = localtime FROM reverse('won') w ORDER BY CAST(w AS time) = localtime",
+        "w::timestamptz = now() FROM (SELECT w::timestamptz FROM reverse('won') w) s ORDER BY 1",
+        "ARRAY[concat('no', 'w'), now(), (ARRAY['n', 'é'])[1] || 'ow']::timestamptz[] <@ ARRAY[now()]",
     ],
 )
 def test_word_computed_without_a_view_has_the_time_of_the_transaction(connection, condition):
@@ -167,6 +173,11 @@ def test_word_computed_without_a_view_has_the_time_of_the_transaction(connection
 def test_computed_cast_that_postgres_merges_or_moves_is_accepted(connection, template):
     sql = template.format("(VALUES ('2024-01-31'), ('2024-01-31')) days(d)")
     assert str(fetch_value(connection, sql)) == "2024-01-31"
+
+
+def test_computed_cast_that_postgres_merges_with_another_spelling_is_refused(connection):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="spelling"):
+        connection.execute("SELECT w::timestamptz FROM reverse('won') w GROUP BY CAST(w AS timestamptz)")
 
 
 @pytest.mark.parametrize("source", ["", ", freight"])

@@ -24,11 +24,3 @@ def test_group_that_having_removes_causes_no_error_in_duckdbs_dialect(tmp_path):
         gateway.load_view("codes", "SELECT ['1', 'x'][i % 2 + 1] AS code FROM range(100) t(i)")
         sql = "SELECT sum(code::INTEGER) FROM codes GROUP BY code HAVING code <> 'x'"
         assert connection.execute(sql).fetchall() == [(50,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tree lacks the casts that it has merged")
-def test_word_computed_in_a_grouped_query_has_the_time_of_the_transaction(connection):
-    with connection.transaction():
-        connection.execute("SELECT now()")
-        sql = "SELECT DISTINCT ('no' || 'w')::timestamptz = now()"
-        assert connection.execute(sql).fetchone() == (True,)

@@ -18,6 +18,7 @@ MOMENTS_SQL = """
 """
 EXPRESSIONS = [
     "tz, ARRAY[tz], tz::text, tz || '', concat(tz), to_json(tz)",
+    "ROW(tz, d), ROW(ARRAY[tz], ROW(tz))::text, moments::text, concat(ROW(tz))",
     "tz::date, tz::time, tz::timestamp, ts::timestamptz, d::timestamptz",
     "tz < ts + interval '5 hours 30 minutes', d <= tz - interval '5 hours', tz = ts",
     "date_trunc('day', tz), date_trunc('hour', tz), date_trunc('month', tz), date_trunc('decade', tz)",

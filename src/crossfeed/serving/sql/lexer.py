@@ -111,6 +111,15 @@ def tokenize_sql(sql: str) -> Iterator[Token]:
         follows_space = is_space
 
 
+def locate_tokens(sql: str) -> dict[int, Token]:
+    """Return the tokens of `sql`, which has no comments, by their byte offset."""
+    text, tokens, end = sql.encode(), {}, 0
+    for token in tokenize_sql(sql):
+        offset = text.index(token.text.encode(), end)
+        tokens[offset], end = token, offset + len(token.text.encode())
+    return tokens
+
+
 def join_tokens(tokens: Iterable[Token]) -> str:
     return "".join(" " + token.text if token.follows_space else token.text for token in tokens).lstrip()
 

@@ -13,6 +13,7 @@ RawNode = dict[str, Any]
 """A node's fields by name, with the node's name under the key `node`. Scalars are strings."""
 
 _TOKEN = re.compile(r"\d+ \[[-\d ]*\]|[(){}]|(?:[^ (){}\\]++|\\.)+")
+_LOCATION = re.compile(r":(\w*location|\w*list_start|\w*list_end|stmt_len)\s+-?\d+")
 
 
 def parse_node_text(text: str) -> RawNode:
@@ -36,6 +37,11 @@ def parse_node_text(text: str) -> RawNode:
 def find_table_oids(text: str) -> frozenset[int]:
     """Return the OIDs of the tables that a query reads. A space in a name is escaped, so none matches."""
     return frozenset(map(int, re.findall(r":rtekind\s0\s:relid\s(\d+)", text)))
+
+
+def are_trees_equal(first_text: str, second_text: str) -> bool:
+    """Return whether two trees differ only in their offsets into the query's text."""
+    return _LOCATION.sub("", first_text).split() == _LOCATION.sub("", second_text).split()
 
 
 def decode_name(token: str) -> str:

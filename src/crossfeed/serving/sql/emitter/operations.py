@@ -147,8 +147,12 @@ def build_subscript(array: Expression, indexes: Sequence[Expression], pg_type: P
     )
 
 
-def build_row(names: Sequence[str], values: Sequence[Expression], pg_type: PgType) -> Expression:
-    return Expression(format_record(values), pg_type, fields=tuple(zip(names, values, strict=True)))
+def build_row(
+    names: Sequence[str], values: Sequence[Expression], pg_type: PgType, text_zone: str | None
+) -> Expression:
+    return Expression(
+        format_record(values, text_zone), pg_type, fields=tuple(zip(names, values, strict=True))
+    )
 
 
 def select_field(row: Expression, index: int, pg_type: PgType) -> Expression:

@@ -97,9 +97,16 @@ class ScalarEmitter(ABC):
                 return self._folder.read_clock(node.type_sql, node.type)
             case tree.WholeRow():
                 values = [self._read_column(node.alias, index, None) for index in range(len(node.names))]
-                return operations.build_row(node.names, values, node.type)
+                return self._build_row(node.names, values, node.type)
         assert isinstance(node, tree.Subquery)
         return self._emit_subquery(node)
+
+    def _build_row(self, names: Sequence[str], values: Sequence[Expression], pg_type: PgType) -> Expression:
+        zone = self._context.time_zone
+        needs_rules = any(has_instants(value.type) for value in values) and self._context.has_other_rules(
+            zone
+        )
+        return operations.build_row(names, values, pg_type, zone if needs_rules else None)
 
     def _read_column(self, alias: str, index: int, pg_type: PgType | None) -> Expression:
         self._read_aliases.append(alias)
@@ -180,7 +187,7 @@ class ScalarEmitter(ABC):
                     return operations.build_array(list(map(emit_element, elements)), node.type)
                 return Expression(self._transform_elements(arguments[0], emit_element), node.type)
             case tree.Row():
-                return operations.build_row(node.names, arguments, node.type)
+                return self._build_row(node.names, arguments, node.type)
         assert isinstance(node, tree.FieldSelection)
         return operations.select_field(arguments[0], node.index, node.type)
 

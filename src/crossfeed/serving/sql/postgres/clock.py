@@ -60,11 +60,18 @@ class ClockWordReplacer:
         self._run_query = run_query
         self._get_transaction_time = get_transaction_time
 
-    def replace_in_literals(self, analysis: Analysis) -> str:
-        """Return the query's text, with the values in the literals that are read as dates or times."""
+    def replace_in_literals(self, analysis: Analysis, includes_text: bool) -> str:
+        """Return the query's text, with the values in the literals that are read as dates or times.
+
+        `includes_text` adds those of type text, which PostgreSQL casts when it runs the query.
+        """
+
+        def replace_literal(literal: str, pg_type: PgType) -> str:
+            return self._replace_words(literal) if includes_text or accepts_clock_words(pg_type) else literal
+
         if not CLOCK_WORD.search(analysis.sql):
             return analysis.sql
-        return _replace_literals(analysis, lambda literal, _: self._replace_words(literal))
+        return _replace_literals(analysis, replace_literal)
 
     def replace_in_parameters(self, parameters: Parameters, types: Sequence[PgType]) -> Parameters:
         values = list(parameters.values)
@@ -92,7 +99,7 @@ def normalize_time_literals(analysis: Analysis, run_query: RunQuery) -> str:
     """Return the query's text, with dates and times that mean the same under every TimeZone and DateStyle."""
 
     def normalize_literal(literal: str, pg_type: PgType) -> str:
-        if CLOCK_WORD.search(literal):
+        if not accepts_clock_words(pg_type):
             return literal
         [(text,)] = run_query(f"SELECT CAST({literal} AS {get_cast_name(pg_type)})")
         return quote_literal(text or "")
@@ -124,24 +131,21 @@ def refuse_computed_words(analysis: Analysis, tokens: Sequence[Token], parameter
         raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
 
 
-def list_time_casts(analysis: Analysis) -> list[RawNode]:
-    """Return the casts through an input function that `accepts_clock_words`."""
-    if "COERCEVIAIO" not in analysis.tree_text:
-        return []
-    return [node for node in _list_time_nodes(analysis) if node["node"] == "COERCEVIAIO"]
-
-
 def _list_inputs(analysis: Analysis) -> list[RawNode]:
     """Return the nodes whose text is read by an input function that `accepts_clock_words`."""
-    return [node.get("arg", node) for node in _list_time_nodes(analysis)]
+    return [node.get("arg", node) for node in list_nodes(analysis) if is_time_input(analysis, node)]
 
 
-def _list_time_nodes(analysis: Analysis) -> list[RawNode]:
+def is_time_input(analysis: Analysis, node: RawNode) -> bool:
+    """Return whether `node` is a constant or a cast through an input function that `accepts_clock_words`."""
+    oid = node["resulttype"] if node["node"] == "COERCEVIAIO" else node.get("consttype")
+    return oid is not None and accepts_clock_words(analysis.catalog.get_type(int(oid)))
+
+
+def list_nodes(analysis: Analysis) -> list[RawNode]:
     def find_nodes(part: Any) -> Iterator[RawNode]:
         if isinstance(part, dict):
-            oid = part["resulttype"] if part["node"] == "COERCEVIAIO" else part.get("consttype")
-            if oid and accepts_clock_words(analysis.catalog.get_type(int(oid))):
-                yield part
+            yield part
             part = list(part.values())
         for child in part if isinstance(part, list) else ():
             yield from find_nodes(child)

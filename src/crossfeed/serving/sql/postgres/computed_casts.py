@@ -1,41 +1,124 @@
-"""Makes casts of computed text read words such as `now` by the clock of the client's transaction."""
+"""Makes casts of computed text read words such as `now` by the clock of the client's transaction.
 
-from crossfeed.serving.sql.lexer import join_tokens, tokenize_sql
+The tree has no node for a grouping or sort key that equals an output, so such a copy of a cast is found by
+its tokens. That is a guess, and PostgreSQL's analysis of the converted query checks it.
+"""
+
+from collections.abc import Callable, Collection, Iterator
+
+from crossfeed.serving.admission import check_cancellation
+from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.analysis.node_text import RawNode
+from crossfeed.serving.sql.lexer import join_tokens, locate_tokens
 from crossfeed.serving.sql.postgres.analyzer import Analysis
-from crossfeed.serving.sql.postgres.clock import list_time_casts
+from crossfeed.serving.sql.postgres.clock import is_time_input, list_nodes
 
-# The cast to this type of setup.sql replaces the words. A postfix cast needs no end of its operand.
+# The cast to this type of setup.sql replaces the words. A postfix cast needs no start of its operand.
 _CONVERSION = "::pg_catalog.text::information_schema.clock_text::pg_catalog.text"
 
 
-def convert_computed_texts(analysis: Analysis) -> str:
-    """Return the query's text, with `_CONVERSION` applied to the operand of each such cast.
+def convert_computed_texts(analysis: Analysis, try_analysis: Callable[[str], Analysis | None]) -> Analysis:
+    """Return the query with `_CONVERSION` applied to the operand of each such cast, or raise SqlError."""
+    if not (casts := _list_computed_casts(analysis)):
+        return analysis
+    editor = _CastEditor(analysis.sql)
+    operands = {editor.find_operand(int(node["location"])) for node in casts}
+    for array in list_nodes(analysis):
+        if array["node"] == "ARRAYEXPR":  # The casts of its elements have no location.
+            elements = zip(array["elements"], editor.list_elements(int(array["location"])), strict=False)
+            operands |= {
+                span
+                for node, span in elements
+                if node.get("location") == "-1" and _is_computed_cast(analysis, node)
+            }
+    located = {operand for operand in operands if operand}
+    for spans in (located, located | editor.find_copies(located)):
+        if converted := try_analysis(editor.convert_operands(spans)):
+            names = [
+                converted.catalog.get_function(int(oid)).name if (oid := node["arg"].get("funcid")) else None
+                for node in _list_computed_casts(converted)
+            ]
+            if names == ["get_clock_text"] * len(casts):
+                return converted
+    raise SqlError(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "this spelling of a cast from computed text to a date or a time is not supported",
+        "write each copy of the cast alike, or group and sort by the output's position",
+    )
 
-    The tree lacks the locations of casts inside an array, and of a grouping or sort key that equals an
-    output. Converting only one of two equal expressions would break the query, so it stays as it is.
-    """
-    text = analysis.sql.encode()
-    offsets = {int(node["location"]) for node in list_time_casts(analysis) if node["arg"]["node"] != "CONST"}
-    if -1 in offsets or "SORTGROUPCLAUSE" in analysis.tree_text:
-        return analysis.sql
-    for offset in sorted(offsets, reverse=True):
-        text = text[:offset] + _convert_operand(text[offset:].decode()).encode()
-    return text.decode()
+
+def _list_computed_casts(analysis: Analysis) -> list[RawNode]:
+    if "COERCEVIAIO" not in analysis.tree_text:
+        return []
+    return [node for node in list_nodes(analysis) if _is_computed_cast(analysis, node)]
 
 
-def _convert_operand(sql: str) -> str:
-    """`sql` starts with `::type`, `CAST(operand AS type)` or `type(operand)`."""
-    if sql.startswith("::"):
-        return _CONVERSION + sql
-    tokens = list(tokenize_sql(sql))
-    keywords, depth = [token.keyword for token in tokens], 0
-    start = 3 if keywords[1:2] == ["."] else 1
-    if keywords[start : start + 1] == ["("]:
-        for end in range(start + 1, len(tokens)):
-            if depth == 0 and keywords[end] in ("as", ")"):
-                head, operand, tail = map(
-                    join_tokens, (tokens[: start + 1], tokens[start + 1 : end], tokens[end:])
-                )
-                return f"{head}({operand}){_CONVERSION} {tail}"
-            depth += (keywords[end] == "(") - (keywords[end] == ")")
-    return sql
+def _is_computed_cast(analysis: Analysis, node: RawNode) -> bool:
+    return is_time_input(analysis, node) and node.get("arg", node)["node"] != "CONST"
+
+
+class _CastEditor:
+    """An operand is a range of token indexes. Before `::`, it has only the last token or parenthesis."""
+
+    def __init__(self, sql: str) -> None:
+        located = locate_tokens(sql)
+        self._tokens = list(located.values())
+        self._indexes = {offset: index for index, offset in enumerate(located)}
+        self._keywords = [token.keyword for token in self._tokens] + ["", "", ""]
+        self._partners: dict[int, int] = {}
+        open_indexes = []
+        for index, keyword in enumerate(self._keywords):
+            if keyword in ("(", "["):
+                open_indexes.append(index)
+            elif keyword in (")", "]"):
+                self._partners |= {open_indexes[-1]: index, index: open_indexes.pop()}
+
+    def find_operand(self, offset: int) -> range | None:
+        """`offset` is that of `::type`, `CAST(operand AS type)` or `type(operand)`."""
+        if (index := self._indexes.get(offset)) is None:
+            return None
+        if self._keywords[index] == "::":
+            return range(self._partners.get(index - 1, index - 1), index)
+        start = index + (3 if self._keywords[index + 1] == "." else 1)
+        return next(self._split_brackets(start, "as"), None)
+
+    def list_elements(self, offset: int) -> list[range]:
+        """`offset` is that of `ARRAY[...]`, or of a nested `[...]`."""
+        if (index := self._indexes.get(offset)) is None:
+            return []
+        return list(self._split_brackets(index + (self._keywords[index] == "array"), ","))
+
+    def find_copies(self, operands: Collection[range]) -> set[range]:
+        """Return the ranges that equal one of `operands`, and are cast in the same way."""
+        copies = set[range]()
+        for operand in operands:
+            if operand in copies:
+                continue
+            if self._keywords[operand.stop] == "::":
+                start, stop = operand.start, operand.stop + 2
+            else:
+                start, stop = operand.start - 2, operand.stop + 1 + (self._keywords[operand.stop] == "as")
+            pattern = self._keywords[start:stop]
+            check_cancellation()
+            for index, keyword in enumerate(self._keywords):
+                if keyword == pattern[0] and self._keywords[index : index + len(pattern)] == pattern:
+                    copies.add(range(operand.start + index - start, operand.stop + index - start))
+        return copies
+
+    def convert_operands(self, operands: Collection[range]) -> str:
+        texts = [token.text for token in self._tokens]
+        for operand in operands:
+            if self._keywords[operand.stop] != "::":
+                texts[operand.start] = "(" + texts[operand.start]
+                texts[operand[-1]] += ")"
+            texts[operand[-1]] += f"{_CONVERSION} "
+        return join_tokens(token._replace(text=text) for token, text in zip(self._tokens, texts, strict=True))
+
+    def _split_brackets(self, open_index: int, separator: str) -> Iterator[range]:
+        index = start = open_index + 1
+        end = self._partners.get(open_index, 0)
+        while index <= end:
+            if index == end or self._keywords[index] == separator:
+                yield range(start, index)
+                start = index + 1
+            index = max(index, self._partners.get(index, 0)) + 1

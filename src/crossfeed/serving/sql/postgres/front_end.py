@@ -5,6 +5,7 @@ import re
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any
 
 import pyarrow as pa
@@ -12,6 +13,7 @@ import pyarrow as pa
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.admission import Cancellation
 from crossfeed.serving.errors import SqlError, SqlState
+from crossfeed.serving.sql.analysis.node_text import are_trees_equal
 from crossfeed.serving.sql.commands import Parameters, Query
 from crossfeed.serving.sql.lexer import tokenize_sql
 from crossfeed.serving.sql.postgres.analyzer import Analysis, Analyzer, Caller
@@ -35,6 +37,7 @@ from crossfeed.serving.wire.protocol import decode_text
 SET_CONFIG_REQUEST = "CF001"
 WAIT_FOR_REQUEST = "CF002"
 _SETTINGS_READ_PATTERN = re.compile("current_setting|pg_settings|pg_show_all_settings", re.IGNORECASE)
+_INVALID_QUERY_CLASSES = ("22", "42")
 _MAX_COLUMN_COUNT = 1600
 _ROW_OVERHEAD_BYTES = 100
 _ROW_WITHOUT_COLUMNS = b"D\0\0\0\6\0\0"
@@ -81,19 +84,18 @@ class FrontEnd:
             # PostgreSQL resolves the names of a prepared statement again, and keeps its literals.
             settings = {**literal_settings, "search_path": caller.settings["search_path"]}
             earlier = Caller(self._user_name, settings, self._cancellation)
-            analysis = self._analyzer.analyze_query(earlier, relations, sql, type_oids)
-            with self._analyzer.borrow_connection(earlier) as connection:
-                sql = normalize_time_literals(analysis, connection.fetch_rows)
-        analysis = self._analyzer.analyze_query(self._get_caller(), relations, sql, type_oids)
-        if (replaced_sql := self._clock_words.replace_in_literals(analysis)) == sql:
+            sql = self._fix_literals(earlier, relations, sql, type_oids)
+        analysis = self._replace_clock_words(caller, relations, sql, type_oids, includes_text=True)
+        if analysis.relations:
             return analysis
-        return self._analyzer.analyze_query(self._get_caller(), relations, replaced_sql, type_oids)
+        return convert_computed_texts(
+            analysis, lambda text: self._try_analysis(caller, relations, text, type_oids)
+        )
 
     def fetch_rows(self, sql: str) -> list[list[str | None]]:
         """Run a short query with all of the session's settings."""
         caller = Caller(self._user_name, self._settings.get_execution_values(), self._cancellation)
-        with self._analyzer.borrow_connection(caller) as connection:
-            return connection.fetch_rows(sql)
+        return self._fetch_rows(caller, sql)
 
     def read_setting(self, name: str) -> str:
         if name in self._settings.values:
@@ -149,7 +151,7 @@ class FrontEnd:
         """Run a query that reads no view. Yield each chunk of its messages, and whether it is the last."""
         check_parameter_count(query.parameters, len(analysis.parameter_types))
         parameters = self._clock_words.replace_in_parameters(query.parameters, analysis.parameter_types)
-        tokens = list(tokenize_sql(convert_computed_texts(analysis)))
+        tokens = list(tokenize_sql(analysis.sql))
         refuse_computed_words(analysis, tokens, parameters)
         flags = expand_format_flags(row_format.binary_flags, len(columns))
         settings = self._settings.get_execution_values()
@@ -174,6 +176,52 @@ class FrontEnd:
             if notice.state in (SET_CONFIG_REQUEST, WAIT_FOR_REQUEST):
                 self._handle_request(notice.state, json.loads(notice.message))
         yield chunk, True
+
+    def _fix_literals(
+        self, earlier: Caller, relations: Sequence[Relation], sql: str, type_oids: tuple[int, ...]
+    ) -> str:
+        """Return a query that now has the tree which `sql` has under the settings of `earlier`."""
+        original = self._replace_clock_words(earlier, relations, sql, type_oids, includes_text=False)
+        with self._analyzer.borrow_connection(earlier) as connection:
+            sql = normalize_time_literals(original, connection.fetch_rows)
+        analysis = self._try_analysis(self._get_caller(), relations, sql, type_oids)
+        if not analysis or not are_trees_equal(analysis.tree_text, original.tree_text):
+            raise SqlError(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "this spelling of a time literal is not supported after a change of TimeZone or DateStyle",
+                "write each copy of the literal alike, or prepare the statement again",
+            )
+        return sql
+
+    def _replace_clock_words(
+        self,
+        caller: Caller,
+        relations: Sequence[Relation],
+        sql: str,
+        type_oids: tuple[int, ...],
+        includes_text: bool,
+    ) -> Analysis:
+        """A word that PostgreSQL has merged with another spelling appears once that one is replaced."""
+        replacer = ClockWordReplacer(partial(self._fetch_rows, caller), self.begin_transaction)
+        while True:
+            analysis = self._analyzer.analyze_query(caller, relations, sql, type_oids)
+            if (sql := replacer.replace_in_literals(analysis, includes_text)) == analysis.sql:
+                return analysis
+
+    def _try_analysis(
+        self, caller: Caller, relations: Sequence[Relation], sql: str, type_oids: tuple[int, ...]
+    ) -> Analysis | None:
+        """Return None if a rewrite has made `sql` invalid."""
+        try:
+            return self._analyzer.analyze_query(caller, relations, sql, type_oids)
+        except SqlError as error:
+            if error.state.startswith(_INVALID_QUERY_CLASSES):
+                return None
+            raise
+
+    def _fetch_rows(self, caller: Caller, sql: str) -> list[list[str | None]]:
+        with self._analyzer.borrow_connection(caller) as connection:
+            return connection.fetch_rows(sql)
 
     def _get_caller(self) -> Caller:
         return Caller(self._user_name, self._settings.get_analysis_values(), self._cancellation)

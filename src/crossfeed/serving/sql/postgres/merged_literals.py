@@ -8,7 +8,7 @@ import itertools
 import re
 from collections import defaultdict
 
-from crossfeed.serving.sql.lexer import TokenKind, tokenize_sql
+from crossfeed.serving.sql.lexer import TokenKind, locate_tokens
 from crossfeed.serving.sql.postgres.analyzer import Analysis
 
 _CONSTANT_LOCATION = re.compile(r":location\s+(\d+)\s+:constvalue")  # The server wraps the tree's lines.
@@ -20,15 +20,13 @@ def find_merged_literals(analysis: Analysis) -> dict[int, int]:
 
     Of several literals with its text, which may differ in type, that is the one amid the most equal tokens.
     """
-    text, tokens = analysis.sql.encode(), list(tokenize_sql(analysis.sql))
+    located = locate_tokens(analysis.sql)
+    offsets, tokens = list(located), list(located.values())
     locations = set(map(int, _CONSTANT_LOCATION.findall(analysis.tree_text)))
-    offsets, end, merged_indexes = [], 0, list[int]()
-    indexes_by_text = defaultdict[str, list[int]](list)
+    merged_indexes, indexes_by_text = list[int](), defaultdict[str, list[int]](list)
     for index, token in enumerate(tokens):
-        offsets.append(text.index(token.text.encode(), end))
-        end = offsets[-1] + len(token.text.encode())
         if token.kind is TokenKind.STRING:
-            (indexes_by_text[token.text] if offsets[-1] in locations else merged_indexes).append(index)
+            (indexes_by_text[token.text] if offsets[index] in locations else merged_indexes).append(index)
 
     def count_equal_neighbors(first: int, second: int) -> int:
         def is_equal(distance: int) -> bool:

@@ -16,6 +16,7 @@ from crossfeed.serving.sql.values.expression import (
     get_duckdb_type,
     raise_unsupported,
 )
+from crossfeed.serving.sql.values.time_zones import get_text_pattern
 from crossfeed.serving.wire.pg_types import NUMERIC, PgType
 
 _ARRAY_ELEMENT = r'"(?:[^"\\]|\\.)*"|[^,{}]+'
@@ -44,15 +45,21 @@ def split_array_text(text: str) -> list[str | None]:
     ]
 
 
-def format_text(value: Expression) -> str:
-    """Return SQL for the output text of `value`. A `timestamptz` is in the connection's time zone."""
+def format_text(value: Expression, text_zone: str | None = None) -> str:
+    """Return SQL for the output text of `value`.
+
+    A `timestamptz` follows PostgreSQL's rules for `text_zone`, or else DuckDB's for the connection's zone.
+    """
     sql, name = value.sql, value.type.name
     if value.precision:
         return _format_decimal(value)
     if value.type.element:
-        item = bind_once(format_text(Expression("element", value.type.element)), _quote_array_element)
+        text = format_text(Expression("element", value.type.element), text_zone)
+        item = bind_once(text, _quote_array_element)
         items = f"list_transform({sql}, lambda element: {item})"
         return f"('{{' || {bind_once(items, _join_array_elements)} || '}}')"
+    if text_zone and name == "timestamptz":
+        sql = bind_once(sql, get_text_pattern(text_zone).format)
     if name in _DATE_TYPES:
         return rf"regexp_replace(CAST({sql} AS VARCHAR), ' \(BC\)(.*)', '\1 BC')"
     match name:
@@ -89,9 +96,11 @@ def parse_text(sql: str, pg_type: PgType) -> Expression:
     return Expression(sql if duckdb_type == "VARCHAR" else f"CAST({sql} AS {duckdb_type})", pg_type)
 
 
-def format_record(fields: Sequence[Expression]) -> str:
+def format_record(fields: Sequence[Expression], text_zone: str | None) -> str:
     """Return SQL for the output text of a row."""
-    items = " || ',' || ".join(bind_once(format_text(field), _quote_record_field) for field in fields)
+    items = " || ',' || ".join(
+        bind_once(format_text(field, text_zone), _quote_record_field) for field in fields
+    )
     return f"('(' || {items or quote_literal('')} || ')')"
 
 
