@@ -6,6 +6,7 @@ from crossfeed.testbed.servers import PostgresServer
 from tests.rebuild.support import ObservedPipeline
 from tests.sources.postgres.database import Database
 from tests.sources.valkey.support import build_server, connect
+from tests.waiting import wait_until
 
 
 def write_config(directory, source_type, urls, tables=""):
@@ -52,3 +53,22 @@ def test_url_that_is_edited_to_another_shards_database_captures_nothing(tmp_path
         with ObservedPipeline(path, worker_count=1) as pipeline:
             pipeline.wait_for_status("items", "stale", "lead to the same data")
             assert pipeline.query("SELECT id FROM items ORDER BY id") == [(0,), (1,)]
+
+
+def test_no_version_has_one_database_twice_after_urls_are_swapped(tmp_path):
+    def has_new_generations():
+        generations = pipeline.read_generations("items", "shop")
+        assert pipeline.query(count_sql) == expected_counts
+        return generations == [2, 2]
+
+    tables = 'tables.items = { key_pattern = "item:{id}", columns = { id = "BIGINT" } }'
+    count_sql, expected_counts = "SELECT count(*), count(DISTINCT id) FROM items", [(200_001, 200_001)]
+    with build_server(tmp_path / "small") as small, build_server(tmp_path / "large") as large:
+        connect(small).hset("item:0", "name", "a")
+        connect(large).eval("for id = 1, 200000 do redis.call('HSET', 'item:' .. id, 'name', 'a') end", 0)
+        path = write_config(tmp_path, "valkey", [small.url, large.url], tables)
+        with ObservedPipeline(path, worker_count=1) as pipeline:
+            pipeline.wait_for(lambda: pipeline.query(count_sql) == expected_counts)
+            write_config(tmp_path, "valkey", [large.url, small.url], tables)
+            assert pipeline.reload()
+            wait_until(has_new_generations)

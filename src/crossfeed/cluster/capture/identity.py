@@ -5,6 +5,9 @@ operator has asked for it, by editing the URL.
 
 Each capture stores its locations before it reads those of the other shards. Of two captures of the same
 rows, at least the later one therefore sees the other, and captures nothing.
+
+A capture whose URL has moved to another shard abandons its log before it replaces its locations. Its views
+then wait for its repair, and cannot publish the other shard's copy of the rows beside its own.
 """
 
 import hashlib
@@ -14,7 +17,7 @@ from collections.abc import Sequence
 import msgspec
 from msgspec.structs import replace
 
-from crossfeed.model.errors import ConfigError, TransientError
+from crossfeed.model.errors import ConfigError, LogGapError, TransientError
 from crossfeed.sources.base import Source
 from crossfeed.sources.identity import check_distinct_shards
 from crossfeed.storage.metadata_store import MetadataStore
@@ -35,6 +38,8 @@ def verify_identity(
     standby, whose route may lead to the right one, gets its turn.
     """
     context, stored = source.context, record.value
+    if stored.checkpoint and find_previous_url(source, stored):
+        raise LogGapError(f"the previous URL of {context.label} now belongs to another shard")
     is_same_type = stored.source_type == context.config.type
     identity = source.fetch_identity(table_names, stored.checkpoint if is_same_type else None)
     if stored.url_digest == _digest_url(context.url) and stored.database_id not in ("", identity.database_id):
@@ -61,6 +66,13 @@ def store_database_id(source: Source, database_id: str, record: OwnedRecord[Capt
 def is_url_edited(url: str, record: CaptureRecord) -> bool:
     """Return whether `url` differs from that of the log in `record`, other than in its credentials."""
     return record.checkpoint is not None and record.url_digest not in ("", _digest_url(url))
+
+
+def find_previous_url(source: Source, record: CaptureRecord) -> str | None:
+    """Return the URL of the last session in `record`, if only other shards of `source` have it now."""
+    urls_by_digest = {_digest_url(url): url for url in source.context.config.urls}
+    del urls_by_digest[_digest_url(source.context.url)]
+    return urls_by_digest.get(record.url_digest)
 
 
 def _check_other_shards(source: Source, locations: frozenset[str], metadata: MetadataStore) -> None:

@@ -1,0 +1,16 @@
+# Swapped shard URLs doubled one database's rows, and left two slots
+
+**Found by:** a lead of the independent tester of the cluster, reproduced by a developer.
+
+**How it showed:** Two Valkey shards of 1 and 200,000 keys were swapped. For over 2 s the view was `fresh` with the one row twice, and none of the others.
+PostgreSQL and Delta Lake stayed exact. But a swap of a stopped pipeline's PostgreSQL URLs left each server with its old slot, even after `drop`.
+
+**Causes:** Valkey's connector compares a new server with its copy of the keys inside the session, and reports no gap. So the views did not wait for the
+slower shard. A slot's name has the shard's index, and a capture that starts has no previous URL with which to release it.
+
+**Fix:** The record has a digest of the last session's URL. If another shard of the file has that URL, capture reports a gap before it gives up its
+locations, which hold the other shard back until then. All pending repairs of a view are one version. The same URL releases the old slot.
+
+**Limits:** A URL that is also respelled is not recognized. Its rows then move between shards, for which `guarantees.md` promises no alignment.
+
+**Tests:** `test_no_version_has_one_database_twice_after_urls_are_swapped`, `test_slots_are_released_after_urls_are_swapped_while_stopped`
