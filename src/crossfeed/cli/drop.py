@@ -107,12 +107,17 @@ def _try_drop_lost_pipelines(
 ) -> bool:
     """Another metadata store can have the same address, so a configured source must also have the slot."""
     has_dropped = False
+    shard_ids = [
+        ShardId(name, shard)
+        for name, item in sorted(config.sources.items())
+        for shard in range(len(item.urls))
+    ]
     for pipeline_id in list_lost_pipelines(config):
-        sources = [
-            SourceCatalog(config, pipeline_id).create_source(ShardId(name, shard))
-            for name in sorted(config.sources.keys() - set(abandoned_sources))
-            for shard in range(len(config.sources[name].urls))
+        catalog = SourceCatalog(config, pipeline_id)
+        abandoned_ids = [
+            item for item in shard_ids if _is_abandoned(config, catalog, item, abandoned_sources)
         ]
+        sources = [catalog.create_source(item) for item in shard_ids if item not in abandoned_ids]
         if not any(source.holds_log() for source in sources):
             continue
         confirm_removal(
@@ -123,6 +128,8 @@ def _try_drop_lost_pipelines(
             acquire_file_lock(config.local_directory / "run.lock", "`crossfeed run`")
         for source in sources:
             source.drop()
+        for shard_id in abandoned_ids:
+            _print_abandoned_shard(pipeline_id, shard_id)
         _delete_objects(config, pipeline_id)
         print(f"Dropped pipeline {pipeline_id}.")
         has_dropped = True
@@ -193,11 +200,8 @@ def _release_shards(
         source = config.sources.get(shard_id.source)
         record = read_record(storage.metadata, shard_id.key, CaptureRecord)
         try:
-            if shard_id.source in abandoned_sources:
-                print(
-                    f"Abandoned source {shard_id.source!r} shard {shard_id.shard}. If it is a PostgreSQL "
-                    f"server, drop its slot and publication named crossfeed_{storage.pipeline_id}_*."
-                )
+            if _is_abandoned(config, sources, shard_id, abandoned_sources):
+                _print_abandoned_shard(storage.pipeline_id, shard_id)
             elif source and shard_id.shard < len(source.urls):
                 sources.create_source(shard_id).drop()
             elif record and record.checkpoint:
@@ -206,15 +210,38 @@ def _release_shards(
                     "the configuration"
                 )
         except CrossfeedError as error:
-            failures.append(error.message)
-        else:
-            _clear_capture_record(storage, shard_id)
+            if shard_id.source not in abandoned_sources:
+                failures.append(error.message)
+                continue
+            _print_abandoned_shard(storage.pipeline_id, shard_id)
+        _clear_capture_record(storage, shard_id)
     if failures:
         raise TransientError(
             "these sources may still hold a replication slot:\n  " + "\n  ".join(failures),
             "Make each one reachable through the configuration, and run the same command again. For a "
             "source that no longer exists, add --abandon-source NAME.",
         )
+
+
+def _is_abandoned(
+    config: Config, sources: SourceCatalog, shard_id: ShardId, abandoned_sources: Collection[str]
+) -> bool:
+    """A source's name does not say which of several shards is gone, so each of those is contacted."""
+    if shard_id.source not in abandoned_sources:
+        return False
+    source = config.sources.get(shard_id.source)
+    if source and len(source.urls) > max(shard_id.shard, 1):
+        with suppress(CrossfeedError):
+            sources.create_source(shard_id).holds_log()
+            return False
+    return True
+
+
+def _print_abandoned_shard(pipeline_id: str, shard_id: ShardId) -> None:
+    print(
+        f"Abandoned source {shard_id.source!r} shard {shard_id.shard}. If it is a PostgreSQL "
+        f"server, drop its slot and publication named crossfeed_{pipeline_id}_*."
+    )
 
 
 def _clear_capture_record(storage: PipelineStorage, shard_id: ShardId) -> None:

@@ -93,7 +93,9 @@ def drop_pipeline(
     abandoned_sources: Annotated[
         list[str] | None,
         typer.Option(
-            "--abandon-source", metavar="NAME", help="Do not contact this source, which no longer exists."
+            "--abandon-source",
+            metavar="NAME",
+            help="Skip this source, which no longer exists. Of several shards, skip the unreachable ones.",
         ),
     ] = None,
     is_confirmed: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")] = False,
