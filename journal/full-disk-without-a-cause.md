@@ -8,7 +8,10 @@ waited, and no role had an error to report.
 **Fix:** The coordinator renews its lease twice a second, so it knows when the store takes no writes. After 5 s it reports that error for every view, over its
 connections to the gateways. An outage of etcd shows in the same way.
 
-**Limits:** `crossfeed status` reads a status that the coordinator must store, so it says that none is active. `crossfeed.views`, the warnings of queries and the
-status page have the cause.
+`crossfeed status` reads a status that the coordinator must store, so it said only that none was active. Without a new status, it now writes the last one to
+the metadata file again, and shows the error. It compares values, not revisions, so that another `status` does not count as a coordinator. Asking the status
+page was rejected: after a stop, its port may be another program's. `--watch` of a stopped pipeline also polled without a delay, and now waits 1 s.
 
-**Test:** `test_view_is_stale_with_the_cause_until_writes_succeed`
+**Limits:** The command does not try a write to etcd.
+
+**Tests:** `test_view_is_stale_with_the_cause_until_writes_succeed`, `test_status_command_shows_the_cause`

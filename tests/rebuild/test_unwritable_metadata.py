@@ -3,8 +3,6 @@
 import sqlite3
 from contextlib import closing, contextmanager
 
-import pytest
-
 from tests.cli.support import run_command
 from tests.rebuild.test_lost_objects import shop
 
@@ -31,7 +29,6 @@ def test_view_is_stale_with_the_cause_until_writes_succeed(shop, tmp_path):
         shop.wait_until_exact()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the coordinator cannot store its status")
 def test_status_command_shows_the_cause(shop, tmp_path):
     with shop.pipeline as pipeline:
         shop.wait_until_exact()

@@ -20,7 +20,7 @@ from crossfeed.model.errors import CrossfeedError, TransientError
 from crossfeed.monitoring.report import STATUS_KEY, PipelineStatus, decode_status
 from crossfeed.monitoring.sampler import describe_build
 from crossfeed.monitoring.tables import BYTES_NOTE, MESSAGE_HEADERS, build_tables
-from crossfeed.storage.metadata_store import SqliteMetadataStore
+from crossfeed.storage.metadata_store import MetadataStore, SqliteMetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage
 from crossfeed.storage.records import read_view_snapshot
 
@@ -76,21 +76,35 @@ def fetch_status(storage: PipelineStorage) -> PipelineStatus:
         deadline -= max(time.time() - decode_status(first_entry.value).time - _UPDATE_TIMEOUT, 0)
     while time.monotonic() < deadline:
         time.sleep(_POLL_INTERVAL)
-        if (entry := storage.metadata.get(STATUS_KEY)) and entry != first_entry:
+        entry = storage.metadata.get(STATUS_KEY)
+        if entry and (first_entry is None or entry.value != first_entry.value):
             return decode_status(entry.value)
     snapshot, now = read_view_snapshot(storage.metadata), time.time()
+    cause = _describe_missing_status(storage.metadata)
     views = tuple(
-        describe_build(snapshot.records[item.build], "no coordinator is active", now)
+        describe_build(snapshot.records[item.build], cause, now)
         for item in snapshot.catalog.definitions
         if item.build in snapshot.records
     )
     return PipelineStatus(storage.pipeline_id, now, False, views)
 
 
+def _describe_missing_status(metadata: MetadataStore) -> str:
+    """A coordinator cannot store why its writes fail, so write the last status again to get that error."""
+    try:
+        if isinstance(metadata, SqliteMetadataStore) and (entry := metadata.get(STATUS_KEY)):
+            metadata.compare_and_swap(STATUS_KEY, entry.revision, entry.value)
+    except TransientError as error:
+        return f"no coordinator is active, or it cannot store its status: {error.message}"
+    return "no coordinator is active"
+
+
 def _watch_status(storage: PipelineStorage) -> Iterator[PipelineStatus]:
     while True:
         try:
-            yield fetch_status(storage)
+            yield (status := fetch_status(storage))
+            if not status.is_running:  # `fetch_status` may not have waited.
+                time.sleep(1)
         except TransientError as error:
             Console(stderr=True).print(Text(f"Error: {error}"))
             time.sleep(1)
