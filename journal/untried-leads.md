@@ -16,8 +16,7 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **MongoDB.** `removeShard` during an outage on 8.2. After `removeShard`, commits took 10 to 20 s until the shard was shut down.
 - **Valkey.** A suspended stream that outlives `repl-backlog-ttl` may force a scan. The Sentinels' replica count never falls after a
   planned removal. No real module has been tested.
-- **Cluster.** Swapping two shards' URLs may serve duplicates briefly. `drop --abandon-source` for one dead shard abandons the others' slots.
-  `verify --repair` during an automatic rebuild that has already copied the damaged mirrors. An upgrade with separate `crossfeed node`
-  processes. The exporter under lost replies or wrong clocks. After a shard is removed, `status` showed its capture as missing.
+- **Cluster.** `verify --repair` during an automatic rebuild that has already copied the damaged mirrors. An upgrade with separate `crossfeed node`
+  processes. The exporter under lost replies or wrong clocks.
 - **Fault tests.** The cluster fault tests never reach their first fault with about 0.6 cores each. The export test that once failed has not
   been repeated many times.

@@ -1,5 +1,7 @@
 """No slot or publication stays in a database that has left the configuration."""
 
+import json
+
 import pytest
 
 from crossfeed.testbed.servers import PostgresServer
@@ -13,6 +15,11 @@ def test_first_shard_is_released_by_a_reload_and_cannot_be_removed_while_stopped
             tmp_path, {"east": '", "'.join(shard_urls)}, {"ids": "SELECT id FROM east.orders"}
         )
 
+    def read_capture_counts():
+        roles = json.loads(run_command("status", pipeline.config_path, "--json").stdout)["roles"]
+        counts = {item["role"]: (item["connected_count"], item["expected_count"]) for item in roles}
+        return counts.get("capture", (0, 0))
+
     urls = [create_database(), create_database()]
     pipeline = ObservedPipeline(write_shards(urls), worker_count=1)
     with pipeline:
@@ -22,10 +29,13 @@ def test_first_shard_is_released_by_a_reload_and_cannot_be_removed_while_stopped
     write_shards(urls)
     with pipeline:
         pipeline.wait_for_status("ids", "fresh")
+        pipeline.wait_for(lambda: read_capture_counts() == (2, 2))
         write_shards(urls[1:])
         assert pipeline.reload()
         pipeline.wait_for(lambda: pipeline.query("SELECT count(*) FROM ids") == [(2,)])
         pipeline.wait_for(lambda: [len(list_replication_objects(url)) for url in urls] == [0, 2])
+        pipeline.wait_for(lambda: read_capture_counts()[0] == 1)
+        assert read_capture_counts() == (1, 1)
 
 
 def test_slot_is_released_while_all_captured_tables_are_missing(tmp_path, create_database):
@@ -66,3 +76,20 @@ def test_slot_is_released_after_a_url_is_replaced_while_stopped(tmp_path, create
                     lambda total=expected_sum: pipeline.query("SELECT sum(id) FROM ids") == [(total,)]
                 )
     assert list_replication_objects(first_url) == []
+
+
+def test_slots_are_released_after_urls_are_swapped_while_stopped(tmp_path, create_database):
+    def list_shard_suffixes():
+        return [[name[-2:] for name in list_replication_objects(url)] for url in urls]
+
+    with PostgresServer(tmp_path / "other") as other:
+        execute_sql(other.url, "CREATE TABLE orders (id int PRIMARY KEY, amount int)")
+        urls = [create_database(), other.url]
+        for generation in (1, 2):
+            urls.reverse()
+            path = write_config(tmp_path, {"east": '", "'.join(urls)}, {"ids": "SELECT id FROM east.orders"})
+            with ObservedPipeline(path, worker_count=1) as pipeline:
+                pipeline.wait_for(lambda n=generation: pipeline.read_generations("ids", "east") == [n, n])
+                pipeline.wait_for(lambda: list_shard_suffixes() == [["_0", "_0"], ["_1", "_1"]])
+        assert run_command("drop", path, "--yes").returncode == 0
+        assert list_shard_suffixes() == [[], []]

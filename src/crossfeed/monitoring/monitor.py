@@ -134,6 +134,9 @@ class Monitor:
         )
         minimum_counts = dict.fromkeys(("coordinator", "worker", "gateway", "compactor"), 1)
         minimum_counts |= {"capture": len(sources), "exporter": min(len(config.exports), 1)}
+        maximum_counts = {"capture": sum(len(source.urls) for source in config.sources.values())}
+        if not config.exports:
+            maximum_counts["exporter"] = 0
         self.status = PipelineStatus(
             pipeline_id,
             now,
@@ -143,7 +146,7 @@ class Monitor:
             nodes,
             page_url,
             tuple(describe_exports(config, self._export_records, membership, now)),
-            roles=history.add_sample(nodes, minimum_counts, now, has_stalled),
+            roles=history.add_sample(nodes, minimum_counts, now, has_stalled, maximum_counts),
             events=tuple(history.events),
             currency=config.monitoring.currency,
             definitions_revision=self._definitions_revision,

@@ -37,8 +37,12 @@ class NodeHistory:
         minimum_counts: Mapping[str, int],
         now: float,
         has_stalled: bool = False,
+        maximum_counts: Mapping[str, int] | None = None,
     ) -> tuple[RoleStatus, ...]:
-        """`has_stalled` is set while nodes may be reconnecting after a stall of the coordinator itself."""
+        """`has_stalled` is set while nodes may be reconnecting after a stall of the coordinator itself.
+
+        `maximum_counts` limits, by role, what earlier samples add to the expected count.
+        """
         if not has_stalled:
             self._record_changes(_index_nodes(nodes), now)
         self._has_stalled = has_stalled
@@ -49,7 +53,8 @@ class NodeHistory:
         self._seen_at |= dict.fromkeys(counts.items(), now)
         expected_counts = dict(minimum_counts)
         for role, count in self._seen_at:
-            expected_counts[role] = max(expected_counts.get(role, 0), count)
+            limited_count = min(count, (maximum_counts or {}).get(role, count))
+            expected_counts[role] = max(expected_counts.get(role, 0), counts[role], limited_count)
         return tuple(
             RoleStatus(role, counts[role], expected_count, self._lost_counts[role])
             for role, expected_count in expected_counts.items()
