@@ -13,6 +13,7 @@ from crossfeed.config.sources import MongoConfig
 from crossfeed.model.errors import CrossfeedError
 from crossfeed.model.plan import Mirror, Stage
 from crossfeed.planner.planner import rewrite_plan
+from crossfeed.planner.source_types.padding import PADDED_CHAR, UNPADDED_CHAR
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition, get_view_key
@@ -74,5 +75,10 @@ def _add_error_columns(definition: ViewDefinition, mirror: Mirror, sources: Sour
         )
         return mirror
     # Without its source types, the table would count as altered, and would be compared with the source.
-    table = replace(mirror.table, columns=update_columns(mirror, {mirror.name: description.schema}))
+    # A `bpchar` without a length must count as altered, since format 1 stored it without its padding.
+    columns = tuple(
+        replace(column, source_type=UNPADDED_CHAR) if column.source_type == PADDED_CHAR else column
+        for column in update_columns(mirror, {mirror.name: description.schema})
+    )
+    table = replace(mirror.table, columns=columns)
     return replace(mirror, table=table.add_error_columns(description.fallible_columns))

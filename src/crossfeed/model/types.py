@@ -58,8 +58,8 @@ class SourceType(msgspec.Struct, frozen=True, omit_defaults=True):
             itself (`simple`), or with Unicode's rules for context (`full`).
         is_turkic: Whether that `lower` maps `I` to a dotless `i`.
         length: The `n` of a `char(n)`.
-        is_padded: Whether each value of a `char` has its own padding, as in a `UNION` of several lengths.
-            A view's column never has.
+        is_padded: Whether each value of a `char` has its own padding, as in a `UNION` of several lengths
+            or a `bpchar` without a length. A view's column never has.
     """
 
     kind: Literal["citext", "enum", "char", "numeric", "collated", "other"]

@@ -14,6 +14,7 @@ from tests.sources.checksum_checks import read_table
 from tests.sources.postgres.test_source_types import load_pairs
 
 VALUES = {
+    "bpchar": ["paid ", "paid", "zed", "ab  "],
     "citext": ["PAID", "paid", "Zed", "ab"],
     "stage": ["new", "paid", "shipped", "delivered"],
     "numeric": ["10", "10.00", "-2.5", "99"],
@@ -87,7 +88,7 @@ def test_computed_varchar_compares_as_char(database):
         assert Counter(rows) == Counter(database.execute(sql)), condition
 
 
-@pytest.mark.parametrize("second_type", ["char(3)", "char(5)", "varchar", "text"])
+@pytest.mark.parametrize("second_type", ["char(3)", "char(5)", "bpchar", "varchar", "text"])
 def test_each_char_value_keeps_its_own_padding(database, second_type):
     load_pairs(database, "char(3)", ["abc", "c", "c "], second_type)
     source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
@@ -114,7 +115,6 @@ def test_each_char_value_keeps_its_own_padding(database, second_type):
             assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(expected), sql
 
 
-@pytest.mark.xfail(strict=True, reason="a bpchar without a length is stored without its trailing spaces")
 def test_pattern_sees_the_trailing_spaces_of_a_bpchar_without_a_length(database):
     load_pairs(database, "char(3)", ["q", "q "], "bpchar")
     source_rows = read_table(database.source, database.describe("pairs")).to_pylist()

@@ -1,7 +1,8 @@
 """The padding of `char(n)`, which only patterns see.
 
 A column is stored without it, since its type says how much there is. A choice among values of several lengths
-cannot say that, so its values are padded, and every other operator first strips them.
+cannot say that, nor can a `bpchar` without a length. So their values are padded, and every other operator
+first strips them.
 """
 
 from collections.abc import Sequence

@@ -20,6 +20,7 @@ from crossfeed.sources.postgres.types import (
     FIRST_USER_OID,
     CatalogType,
     ColumnType,
+    discard_padding,
     find_base_type,
     is_decimal_type,
     resolve_as_text,
@@ -325,7 +326,8 @@ class Catalog(msgspec.Struct, frozen=True):
         resolved = resolve_type(column.type_oid, column.type_modifier, self.types)
         if resolved.wire_format == "numeric" and is_decimal_type(column.declared_type):
             return ColumnType(column.declared_type, "numeric")
-        return resolved
+        # A `collated` source type does not record that comparisons ignore trailing spaces.
+        return discard_padding(resolved) if column.collation else resolved
 
     def resolve_column_types(self, table_name: str) -> dict[str, ColumnType]:
         columns = self.tables[table_name].columns

@@ -214,7 +214,8 @@ def _decode_bytes(fields: Fields, column_type: ColumnType) -> pa.Array:
 
 
 def _decode_padded_text(fields: Fields, column_type: ColumnType) -> pa.Array:
-    return pc.ascii_rtrim(_decode_bytes(fields, column_type), " ")
+    values = _decode_bytes(fields, column_type)
+    return values if column_type.keeps_padding else pc.ascii_rtrim(values, " ")
 
 
 def _decode_jsonb(fields: Fields, column_type: ColumnType) -> pa.Array:

@@ -21,6 +21,7 @@ from crossfeed.sources.postgres.types import (
     CatalogType,
     ColumnType,
     find_base_type,
+    format_text,
 )
 
 _TEXT_OIDS = (TEXT_OID, VARCHAR_OID)
@@ -110,9 +111,8 @@ class KeyArrays:
         texts = values.cast(pa.large_string())
         if not (is_translatable or pc.all(pc.string_is_ascii(texts)).as_py()):
             # The server's encoding may lack one of the characters. This form cannot use an index.
-            return _KeyColumn(
-                f"convert_to({operand}::text, 'UTF8')", "bytea", "", _encode_array(texts, BYTEA_OID)
-            )
+            operand = f"convert_to({format_text(operand, column_type)}, 'UTF8')"
+            return _KeyColumn(operand, "bytea", "", _encode_array(texts, BYTEA_OID))
         cast = "" if base_type.oid in _TEXT_OIDS else f"::{base_type.qualified_name}"
         return _KeyColumn(operand, "text", cast, _encode_array(texts, TEXT_OID))
 

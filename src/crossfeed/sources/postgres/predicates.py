@@ -81,6 +81,8 @@ def _format_comparison(connection: Connection, comparison: Comparison, column_ty
         return "" if column_type.is_unmapped else f"{operand} {operator}"
     if not values or column_type.is_unmapped or (comparison.modulus and wire_format not in INTEGER_FORMATS):
         return ""
+    if column_type.keeps_padding:  # The cast to `text` would remove it.
+        return ""
     if column_type.sql_type == "VARCHAR":
         # Every server encoding has ASCII, and orders all other characters after it.
         pattern = r"[^\0]*" if connection.stores_utf8 else r"[\x01-\x7f]*"

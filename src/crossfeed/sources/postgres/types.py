@@ -25,7 +25,7 @@ FIXED_WIDTH_TYPES = {
 INTEGER_FORMATS = ("int2", "int4", "int8", "oid")
 _MAX_PRECISION = 38
 _DEFAULT_SCALE = 18
-_NUMERIC_OID = 1700
+_BPCHAR_OID, _NUMERIC_OID = 1042, 1700
 
 
 class CatalogType(msgspec.Struct, frozen=True):
@@ -55,6 +55,7 @@ class ColumnType(msgspec.Struct, frozen=True):
 
     A type without a mapping has the format `opaque`, which only the server can convert to text, or `printed`
     if it has no binary format. Its `definition` changes whenever DDL may change the text of its values.
+    `keeps_padding` is set for a `bpchar` without a length, whose trailing spaces its type cannot restore.
     """
 
     sql_type: str
@@ -62,6 +63,7 @@ class ColumnType(msgspec.Struct, frozen=True):
     element: "ColumnType | None" = None
     oid: int = 0
     definition: str = ""
+    keeps_padding: bool = False
 
     @property
     def is_unmapped(self) -> bool:
@@ -90,7 +92,6 @@ _BUILT_IN_TYPES = {
     114: ColumnType("JSON", "text"),
     700: ColumnType("FLOAT", "float4"),
     701: ColumnType("DOUBLE", "float8"),
-    1042: ColumnType("VARCHAR", "bpchar"),
     1043: _TEXT,  # varchar
     1082: ColumnType("DATE", "date"),
     1083: ColumnType("TIME", "time"),
@@ -110,6 +111,8 @@ def resolve_type(oid: int, modifier: int, types: Mapping[int, CatalogType]) -> C
         return ColumnType(
             f"DECIMAL({precision},{scale})" if precision <= _MAX_PRECISION else "VARCHAR", "numeric"
         )
+    if oid == _BPCHAR_OID:
+        return ColumnType("VARCHAR", "bpchar", keeps_padding=modifier < 0)
     if oid in _BUILT_IN_TYPES or oid not in types:
         return _BUILT_IN_TYPES.get(oid) or ColumnType("VARCHAR", "opaque", oid=oid)
     catalog_type = types[oid]
@@ -140,6 +143,12 @@ def resolve_as_text(oid: int, types: Mapping[int, CatalogType]) -> ColumnType:
     return ColumnType("VARCHAR", wire_format, oid=base_type.oid, definition=repr(members))
 
 
+def discard_padding(column_type: ColumnType) -> ColumnType:
+    """Return the type that reads the values or elements of `column_type` without their padding."""
+    element = column_type.element and discard_padding(column_type.element)
+    return msgspec.structs.replace(column_type, element=element, keeps_padding=False)
+
+
 def resolve_source_type(
     oid: int, modifier: int, column_type: ColumnType, types: Mapping[int, CatalogType], citext: SourceType
 ) -> SourceType | None:
@@ -156,15 +165,15 @@ def resolve_source_type(
     if column_type == ColumnType("VARCHAR", "numeric"):
         return SourceType("numeric")
     if column_type.wire_format == "bpchar":
-        return SourceType("char", length=max(modifier - 4, 0))
+        return SourceType("char", length=max(modifier - 4, 0), is_padded=column_type.keeps_padding)
     return citext if _is_citext(base_type) else None
 
 
 def format_text(value: str, column_type: ColumnType) -> str:
-    """Return the SQL for the text of `value`. A cast of an unmapped type can differ from its output."""
+    """Return the SQL for the text of `value`. A cast to `text` can differ from the type's output."""
     return (
         f"CASE WHEN num_nulls({value}) = 0 THEN concat({value}) END"
-        if column_type.is_unmapped
+        if column_type.is_unmapped or column_type.keeps_padding
         else f"{value}::text"
     )
 
