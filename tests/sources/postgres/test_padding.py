@@ -36,6 +36,8 @@ def test_only_patterns_see_trailing_spaces(database):
 
 
 def test_nondeterministic_collation_ignores_trailing_spaces(database):
-    database.execute("CREATE COLLATION ci (provider = icu, locale = 'und-u-ks-level2', deterministic = false)")
+    database.execute(
+        "CREATE COLLATION ci (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"
+    )
     load_pairs(database, "bpchar COLLATE ci", ["q", "Q "])
     assert_same_results(database, ["a = b", "list[1] = a"])

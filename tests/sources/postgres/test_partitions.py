@@ -253,3 +253,14 @@ def test_sibling_that_leaves_just_before_a_default_partition_is_read_is_a_gap(da
         database.execute("DROP TABLE items_0; INSERT INTO items VALUES (2)")
         with pytest.raises(LogGapError, match="items_0 was detached or dropped"):
             replica.catch_up()
+
+
+@pytest.mark.parametrize("statement", ["ALTER TABLE new ALTER body SET STATISTICS 10", "DROP TABLE new"])
+def test_aborted_ddl_does_not_hide_the_rows_of_an_attached_partition(parts, statement):
+    with parts.replicate("parts") as replica:
+        parts.execute("""
+            CREATE TABLE new (LIKE parts INCLUDING ALL); INSERT INTO new VALUES (45);
+            ALTER TABLE parts ATTACH PARTITION new FOR VALUES FROM (40) TO (50)""")
+        parts.execute(f"BEGIN; {statement}; ROLLBACK")
+        parts.execute("VACUUM FREEZE pg_attribute")
+        parts.assert_replicated(replica)

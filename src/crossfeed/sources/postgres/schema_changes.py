@@ -57,12 +57,14 @@ _UNFINISHED_QUERY = (
     "SELECT xid FROM unnest(%s::int8[]) AS xid WHERE pg_xact_status(xid::text::xid8) <> 'aborted'"
 )
 # ATTACH PARTITION updates every user column's row. So a table was created as a partition if one of those
-# rows is from the same command as the row of the system column ctid. pg_relation_size would wait for a lock.
+# rows is from the same command as the row of the system column ctid. An open or aborted update, which
+# sets xmax, overwrites cmin. The slot's catalog_xmin keeps VACUUM from clearing that xmax.
+# pg_relation_size would wait for a lock.
 _NEW_PARTITION_QUERY = """
 SELECT EXISTS (
     SELECT FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
     WHERE attrelid = %(oid)s AND u.attnum > 0 AND NOT u.attisdropped AND s.attname = 'ctid'
-      AND u.xmin = s.xmin AND u.cmin = s.cmin),
+      AND u.xmin = s.xmin AND u.cmin = s.cmin AND u.xmax = 0 AND s.xmax = 0),
     CASE WHEN %(oid)s::oid IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock') THEN false
         ELSE coalesce(pg_relation_size(%(oid)s::oid), 0) = 0 END,
     EXISTS (SELECT FROM pg_class WHERE oid = %(oid)s AND reltuples < 0)
