@@ -273,3 +273,31 @@ def test_open_load_of_a_new_partition_or_child_does_not_hold_other_tables(databa
         if name in replica.table_gaps:
             replica.backfill()
         database.assert_replicated(replica)
+
+
+@pytest.mark.parametrize(
+    ("identity", "is_locked", "expected_filter"),
+    [
+        ("DEFAULT", False, (["id", "rate"], None)),
+        ("FULL", False, (["id", "old_rate", "rate"], "(rate > '5'::bigint)")),
+        ("FULL", True, (["id", "old_rate", "rate"], "(rate > '5'::bigint)")),
+    ],
+)
+def test_filter_is_replaced_once_another_column_has_its_name(database, identity, is_locked, expected_filter):
+    database.require_version(15)
+    database.execute(f"ALTER TABLE history ADD new_rate int, REPLICA IDENTITY {identity}")
+    history = database.describe("history").select_columns(["rate"])
+    tables = [database.describe("orders"), with_predicate(history, Comparison("rate", ">", ("5",)))]
+    with IsolatingReplica(create_postgres_source(database.url, filter_publication=True), tables) as replica:
+        replica.backfill()
+        database.execute("ALTER TABLE history RENAME rate TO old_rate")
+        database.execute("ALTER TABLE history RENAME new_rate TO rate")
+        if is_locked:
+            with database.connect() as vacuum:
+                vacuum.execute("BEGIN; LOCK history IN SHARE UPDATE EXCLUSIVE MODE")
+                assert_orders_go_on(database, replica, ["history"])
+        replica.read_until(lambda: "history" in replica.table_gaps)
+        statement = "SELECT attnames, rowfilter FROM pg_publication_tables WHERE tablename = 'history'"
+        assert database.execute(statement).fetchone() == expected_filter
+        database.execute("INSERT INTO history (id, rate) VALUES (1, 9)")
+        database.assert_replicated(replica)

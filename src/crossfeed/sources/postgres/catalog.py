@@ -231,11 +231,15 @@ class CatalogPublication(msgspec.Struct, frozen=True):
 
 
 class PublishedFilter(msgspec.Struct, frozen=True):
-    """What the publication selects of a table, which has been in it since its membership `first_oid`."""
+    """What the publication selects of a table, which has been in it since its membership `first_oid`.
+
+    `column_numbers` has the columns that the names stood for. The server's filter follows a renamed column.
+    """
 
     first_oid: int
     columns: tuple[str, ...] = ()
     condition: str = "true"
+    column_numbers: dict[str, int] = {}
 
 
 class CatalogTable(msgspec.Struct, frozen=True):

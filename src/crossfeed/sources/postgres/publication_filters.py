@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from psycopg import sql
 
 from crossfeed.model.schema import TableSchema
+from crossfeed.model.types import quote_identifier
 from crossfeed.sources.postgres.catalog import Catalog, PublishedFilter, fetch_catalog
 from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.names import get_object_name, quote_table_name
@@ -63,7 +64,7 @@ def update_filters(
             except psycopg.errors.FeatureNotSupported as error:  # A user-defined collation, for example.
                 _logger.warning("%s has no row filter: %s", table.label, error.diag.message_detail)
                 connection.query("ROLLBACK")
-                chosen = replace(chosen, condition="true")
+                chosen = _resolve_columns(catalog, table, replace(chosen, condition="true"))
                 if chosen != current:
                     oid = _replace_filter(connection, catalog, table, chosen, filters)
         filters[oid] = chosen
@@ -72,8 +73,12 @@ def update_filters(
 
 def is_filter_sufficient(connection: Connection, catalog: Catalog, table: TableSchema) -> bool:
     """Return whether the published `table` has all of its columns and needed rows in the log."""
-    listed = catalog.get_filter(table.name).columns or table.value_names
-    return set(table.value_names) <= set(listed) and not omits_needed_rows(connection, catalog, table)
+    current = catalog.get_filter(table.name)
+    return (
+        current == _resolve_columns(catalog, table, current)
+        and set(table.value_names) <= set(current.columns or table.value_names)
+        and not omits_needed_rows(connection, catalog, table)
+    )
 
 
 def omits_needed_rows(connection: Connection, catalog: Catalog, table: TableSchema) -> bool:
@@ -108,11 +113,22 @@ def _choose_filter(
         for name, column_type in catalog.resolve_column_types(table.name).items()
         if can_filter_rows and name in identity and columns[name].type_oid < FIRST_USER_OID
     }
-    return replace(
+    chosen = replace(
         unfiltered,
         columns=() if listed == set(columns) else tuple(sorted(listed)),
         condition=format_predicate(connection, table, types),
     )
+    return _resolve_columns(catalog, table, chosen)
+
+
+def _resolve_columns(catalog: Catalog, table: TableSchema, published: PublishedFilter) -> PublishedFilter:
+    """Return `published` with the present number of each column whose name occurs in it."""
+    column_numbers = {
+        name: column.number
+        for name, column in catalog.tables[table.name].columns.items()
+        if name in published.columns or quote_identifier(name) in published.condition
+    }
+    return replace(published, column_numbers=column_numbers)
 
 
 def _replace_filter(
