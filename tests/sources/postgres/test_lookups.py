@@ -298,3 +298,21 @@ def test_metered_bytes_equal_those_on_the_wire(server, orders):
         totals = {total.cause: total.source_byte_count for total in source.context.meter.get_totals()}
         assert sum(totals.values()) == pytest.approx(proxy.get_byte_counts().from_server, rel=0.01)
     assert totals["log"] > 100_000 > totals["backfill"] > 3000 and totals["lookup"] > 3000
+
+
+def test_lookup_omits_a_partition_whose_detachment_is_pending(database):
+    create_items(database, "PARTITION BY HASH (id)")
+    with retain_history(database, "items") as replica:
+        table, earlier_state, replica.table_gaps = replica.tables["items"], replica.states[-1], {}
+        with database.connect() as reader, database.connect() as migration:
+            reader.execute("BEGIN; SELECT FROM items")
+            migration.execute("SET lock_timeout = 200")
+            with pytest.raises(psycopg.errors.LockNotAvailable):
+                migration.execute("ALTER TABLE items DETACH PARTITION items_0 CONCURRENTLY")
+        assert database.fetch_value("SELECT bool_or(inhdetachpending) FROM pg_inherits")
+        with contextlib.suppress(TransientError):  # A refusal is correct too, unlike missing rows.
+            assert replica.assert_lookup(table, ALL_IDS, earlier_state) == 60
+        replica.catch_up()
+        replica.start_history()
+        rows = replica.session.look_up_rows(table, pa.table(ALL_IDS), replica.checkpoint.position)
+        assert index_rows(table, rows) == database.read_rows(table)

@@ -30,7 +30,8 @@ from crossfeed.sources.postgres.types import CatalogType, find_enum_type
 _TIMEOUT_SECONDS = 120
 _RELATIONS_QUERY = """
 WITH RECURSIVE tree(oid) AS (
-    SELECT {oid}::oid UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid)
+    SELECT {oid}::oid UNION ALL
+    SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid AND NOT inhdetachpending)
 SELECT oid::int8, {condition} AND relfilenode = coalesce(pg_relation_filenode(oid), 0)
     AND (oid = {oid} OR oid IN (SELECT relid FROM pg_partition_tree({oid}::oid)))
 FROM pg_class WHERE oid = ANY(ARRAY(SELECT oid FROM tree))
