@@ -301,3 +301,18 @@ def test_filter_is_replaced_once_another_column_has_its_name(database, identity,
         assert database.execute(statement).fetchone() == expected_filter
         database.execute("INSERT INTO history (id, rate) VALUES (1, 9)")
         database.assert_replicated(replica)
+
+
+@pytest.mark.parametrize("members", ["TABLE audit.plain, audit.parts", "TABLES IN SCHEMA audit"])
+def test_write_to_an_unread_published_table_waits_for_no_lock(database, members):
+    database.require_version(15 if "SCHEMA" in members else 14)
+    with replicate(database, "orders", "rates", "history") as replica, database.connect() as migration:
+        database.execute(f"""
+            CREATE SCHEMA audit; CREATE TABLE audit.plain (id int PRIMARY KEY);
+            CREATE TABLE audit.parts (id int PRIMARY KEY) PARTITION BY LIST (id);
+            CREATE TABLE audit_0 PARTITION OF audit.parts DEFAULT;
+            ALTER PUBLICATION {database.object_name} ADD {members}""")
+        migration.execute("BEGIN; ALTER TABLE history ADD unused int")
+        database.execute("INSERT INTO audit.plain VALUES (1); INSERT INTO audit.parts VALUES (1)")
+        assert_orders_go_on(database, replica, [])
+        assert not replica.table_gaps
