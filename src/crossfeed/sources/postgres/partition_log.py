@@ -34,6 +34,7 @@ from crossfeed.sources.postgres.blocked_tables import BlockedTables
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
 from crossfeed.sources.postgres.decoding import RowDecoder
 from crossfeed.sources.postgres.kernels import Integers
+from crossfeed.sources.postgres.names import quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
 from crossfeed.sources.postgres.publication import build_publication_statement
@@ -209,6 +210,12 @@ class PartitionLog:
             self._monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached")
             return
         # The role may read only the root. The constraint lets the server prune the other partitions.
+        try:
+            connection.query(
+                f"SELECT {constraint or ''} FROM {quote_table_name(attachment.table_name)} LIMIT 0"
+            )
+        except psycopg.errors.InsufficientPrivilege:  # It names a type or a function of another schema.
+            constraint = None
         condition = f"tableoid = {attachment.oid}::oid AND ({constraint or 'true'}) AND "
         condition += format_predicate(connection, decoder.table, decoder.column_types)
         connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")

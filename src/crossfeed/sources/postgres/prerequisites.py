@@ -18,6 +18,7 @@ from crossfeed.sources.postgres.tables import (
     check_source_types,
     check_table,
     get_unsupported_reason,
+    list_unusable_schemas,
 )
 
 # Earlier releases of these major versions decode concurrent transactions with stale catalog caches.
@@ -38,10 +39,6 @@ SELECT has_schema_privilege(relnamespace, 'USAGE'),
     (SELECT bool_and(pg_has_role(relowner, 'USAGE')) FROM pg_class WHERE oid = ANY(%s::oid[])),
     has_database_privilege(current_database(), 'CREATE')
 FROM pg_class c WHERE oid = %s
-"""
-_UNUSABLE_SCHEMA_QUERY = """
-SELECT typnamespace::regnamespace::text FROM pg_type
-WHERE oid = %s AND NOT has_schema_privilege(typnamespace, 'USAGE')
 """
 
 
@@ -172,12 +169,11 @@ def find_missing_privileges(
         yield ConfigError(
             f"{prefix} may not use schema {schema}", f"Run: GRANT USAGE ON SCHEMA {schema} TO {role};"
         )
-    for enum_type in catalog.find_key_enums(table).values():
-        for (schema,) in connection.query(_UNUSABLE_SCHEMA_QUERY, [enum_type.oid]):
-            yield ConfigError(
-                f"{prefix} may not use schema {schema}, which has the type of a key of table {table.name!r}",
-                f"Run: GRANT USAGE ON SCHEMA {schema} TO {role};",
-            )
+    for schema in list_unusable_schemas(connection, catalog.find_key_enums(table).values()):
+        yield ConfigError(
+            f"{prefix} may not use schema {schema}, which has the type of a key of table {table.name!r}",
+            f"Run: GRANT USAGE ON SCHEMA {schema} TO {role};",
+        )
     if not can_select:
         yield ConfigError(
             f"{prefix} may not read table {table.name!r}",

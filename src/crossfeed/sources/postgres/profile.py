@@ -1,5 +1,7 @@
 """Estimates for the choice of an access path, from the catalog and a sample of a table's pages."""
 
+from collections.abc import Iterator
+
 from crossfeed.model.schema import TableProfile, TableSchema
 from crossfeed.model.types import get_arrow_type
 from crossfeed.sources.postgres.backfill import fetch_page_count, format_sample
@@ -8,12 +10,13 @@ from crossfeed.sources.postgres.connection import Connection
 from crossfeed.sources.postgres.key_arrays import is_key_type
 from crossfeed.sources.postgres.names import quote_column_name
 from crossfeed.sources.postgres.predicates import format_predicate
-from crossfeed.sources.postgres.tables import check_table
+from crossfeed.sources.postgres.tables import check_table, list_unusable_schemas
 from crossfeed.sources.postgres.types import (
     FIXED_WIDTH_TYPES,
     CatalogType,
     ColumnType,
     find_base_type,
+    find_enum_type,
     is_decimal_type,
 )
 
@@ -55,8 +58,10 @@ def profile_table(connection: Connection, table: TableSchema) -> TableProfile:
     indexed_names = {name for (name,) in connection.query(_INDEXED_COLUMNS_QUERY, {"oids": leaf_oids})}
     age_limits = [seconds for (seconds,) in connection.query(_SNAPSHOT_AGE_QUERY)]
     # A query in an earlier snapshot would silently omit a child that has left the table since.
-    can_look_up = not catalog_table.children and all(
-        is_key_type(all_types[name]) for name in catalog_table.key
+    can_look_up = (
+        not catalog_table.children
+        and all(is_key_type(all_types[name]) for name in catalog_table.key)
+        and not list_unusable_schemas(connection, _iterate_lookup_types(catalog, table))
     )
     return TableProfile(
         row_size=_ROW_HEADER_SIZE + _FIELD_HEADER_SIZE * len(types) + (value_size or 8 * len(types)),
@@ -70,6 +75,17 @@ def profile_table(connection: Connection, table: TableSchema) -> TableProfile:
         ),
         has_session_history=True,
     )
+
+
+def _iterate_lookup_types(catalog: Catalog, table: TableSchema) -> Iterator[CatalogType]:
+    """Yield the types that the SQL of a lookup in `table` may name."""
+    for name, column in catalog.tables[table.name].columns.items():
+        if name not in table.value_names:
+            continue
+        if enum_type := find_enum_type(column.type_oid, catalog.types):
+            yield enum_type
+        elif is_key_type(catalog.resolve_column_type(column)):
+            yield find_base_type(column.type_oid, catalog.types)
 
 
 def has_partial_updates(catalog: Catalog, table: TableSchema) -> bool:

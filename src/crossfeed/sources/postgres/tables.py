@@ -15,7 +15,13 @@ from crossfeed.sources.postgres.names import (
     format_table_name,
     quote_table_name,
 )
-from crossfeed.sources.postgres.types import VARCHAR_OID, find_base_type, iterate_members
+from crossfeed.sources.postgres.types import (
+    FIRST_USER_OID,
+    VARCHAR_OID,
+    CatalogType,
+    find_base_type,
+    iterate_members,
+)
 
 GENERATED_COLUMNS_VERSION = 180000
 """The first server version that can publish stored generated columns."""
@@ -37,6 +43,10 @@ FROM pg_class, CAST(current_setting('block_size') AS int8) AS block_size, LATERA
     SELECT CASE WHEN oid IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock')
         THEN relpages * block_size ELSE pg_relation_size(oid) END) AS sizes(size)
 WHERE oid = ANY(%s::oid[])
+"""
+_UNUSABLE_SCHEMA_QUERY = """
+SELECT DISTINCT typnamespace::regnamespace::text FROM pg_type
+WHERE oid = ANY(%s::oid[]) AND NOT has_schema_privilege(typnamespace, 'USAGE')
 """
 
 
@@ -176,6 +186,12 @@ def check_binary_formats(
                 "Change the column's type to text or text[]. If no view uses it, filter_publication = true "
                 "omits it, unless the table has partitions, children, generated columns or a FULL identity.",
             )
+
+
+def list_unusable_schemas(connection: Connection, types: Iterable[CatalogType]) -> list[str]:
+    """Return the schemas of `types` on which the role lacks USAGE. No query can name such a type."""
+    oids = [item.oid for item in types if item.oid >= FIRST_USER_OID]
+    return [schema for (schema,) in connection.query(_UNUSABLE_SCHEMA_QUERY, [oids])] if oids else []
 
 
 def _check_replica_identity(prefix: str, table: CatalogTable) -> None:
