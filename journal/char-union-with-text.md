@@ -9,10 +9,7 @@ A tester of the fix for ROW-30 gave three leads.
 2. The output of `coalesce(char_col, text_col)` lacks the text's trailing spaces, which the second release kept. Left as it
    is: the value is a `char` in PostgreSQL, and every `char` is output as PostgreSQL's cast to `text` gives it. With the
    spaces, the column could not be served as a `bpchar`, whose stored values have none. `char_col::VARCHAR` keeps them.
-3. Open: `LIKE 'q_'` misses `'q '` in a `bpchar` column without a length, with or without `coalesce`. The connector strips
-   the spaces, as in the second release, and the type does not say how many there were. A fix has to store them, which
-   changes mirrors, keys, checksums and pushed-down predicates. It was not attempted. Strict xfail:
-   `test_pattern_sees_the_trailing_spaces_of_a_bpchar_without_a_length`.
+3. `LIKE 'q_'` missed `'q '` in a `bpchar` column without a length. See [its entry](postgres-bpchar-padding.md).
 
 A second tester then found that the first fix gave `'a ' UNION ALL 'b' UNION ALL char_col` the type `char`. PostgreSQL
 resolves a pair of branches at a time, so two leading literals or NULLs make the column `text`. The binder now does the

@@ -314,5 +314,6 @@ def test_lookup_omits_a_partition_whose_detachment_is_pending(database):
             assert replica.assert_lookup(table, ALL_IDS, earlier_state) == 60
         replica.catch_up()
         replica.start_history()
-        rows = replica.session.look_up_rows(table, pa.table(ALL_IDS), replica.checkpoint.position)
+        keys = pa.table(ALL_IDS, table.select_columns([]).arrow_schema)
+        rows = replica.session.look_up_rows(table, keys, replica.checkpoint.position)
         assert index_rows(table, rows) == database.read_rows(table)

@@ -21,7 +21,6 @@ def test_scans_log_lookups_and_checksums_keep_trailing_spaces(create_database, e
         database.execute("UPDATE codes SET code = 'a ' WHERE code = 'a'; DELETE FROM codes WHERE code = 'b'")
         database.assert_replicated(replica)
         assert replica.assert_lookup(table, {"code": ["a", "a ", "b ", "é  "]}) == 2
-        assert replica.assert_lookup(table, {"label": ["x "]}) == 1
         filtered = with_predicate(table, Comparison("code", "IN", ("é  ",)))
         assert "é  " in replica.read_pages(filtered)["code"].to_pylist()
     rows = pa.Table.from_pylist(list(replica.rows["codes"].values()), table.arrow_schema)

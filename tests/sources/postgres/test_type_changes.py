@@ -1,10 +1,15 @@
 """The coordinator's update of its builds after a column's source type has changed."""
 
+from types import SimpleNamespace
+
 import pytest
+from msgspec.structs import replace
 
 from crossfeed.cluster.catalog import _freeze_altered, plan_build
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
+from crossfeed.migration.plans import _add_error_columns
+from crossfeed.model.schema import Column
 
 PIPELINE_ID = "0123456789ab"
 JOIN = "FROM erp.eu.orders e JOIN erp.us.orders u USING (id)"
@@ -86,3 +91,13 @@ def test_builds_are_updated_while_another_table_is_locked(schemas):
         migration.execute("BEGIN; ALTER TABLE eu.orders ADD unused int")
         builds = _freeze_altered(builds, schemas.source, True)
     assert list_captured_labels(builds) == {"us.orders": ("new", "paid", "lost")}
+
+
+def test_bpchar_that_format_1_stored_without_its_padding_is_read_again(database):
+    database.execute("CREATE TABLE codes (code bpchar PRIMARY KEY)")
+    [build] = plan_builds(database, "SELECT code FROM erp.codes")
+    [mirror] = build.plan.mirrors
+    stored = replace(mirror, table=replace(mirror.table, columns=(Column("code", "VARCHAR"),)))
+    sources = SimpleNamespace(describe_table=lambda _, name_parts: database.source.describe_table(name_parts))
+    build = replace(build, plan=replace(build.plan, mirrors=(_add_error_columns(build, stored, sources),)))
+    assert _freeze_altered([build], database.source, True)[0].is_frozen
