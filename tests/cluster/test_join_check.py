@@ -105,3 +105,57 @@ def test_star_does_not_select_columns_added_later(tmp_path, planned_columns, uns
 def test_expression_may_fail_on_a_row_that_a_join_excludes(tmp_path, value, template):
     sql = template.format(f"FROM erp.orders o JOIN erp.Orders u ON u.id = o.id WHERE {value} = 1")
     assert count_differences(tmp_path, {"actual": sql}, [(1,)]) == {}
+
+
+JOINED_ROWS = "FROM erp.orders o JOIN erp.Orders u USING (id)"
+FAILING_CONDITIONS = ["replace(o.id::VARCHAR, '2', 'x')::INT = 1", "o.id + 9223372036854775806 > 0"]
+
+
+@pytest.mark.parametrize("condition", FAILING_CONDITIONS)
+def test_failure_on_an_excluded_row_does_not_change_the_result_of_try(tmp_path, condition):
+    view_sql = {"actual": f"SELECT TRY(coalesce(o.name::INT, 0)) AS x {JOINED_ROWS} WHERE {condition}"}
+    assert count_differences(tmp_path, view_sql, [(None,)]) == {}
+    assert len(count_differences(tmp_path, view_sql, [(0,)])) == 2
+
+
+@pytest.mark.parametrize(
+    ("template", "row"),
+    [
+        ("SELECT max(id) AS a, a + 1 AS b, b + 1 AS c {}", (1, 2, 3)),
+        ("SELECT max(id) AS id {} GROUP BY o.name HAVING id > 0", (1,)),
+        ("SELECT row_number() OVER (ORDER BY o.id, u.id) AS n {} QUALIFY n <= 3", (1,)),
+        ("SELECT unnest([id]) AS a, a + 1 AS b {}", (1, 2)),
+    ],
+)
+def test_failure_on_an_excluded_row_beside_a_nonscalar_alias(tmp_path, template, row):
+    sql = template.format(f"{JOINED_ROWS} WHERE id + 9223372036854775806 > 0")
+    assert count_differences(tmp_path, {"actual": sql}, [row]) == {}
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "replace(o.id::VARCHAR, '2', 'x') = o.id",
+        "replace(id::VARCHAR, '2', 'x') <> o.id + 1",
+        pytest.param(
+            "replace(id::VARCHAR, '2', 'x') = o.id",
+            marks=pytest.mark.xfail(strict=True, reason="an equality that may be a join key gets no TRY"),
+        ),
+    ],
+)
+def test_implicit_cast_between_columns_may_fail_on_an_excluded_row(tmp_path, condition):
+    assert count_differences(tmp_path, {"actual": f"SELECT id {JOINED_ROWS} WHERE {condition}"}, [(1,)]) == {}
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT id FROM (SELECT id, ({}) AS unused FROM erp.orders o)",
+        "SELECT CASE WHEN id < 0 THEN ({}) ELSE id END AS id FROM erp.orders o",
+    ],
+)
+@pytest.mark.parametrize("condition", ["true", "s.name = o.name"])
+def test_unused_scalar_subquery_may_return_several_rows(tmp_path, template, condition):
+    view_sql = {"actual": template.format(f"SELECT s.id FROM erp.orders s WHERE {condition}")}
+    assert count_differences(tmp_path, view_sql, [(1,), (2,)]) == {}
+    assert len(count_differences(tmp_path, view_sql, [(1,), (3,)])) == 2

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from crossfeed.cluster.catalog import list_read_columns
 from crossfeed.cluster.verification.database import CATALOG_NAME, define_columns, insert_rows
+from crossfeed.cluster.verification.error_suppression import suppress_cast_errors, suppress_errors
 from crossfeed.cluster.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
 from crossfeed.cluster.verification.version_copy import VersionCopy
 from crossfeed.engine.accumulators import sum_exactly
@@ -22,12 +23,11 @@ from crossfeed.model.plan import Plan
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableDescription
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.planner.binder import Binder, DescribeTable
-from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS, is_scalar
-from crossfeed.planner.clauses.state import iterate_expression
+from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import Sandbox, get_catalog_name
-from crossfeed.planner.syntax import Node, get_name_path, iterate_children, iterate_nodes
+from crossfeed.planner.syntax import Node, get_name_path, iterate_nodes
 from crossfeed.storage.records import ViewDefinition
 
 # A schema of their own keeps these tables' names apart from those of the configured views.
@@ -61,14 +61,15 @@ def compare_with_join(
     outputs = ", ".join(f"#{number}::{get_carried_type(c.type)}" for number, c in enumerate(plan.columns, 1))
     insert_sql = f"INSERT INTO {_SCHEMA}.expected SELECT {outputs} FROM {quote_identifier(definition.name)}"
     # DuckDB may evaluate an expression before the join or the condition that excludes its row.
-    for rewrite_query in (None, _suppress_cast_errors, _suppress_errors):
+    for rewrite_query in (None, suppress_cast_errors, suppress_errors):
         try:
             _create_views(database, definition, view_sql, describe_table, rewrite_query)
             database.execute(insert_sql)
             break
         except (duckdb.DataError, duckdb.InvalidInputException):
-            if rewrite_query is _suppress_errors:
+            if rewrite_query is suppress_errors:
                 raise
+            database.execute("SET scalar_subquery_error_on_multiple_rows = false")
     database.execute(
         f"""
         CREATE TABLE {_SCHEMA}.differences AS SELECT * EXCLUDE (weight), sum(weight) AS total FROM (
@@ -96,31 +97,6 @@ def _hide_added_columns(
         return replace(table, schema=table.schema.select_columns(kept), unsupported_columns=unsupported)
 
     return describe_planned_table
-
-
-def _suppress_cast_errors(query: Node) -> None:
-    for node in iterate_nodes(query):
-        if node.get("class") == "CAST":
-            node["try_cast"] = True
-
-
-def _suppress_errors(node: Node) -> None:
-    """Put each operation below `node` in a `TRY` of its own, so that `GROUP BY` expressions still match."""
-    for child in iterate_children(node) if node.get("class") != "LAMBDA" else ():
-        _suppress_errors(child)
-    if _needs_try(node):
-        operand, alias = node | {"alias": ""}, node.get("alias", "")
-        node.clear()
-        node |= {"class": "OPERATOR", "type": "OPERATOR_TRY", "alias": alias, "children": [operand]}
-
-
-def _needs_try(node: Node) -> bool:
-    """A comparison of two columns stays as it is, because a hash join needs that form."""
-    if node.get("class") not in ("FUNCTION", "CAST", "OPERATOR", "BETWEEN", "COMPARISON"):
-        return False
-    classes = [part["class"] for part in iterate_expression(node)]
-    is_join_condition = node["class"] == "COMPARISON" and classes.count("COLUMN_REF") > 1
-    return "COLUMN_REF" in classes and "STAR" not in classes and is_scalar(node) and not is_join_condition
 
 
 def _create_views(
