@@ -11,8 +11,26 @@ of all tables, the plan is as before. Stored plans that rank rows are rebuilt fr
 Rejected: all selected columns as sort keys, which would mirror columns that a `SELECT *` subquery only passes by, and
 block at their errors; and the stage's stored columns, which the SQL cannot name through a subquery.
 
-Cost: one hash of the row's text for each changed row, and `verify` runs the planner's form of such SQL. A tied row
-with an error cell that the view does not need can still be ranked differently by `verify`, which reads the cell as
-NULL. That has an expected-failure test.
+Cost: one hash of the row's text for each changed row, and `verify` runs the planner's form of such SQL.
+
+## Tied rows with errors
+
+The engine ranks a row with an error cell last, and `verify` read the cell as NULL and hashed it. A failure inside
+`coalesce(x::INT, 0)` was NULL in the engine's hash and 0 in that of `verify`. So `verify` exited with 3, also after each
+`--repair`. Both were reproduced on a running pipeline.
+
+- After a difference, `verify` compares again, and ranks first the tied rows whose hashes the stored ranking has. Any order of
+  ties is valid SQL, so this cannot accept a wrong view.
+- Rows with errors were ordered by row id among themselves. They now have the hash with NULL for the error, plus its top bit.
+- The fallback of `verify` makes a failing column NULL as a whole.
+
+Rejected: hashing an error as a plain NULL, or only the primary keys, since a row with an error could then win and block the view;
+and a hidden hash column through every subquery, union and full join, which is exact but touches most of the binder.
+
+Cost: `verify` also reads the stored rankings, and joins twice if such a view differs.
+
+Open: the hashes still differ if the winner itself has an error in an unneeded column, and a union or a correlated aggregate has
+stored that as NULL where DuckDB computes a value. That has an expected-failure test. By reasoning, not by a test: the same holds for a
+failure that an outer query's `coalesce` reads, and `verify` cannot tell a loser from a winner that differs only by a true NULL.
 
 Test: `tests/engine/test_ties.py`.

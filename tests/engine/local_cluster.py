@@ -8,6 +8,7 @@ from crossfeed.engine.dataflow import Dataflow
 from crossfeed.engine.flat_view import FlatView
 from crossfeed.engine.layout import build_layout, build_stored_view
 from crossfeed.engine.local_steps import run_local_step
+from crossfeed.engine.relation import UNCHANGED
 from crossfeed.engine.step import Step
 from crossfeed.model.deltas import Delta, get_key_names
 from crossfeed.model.hot_keys import advance_hot_keys
@@ -84,6 +85,12 @@ class LocalCluster:
             dataflow.roll_back(version)
         del self._versions[version + 1 :]
         self.stored, self.hot_keys = self._versions[version]
+
+    def read_relation_rows(self, name):
+        """Yield the data columns of each range's rows of the relation `name`."""
+        for dataflow in self.dataflows:
+            relation, names = dataflow.relations[name], list(dataflow.layouts[name].stored_names.values())
+            yield relation.read_rows(names, UNCHANGED[relation.states].nonzero()[0])
 
     def read_view(self):
         """Return the view's columns, in their carried types."""

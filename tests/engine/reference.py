@@ -48,6 +48,7 @@ def assert_verification_passes(cluster, view_sql, describe_table, read_mirror_ro
     version = SimpleNamespace(
         read_mirror_rows=lambda mirror, shard: [read_mirror_rows(mirror, shard)],
         read_view_rows=lambda: [cluster.read_view()],
+        read_relation_rows=cluster.read_relation_rows,
     )
     with open_scratch_database(directory) as database:
         differences = compare_with_join(database, definition, version, view_sql, describe_table)

@@ -20,6 +20,7 @@ VIEWS = {
     "numbers": "SELECT v, row_number() OVER (PARTITION BY k) AS n FROM db.t QUALIFY n <= 3",
     "unused-columns": f"SELECT v FROM (FROM db.t {FIRST})",
     "computed": f"SELECT w FROM (SELECT k, rank, -v AS w, text::INT AS bad FROM db.t) {FIRST}",
+    "failure": f"SELECT v FROM (SELECT *, coalesce((v * 20)::TINYINT, 0) AS bad FROM db.t) {FIRST}",
     "union": f"SELECT v FROM (FROM db.t UNION ALL FROM db.u) {FIRST}",
     "join": f"SELECT t.v, u.v AS w FROM db.t LEFT JOIN db.u USING (k, rank) {FIRST}",
     "groups": "SELECT v % 10 AS g FROM db.t GROUP BY 1 ORDER BY count(*) LIMIT 3",
@@ -47,9 +48,6 @@ def test_tie_breaker_reads_no_further_column():
     assert mirror.table.arrow_schema.names == ["id", "k", "rank", "v"]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the engine ranks a row with an error cell last, and verify reads it as NULL"
-)
 def test_verification_agrees_about_tied_rows_with_error_cells(tmp_path):
     tables = LiteralTables(t=(COLUMNS, 30, ROWS))
     descriptions = [replace(tables.descriptions[0], fallible_columns=frozenset(["v"]))]
@@ -63,3 +61,57 @@ def test_verification_agrees_about_tied_rows_with_error_cells(tmp_path):
     assert_verification_passes(
         cluster, {"report": sql}, create_describer(descriptions), lambda *_: changes.rows, tmp_path
     )
+
+
+GUARDED = "CASE WHEN rank < 0 THEN v END AS v"
+VIEWS_WITH_ERRORS = {
+    "losers": f"SELECT id, v FROM db.t {FIRST}",
+    "winners": f"SELECT id, {GUARDED} FROM db.t WHERE id >= 6 {FIRST}",
+    "numbers": f"SELECT id, {GUARDED}, row_number() OVER (PARTITION BY k) AS n FROM db.t QUALIFY n <= 5",
+    "offset": f"SELECT id, {GUARDED} FROM db.t ORDER BY rank LIMIT 4 OFFSET 2",
+    "distinct-on": "SELECT DISTINCT ON (k) id, coalesce(v, 0) AS v FROM db.t",
+    "union": f"""SELECT id, v FROM (
+        SELECT id, k, rank, coalesce(v, 0) AS v FROM db.t UNION ALL SELECT -id, k, rank, v FROM db.t
+    ) {FIRST}""",
+    "nested": f"SELECT id, v FROM (FROM db.t {FIRST}) ORDER BY rank LIMIT 2",
+    "correlated": "SELECT id, (SELECT v FROM db.t u WHERE u.k = t.k ORDER BY rank LIMIT 1) AS v FROM db.t",
+    "groups": f"SELECT v FROM (FROM db.t {FIRST}) GROUP BY v ORDER BY count(*) LIMIT 2",
+}
+
+
+def load_view_with_errors(sql, worker_count, directory):
+    """Return the cluster, and a function that verifies it. From `id` 6 on, `v` is an error cell."""
+    tables = LiteralTables(t=(COLUMNS, 30, ROWS))
+    descriptions = [replace(tables.descriptions[0], fallible_columns=frozenset(["v"]))]
+    cluster = LocalCluster(plan_sql(sql, descriptions), worker_count)
+    [mirror] = cluster.plan.mirrors
+    rows = tables.database.sql("FROM db.t").to_arrow_table().select(mirror.table.value_names)
+    changes = set_errors(Changes.from_rows(rows).conform_to(mirror.table), "v", np.arange(30) >= 6)
+    cluster.apply({(mirror.name, 0): changes})
+    assert count_view_rows(cluster)
+    return cluster, lambda: assert_verification_passes(
+        cluster, {"report": sql}, create_describer(descriptions), lambda *_: changes.rows, directory
+    )
+
+
+@pytest.mark.parametrize("sql", VIEWS_WITH_ERRORS.values(), ids=VIEWS_WITH_ERRORS)
+def test_verification_accepts_the_choice_among_tied_rows_with_errors(sql, tmp_path):
+    _, verify_view = load_view_with_errors(sql, 3, tmp_path)
+    verify_view()
+
+
+def test_verification_rejects_a_stored_choice_that_violates_the_order(tmp_path):
+    sql = VIEWS_WITH_ERRORS["losers"]
+    cluster, verify_view = load_view_with_errors(sql, 1, tmp_path)
+    reversed_cluster, _ = load_view_with_errors(sql.replace("BY rank", "BY rank DESC"), 1, tmp_path)
+    cluster.stored, cluster.dataflows = reversed_cluster.stored, reversed_cluster.dataflows
+    with pytest.raises(AssertionError, match="in the view but not in the join', row_count=3"):
+        verify_view()
+
+
+@pytest.mark.xfail(strict=True, reason="the union stores NULL for the error, and verify computes 0")
+def test_verification_accepts_a_winner_with_an_error_that_a_union_has_stored(tmp_path):
+    branch = "SELECT id, k, rank, coalesce(v, 0) AS v FROM db.t WHERE id >= 6"
+    sql = f"SELECT id, {GUARDED} FROM ({branch} UNION ALL {branch}) {FIRST}"
+    _, verify_view = load_view_with_errors(sql, 1, tmp_path)
+    verify_view()

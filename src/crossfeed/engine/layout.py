@@ -47,6 +47,7 @@ class RelationLayout:
         companion_names: For each column of a mirror that can have errors, its companion's stored name.
         origin: For a stage that copies rows of one mirror with their primary key: that table, and the stored
             name of each column of the key.
+        tie_breaker_name: For the input of a `TopRows` that has a tie breaker, that column.
     """
 
     schema: pa.Schema
@@ -57,6 +58,7 @@ class RelationLayout:
     table: TableSchema | None = None
     companion_names: dict[str, str] = field(default_factory=dict)
     origin: tuple[TableSchema, dict[str, str]] | None = None
+    tie_breaker_name: str | None = None
 
     def get_stored_names(self, names: Iterable[str]) -> tuple[str, ...]:
         return tuple(
@@ -101,6 +103,9 @@ def build_layouts(plan: Plan) -> dict[str, RelationLayout]:
         )
         if lineage := _build_lineage_layout(stage, layouts):
             layouts[get_lineage_name(stage.name)] = lineage
+    for ranking in plan.tied_rankings:
+        [name] = ranking.inputs
+        layouts[name] = replace(layouts[name], tie_breaker_name=ranking.order[-1][0])
     if plan.binding and _can_have_errors(checked := get_checked_stage(plan), layouts):
         layouts[FLAT_ERRORS_NAME] = _build_errors_layout(_count_keys(checked, checked.key_inputs, layouts))
     return layouts

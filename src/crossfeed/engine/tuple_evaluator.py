@@ -32,6 +32,7 @@ from crossfeed.engine.error_causes import (
 from crossfeed.engine.expressions import ExpressionEvaluator, convert_condition, scatter_values
 from crossfeed.engine.tuples import TupleReader, Tuples, take_tuples
 from crossfeed.model.errors import DataError
+from crossfeed.model.operations import TIE_BREAKER_ERROR_BIT
 from crossfeed.model.plan import Expression, InputColumn, Output
 from crossfeed.model.types import get_arrow_type
 
@@ -140,9 +141,7 @@ class TupleEvaluator:
         masks, arrays, cell_errors = get_validity(causes) * EXISTENCE_BIT, [], []
         for index, output in enumerate(self._stage.outputs):
             unknown = self._find_argument_causes(output.expression, tuples, input_causes)
-            is_known = is_kept & ~get_validity(unknown)
-            values, failures = self._evaluate_rows(output.expression, output.column.name, tuples, is_known)
-            cell_causes = pc.coalesce(unknown, failures)
+            values, cell_causes = self._evaluate_output(output, tuples, is_kept, unknown)
             cell_errors.append(get_validity(cell_causes))
             masks |= cell_errors[-1] * get_column_bit(index)
             causes = pc.coalesce(causes, cell_causes)
@@ -150,6 +149,17 @@ class TupleEvaluator:
         causes = append_column_indexes(causes, cell_errors)
         error_masks = pa.array(masks, mask=masks == 0).filter(is_kept)
         return EvaluatedTuples(take_tuples(tuples, is_kept), arrays, error_masks, causes.filter(is_kept))
+
+    def _evaluate_output(
+        self, output: Output, tuples: Tuples, is_kept: Mask, argument_causes: pa.Array
+    ) -> tuple[pa.Array, pa.Array]:
+        """Return the values of `output`, and the causes of those that are unknown."""
+        name, is_unknown = output.column.name, get_validity(argument_causes)
+        if name == self._reader.tie_breaker_name:
+            values, failures = self._evaluate_rows(output.expression, name, tuples, is_kept)
+            return pc.bit_wise_or(values, is_unknown * np.uint64(TIE_BREAKER_ERROR_BIT)), failures
+        values, failures = self._evaluate_rows(output.expression, name, tuples, is_kept & ~is_unknown)
+        return values, pc.coalesce(argument_causes, failures)
 
     def _trace_joins(self, tuples: Tuples) -> tuple[list[pa.Array], pa.Array]:
         """Return the `input_causes` of `tuples`, and why each tuple may not exist."""

@@ -82,6 +82,7 @@ class TupleReader:
     ) -> None:
         self.early_filters = _find_early_filters(stage, filtered_input_count or len(stage.inputs))
         self.stage = stage
+        self.tie_breaker_name = layouts[stage.name].tie_breaker_name
         self.relations = [relations[name] for name in stage.inputs]
         self.layouts = [layouts[name] for name in stage.inputs]
         self.joins = dict(enumerate(stage.joins, start=1))

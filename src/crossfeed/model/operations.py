@@ -6,6 +6,9 @@ import msgspec
 
 from crossfeed.model.schema import Column
 
+TIE_BREAKER_ERROR_BIT = 1 << 63
+"""Set in a tie breaker that has read an error cell as NULL, so that its row loses to those with no error."""
+
 
 class BaseOperation(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     """Produces the relation `name`. If `partition_by` is empty, a row stays in its input's partition.

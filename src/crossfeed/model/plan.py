@@ -17,7 +17,7 @@ from typing import Literal
 
 import msgspec
 
-from crossfeed.model.operations import Operation
+from crossfeed.model.operations import Operation, TopRows
 from crossfeed.model.predicates import Comparison, Predicate
 from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, Column, TableSchema
 
@@ -222,6 +222,10 @@ class Plan(msgspec.Struct, frozen=True):
     @property
     def join_stages(self) -> list[Stage]:
         return [stage for stage in self.stages if isinstance(stage, Stage)]
+
+    @property
+    def tied_rankings(self) -> list[TopRows]:
+        return [stage for stage in self.stages if isinstance(stage, TopRows) and stage.has_tie_breaker]
 
     def get_join_stage(self, name: str) -> Stage:
         return next(stage for stage in self.join_stages if stage.name == name)

@@ -24,6 +24,7 @@ from crossfeed.model.schema import HIDDEN_COLUMN_PREFIX, TableDescription
 from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.planner.binder import Binder, DescribeTable
 from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS
+from crossfeed.planner.clauses.ties import TIE_BREAKER_FIELD
 from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import Sandbox, get_catalog_name
@@ -33,6 +34,10 @@ from crossfeed.storage.records import ViewDefinition
 # A schema of their own keeps these tables' names apart from those of the configured views.
 _SCHEMA = f'"{CATALOG_NAME}"."stored rows"'
 _DESCRIPTIONS = {"< 0": "in the join but not in the view", "> 0": "in the view but not in the join"}
+_KEPT_HASHES = f"{_SCHEMA}.kept_hashes"
+
+_Rewrite = Callable[[Node], None]
+_SUPPRESSIONS: list[list[_Rewrite]] = [[], [suppress_cast_errors], [suppress_errors]]
 
 
 def compare_with_join(
@@ -60,24 +65,59 @@ def compare_with_join(
     insert_rows(database, f"{_SCHEMA}.actual", version.read_view_rows())
     outputs = ", ".join(f"#{number}::{get_carried_type(c.type)}" for number, c in enumerate(plan.columns, 1))
     insert_sql = f"INSERT INTO {_SCHEMA}.expected SELECT {outputs} FROM {quote_identifier(definition.name)}"
-    # DuckDB may evaluate an expression before the join or the condition that excludes its row.
-    for rewrite_query in (None, suppress_cast_errors, suppress_errors):
-        try:
-            _create_views(database, definition, view_sql, describe_table, rewrite_query)
-            database.execute(insert_sql)
-            break
-        except (duckdb.DataError, duckdb.InvalidInputException):
-            if rewrite_query is suppress_errors:
-                raise
-            database.execute("SET scalar_subquery_error_on_multiple_rows = false")
+
+    def compare_rows(*rewrites: _Rewrite) -> tuple[Difference, ...]:
+        database.execute(f"TRUNCATE {_SCHEMA}.expected")
+        for suppressions in _SUPPRESSIONS:
+            try:
+                database.execute(f"SET scalar_subquery_error_on_multiple_rows = {not suppressions}")
+                _create_views(database, definition, view_sql, describe_table, [*rewrites, *suppressions])
+                database.execute(insert_sql)
+                break
+            except (duckdb.DataError, duckdb.InvalidInputException):
+                if suppressions == _SUPPRESSIONS[-1]:
+                    raise
+        return _find_differences(database, plan)
+
+    differences = compare_rows()
+    if differences and plan.tied_rankings:
+        _store_kept_hashes(database, plan, version)
+        return compare_rows(_prefer_kept_hashes)
+    return differences
+
+
+def _find_differences(database: duckdb.DuckDBPyConnection, plan: Plan) -> tuple[Difference, ...]:
     database.execute(
         f"""
-        CREATE TABLE {_SCHEMA}.differences AS SELECT * EXCLUDE (weight), sum(weight) AS total FROM (
+        CREATE OR REPLACE TABLE {_SCHEMA}.differences AS
+        SELECT * EXCLUDE (weight), sum(weight) AS total FROM (
             SELECT *, 1 AS weight FROM {_SCHEMA}.actual UNION ALL SELECT *, -1 FROM {_SCHEMA}.expected
         ) GROUP BY ALL HAVING total <> 0
         """
     )
     return tuple(filter(None, (_describe_rows(database, plan, sign) for sign in _DESCRIPTIONS)))
+
+
+def _store_kept_hashes(database: duckdb.DuckDBPyConnection, plan: Plan, version: VersionCopy) -> None:
+    database.execute(f"CREATE TABLE {_KEPT_HASHES} (hash UBIGINT)")
+    for ranking in plan.tied_rankings:
+        index = [column.name for column in ranking.columns].index(ranking.order[-1][0])
+        tables = (rows.select([index]).drop_null() for rows in version.read_relation_rows(ranking.name))
+        insert_rows(database, _KEPT_HASHES, tables)
+
+
+def _prefer_kept_hashes(query: Node) -> None:
+    """Among the rows that tie in the view's own order, rank those first that the engine has kept.
+
+    The engine ranks a row with an error cell last, which DuckDB cannot tell from a row with a NULL. SQL
+    allows any order of tied rows, so not even wrong stored hashes can make a wrong view pass.
+    """
+    with closing(Sandbox()) as sandbox:
+        template = sandbox.parse_query(f"SELECT 0 IN (FROM {_KEPT_HASHES})")["select_list"][0]
+    for window in [node for node in iterate_nodes(query) if node.pop(TIE_BREAKER_FIELD, False)]:
+        *orders, last = window["orders"]
+        is_kept = last | {"type": "DESCENDING", "expression": template | {"child": last["expression"]}}
+        window["orders"] = [*orders, is_kept, last]
 
 
 def _hide_added_columns(
@@ -104,7 +144,7 @@ def _create_views(
     definition: ViewDefinition,
     view_sql: Mapping[str, str],
     describe_table: DescribeTable,
-    rewrite_query: Callable[[Node], None] | None,
+    rewrites: Sequence[_Rewrite],
 ) -> None:
     """Create the configured view, the views that it reads, and the source tables that they name."""
     table_names: dict[str, str] = {}
@@ -124,7 +164,7 @@ def _create_views(
                     path[0] += " "
                 node["qualified_name"] = {"path": path}
                 _create_source_view(database, list(map(quote_identifier, path)), table, definition.plan)
-            if rewrite_query:
+            for rewrite_query in rewrites:
                 rewrite_query(query)
             sql = sandbox.format_query(query)
             database.execute(f"CREATE OR REPLACE VIEW {quote_identifier(view_name)} AS {sql}")

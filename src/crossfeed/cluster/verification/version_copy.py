@@ -47,6 +47,7 @@ class VersionCopy:
         shard_counts |= {plan.stages[-1].name: 1} | {
             mirror.name: mirror.shard_count for mirror in plan.mirrors
         }
+        shard_counts |= {ranking.name: 1 for ranking in plan.tied_rankings}
         self._shard_counts = shard_counts
         objects = LocalObjectStore(directory / "objects")
         self.record, layers = _download_version(storage, definition, objects)
@@ -72,7 +73,7 @@ class VersionCopy:
             yield rows.rename_columns(mirror.table.arrow_schema.names)
 
     def read_relation_rows(self, relation: str) -> Iterator[pa.Table]:
-        """Yield the rows of all shards of the view, a mirror or the relation of a semijoin."""
+        """Yield the rows of all shards of the view, a mirror, a tied ranking or a semijoin's relation."""
         for shard in range(self._shard_counts[relation]):
             yield from self._read_shard(relation, shard)
 

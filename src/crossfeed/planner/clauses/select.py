@@ -10,7 +10,7 @@ from crossfeed.planner.clauses import subqueries
 from crossfeed.planner.clauses.derived import build_top_rows, build_unnest
 from crossfeed.planner.clauses.grouping import Grouping, is_aggregate, is_scalar
 from crossfeed.planner.clauses.state import Bound, Query, QueryState, iterate_expression, transform_expression
-from crossfeed.planner.clauses.ties import bind_tie_breaker
+from crossfeed.planner.clauses.ties import TIE_BREAKER_FIELD, bind_tie_breaker
 from crossfeed.planner.expressions import normalize_call
 from crossfeed.planner.logical import Block
 from crossfeed.planner.restrictions import UNNEST_FUNCTIONS
@@ -241,7 +241,7 @@ class SelectBinder:
         rows = build_top_rows(state.block, values, order, passed, has_tie_breaker=bool(tie_breaker))
         state.block = Block((rows,))
         syntax = node | {"partitions": [key.syntax for key in keys], "orders": order_syntax}
-        return Bound(Scalar.from_variable(rows.indicator), syntax)
+        return Bound(Scalar.from_variable(rows.indicator), syntax | {TIE_BREAKER_FIELD: bool(tie_breaker)})
 
     def _bind_subquery(self, select: Node) -> Query:
         enclosing = EnclosingQuery(self._state.scope, self._domain)

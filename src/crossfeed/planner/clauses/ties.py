@@ -2,6 +2,7 @@
 
 The last sort key is a hash of all columns in scope that can be computed from the view's mirrors. Rows
 that still tie differ in nothing that the view reads. Any other column would have to be mirrored for this.
+The hash has 63 bits, which leaves `TIE_BREAKER_ERROR_BIT` to the engine.
 """
 
 from collections.abc import Sequence
@@ -10,6 +11,9 @@ from crossfeed.planner.clauses.state import Bound, QueryState
 from crossfeed.planner.logical import Block, Scan
 from crossfeed.planner.scalar import Scalar
 from crossfeed.planner.syntax import build_column_reference
+
+TIE_BREAKER_FIELD = "has_tie_breaker"
+"""True in a window of `Query.syntax` whose last sort key is the hash. DuckDB ignores the field."""
 
 
 def bind_tie_breaker(
@@ -37,7 +41,7 @@ def bind_tie_breaker(
         f"{'TRY' if item.value.is_fallible and group_keys is None else ''}(CAST(${number} AS VARCHAR))"
         for number, item in enumerate(columns, 1)
     )
-    return state.bind_template(f"hash([{', '.join(texts)}])", *columns) if columns else None
+    return state.bind_template(f"hash([{', '.join(texts)}]) >> 1", *columns) if columns else None
 
 
 def _is_identified_by(block: Block, keys: Sequence[Scalar]) -> bool:
