@@ -34,5 +34,5 @@ def test_status_command_shows_the_cause(shop, tmp_path):
         shop.wait_until_exact()
         with refuse_writes(tmp_path):
             pipeline.wait_for_status("ids", "stale", "disk is full")
-            output = run_command("status", pipeline.config_path, "--json").stdout
-    assert "disk is full" in output
+            for options in ([], ["--json"]):
+                assert "disk is full" in run_command("status", pipeline.config_path, *options).stdout

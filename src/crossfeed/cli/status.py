@@ -17,7 +17,7 @@ from rich.text import Text
 
 from crossfeed.config.pipeline import Config
 from crossfeed.model.errors import CrossfeedError, TransientError
-from crossfeed.monitoring.report import STATUS_KEY, PipelineStatus, decode_status
+from crossfeed.monitoring.report import NO_COORDINATOR_MESSAGE, STATUS_KEY, PipelineStatus, decode_status
 from crossfeed.monitoring.sampler import describe_build
 from crossfeed.monitoring.tables import BYTES_NOTE, MESSAGE_HEADERS, build_tables
 from crossfeed.storage.metadata_store import MetadataStore, SqliteMetadataStore
@@ -95,8 +95,8 @@ def _describe_missing_status(metadata: MetadataStore) -> str:
         if isinstance(metadata, SqliteMetadataStore) and (entry := metadata.get(STATUS_KEY)):
             metadata.compare_and_swap(STATUS_KEY, entry.revision, entry.value)
     except TransientError as error:
-        return f"no coordinator is active, or it cannot store its status: {error.message}"
-    return "no coordinator is active"
+        return f"{NO_COORDINATOR_MESSAGE}, or it cannot store its status: {error.message}"
+    return NO_COORDINATOR_MESSAGE
 
 
 def _watch_status(storage: PipelineStorage) -> Iterator[PipelineStatus]:

@@ -9,6 +9,7 @@ from crossfeed.model.access import AccessReport
 from crossfeed.model.status import LAGGING_THRESHOLD, MAX_LAG_SECONDS, EgressTotal, Freshness
 
 STATUS_KEY = "status"
+NO_COORDINATOR_MESSAGE = "no coordinator is active"
 """The metadata key under which the active coordinator publishes a `PipelineStatus` every second."""
 
 ViewState = Literal["backfilling", "loading", "fresh", "lagging", "stale"]
@@ -139,7 +140,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     def list_problems(self) -> list[str]:
         """Return why the views are not all served and within `MAX_LAG_SECONDS` of their sources."""
         if not self.is_running:
-            return ["no coordinator is active"]
+            return [NO_COORDINATOR_MESSAGE]
         published_names = {view.name for view in self.views if view.version is not None}
         problems = [
             f"the export of view {e.view_name!r} has stopped: {e.error}" for e in self.exports if e.error

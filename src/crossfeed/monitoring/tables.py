@@ -6,7 +6,13 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from crossfeed.model.status import EgressTotal
-from crossfeed.monitoring.report import BackfillProgress, BuildStatus, PipelineStatus, compute_cost
+from crossfeed.monitoring.report import (
+    NO_COORDINATOR_MESSAGE,
+    BackfillProgress,
+    BuildStatus,
+    PipelineStatus,
+    compute_cost,
+)
 
 _SECONDS_PER_30_DAYS = 30 * 86400
 _MAX_SUBJECT_COUNT = 3
@@ -99,7 +105,9 @@ def build_tables(status: PipelineStatus) -> list[TextTable]:
 
 def _list_errors(status: PipelineStatus) -> Iterator[tuple[str, str | None]]:
     yield from ((f"source {item.source}/{item.shard}", item.error) for item in status.sources)
-    yield from ((f"view {view.name}", view.error) for view in status.views if status.is_running)
+    yield from (
+        (f"view {view.name}", view.error) for view in status.views if view.error != NO_COORDINATOR_MESSAGE
+    )
     yield from ((f"export of {item.view_name}", item.error) for item in status.exports)
 
 
