@@ -5,6 +5,7 @@ import re
 import shutil
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +19,7 @@ from crossfeed.export.exporter import TableExporter
 from crossfeed.export.location import TableLocation, get_commit_name
 from crossfeed.model.errors import ConfigError, CrossfeedError, FencedError, TransientError
 from crossfeed.storage.export_record import ExportRecord, get_export_key, read_export_pins
-from crossfeed.storage.object_store import LocalObjectStore
+from crossfeed.storage.object_store import LocalObjectStore, ObjectNotFoundError
 from crossfeed.storage.owned_record import read_record
 from tests.columnar.cache_files import list_cache_files, use_cache_files
 from tests.export.readers import count_text_rows, open_table, read_history, read_with_deltalake
@@ -158,6 +159,30 @@ def test_pin_of_an_absent_exporter_counts_for_a_limited_time(storage, view, expo
     assert read_export_pins(storage.metadata, config, build=1, now=4629) == [1]
     assert read_export_pins(storage.metadata, config, build=1, now=4630) == []
     assert read_export_pins(storage.metadata, Config.model_construct(views={}), build=1, now=1000) == []
+
+
+@pytest.mark.parametrize(("absence_count", "has_layers"), [(1, True), (1, False), (4, True)])
+def test_table_continues_after_its_volume_was_absent(
+    storage, view, export, exporter, monkeypatch, absence_count, has_layers
+):
+    monkeypatch.setattr("crossfeed.storage.export_record._MAX_MISSING_TABLE_COUNT", 2)
+    view.commit_changes(1, 1, 1)
+    exporter.export_latest_version()
+    table_id, key = open_table(export).metadata().id, get_export_key(export.url)
+    volume = Path(export.url).rename(f"{export.url}-unmounted")
+    for _ in range(absence_count):
+        view.commit_changes(1, 1, 1)
+        exporter.export_latest_version()
+        shutil.rmtree(export.url)
+    volume.rename(export.url)
+    view.commit_changes(1, 1, 1)
+    if not has_layers:
+        error = ObjectNotFoundError("the layers have been collected")
+        monkeypatch.setattr("crossfeed.export.exporter.read_added_layers", Mock(side_effect=error))
+    exporter.export_latest_version()
+    check_history(export, view)
+    assert open_table(export).metadata().id == table_id
+    assert len(read_record(storage.metadata, key, ExportRecord).missing_heads) <= 2
 
 
 def test_deleted_table_is_exported_anew(view, export, exporter):

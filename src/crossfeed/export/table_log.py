@@ -195,11 +195,14 @@ class TableLog:
         return self.head.number + 1 if self.head else 0
 
     def _claim_location(self) -> None:
-        if not self.is_intact():
+        table_id = next(filter(self._location.is_owned_by, self._record.value.list_table_ids()), None)
+        if table_id is None:
             self._location.check_unused()
-            if self._record.value.head:  # The user has deleted the table.
+            if self._record.value.head:  # The user has deleted the table, or its volume is not mounted.
                 self._replace_table_id()
             self._location.claim(self._record.value.table_id)
+        elif table_id != self._record.value.table_id:
+            self._record.write(self._record.value.switch_table(table_id))
         record = self._record.value
         if record.head is None and self._location.has_other_claim(record.table_id):
             self._replace_table_id()
@@ -207,7 +210,7 @@ class TableLog:
             raise ConfigError(f"another pipeline has claimed {self._location.url}", RESET_HINT)
 
     def _replace_table_id(self) -> None:
-        self._record.write(ExportRecord(self._record.value.epoch, str(uuid4())))
+        self._record.write(self._record.value.switch_table(str(uuid4())))
 
     def _read_tombstones(self, last: _Checkpoint | None) -> Iterator[pa.Table]:
         """Yield those of the checkpoint `last` and of all later commits. A missing file has expired."""

@@ -9,6 +9,7 @@ from crossfeed.storage.manifest import ManifestRef
 from crossfeed.storage.metadata_store import MetadataStore
 
 EXPORT_RECORD_PREFIX = "exports/"
+_MAX_MISSING_TABLE_COUNT = 16
 
 
 class ExportedVersion(msgspec.Struct, frozen=True):
@@ -35,6 +36,8 @@ class ExportRecord(msgspec.Struct, frozen=True):
         pinned_at: The Unix time at which `head` last moved `pins`.
         complete_at: A Unix time such that the table includes every view version committed before it.
         error: Why the last attempt failed.
+        missing_heads: By table id, the last version of each table that has disappeared from the location.
+            Its volume may only have been unmounted.
     """
 
     epoch: int
@@ -44,6 +47,20 @@ class ExportRecord(msgspec.Struct, frozen=True):
     pinned_at: float = 0.0
     complete_at: float | None = None
     error: str | None = None
+    missing_heads: dict[str, ExportedVersion] = {}
+
+    def list_table_ids(self) -> list[str]:
+        return [self.table_id, *self.missing_heads]
+
+    def switch_table(self, table_id: str) -> "ExportRecord":
+        """Return the record of a new or missing table. The missing tables with the most versions are kept."""
+        heads = dict(self.missing_heads)
+        head = heads.pop(table_id, None)
+        if self.head:
+            if len(heads) >= _MAX_MISSING_TABLE_COUNT:
+                del heads[min(heads, key=lambda key: heads[key].table_version)]
+            heads[self.table_id] = self.head
+        return ExportRecord(self.epoch, table_id, head, missing_heads=heads)
 
 
 def get_export_key(url: str) -> str:
