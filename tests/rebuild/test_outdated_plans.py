@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from crossfeed.cluster.catalog import compute_sql_digest, reconcile_catalog
 from crossfeed.cluster.outdated_plans import has_outdated_plan
 from crossfeed.config.loader import load_config
+from crossfeed.model.types import SourceType
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
 from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition
@@ -95,3 +96,16 @@ def test_plan_that_may_have_misrouted_deletes_is_outdated(condition, is_outdated
         LEFT JOIN (SELECT s.* FROM db.s JOIN db.p USING (id) {condition}) s ON s.ref = o.id
         LEFT JOIN db.d ON d.id = s.id"""
     assert has_outdated_plan(ViewDefinition("v", 1, "", (), plan_sql(sql, tables))) == is_outdated
+
+
+@pytest.mark.parametrize(
+    ("value", "is_outdated"),
+    [("(tags || tags)[1]", True), ("(ARRAY[tag] || [tag])[1]", True), ("tag", False)],
+)
+def test_plan_with_a_list_of_a_source_type_is_outdated(value, is_outdated):
+    table = build_table("db.t", "id BIGINT; tag VARCHAR; tags VARCHAR[]")
+    key, *others = table.schema.columns
+    columns = (key, *(replace(column, source_type=SourceType("citext")) for column in others))
+    table = replace(table, schema=replace(table.schema, columns=columns))
+    plan = plan_sql(f"SELECT id FROM db.t WHERE {value} = 'a'", [table])
+    assert has_outdated_plan(ViewDefinition("v", 1, "", (), plan)) == is_outdated

@@ -32,6 +32,8 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
         or any(isinstance(item, Aggregate) for item in plan.stages)  # Names in HAVING, and outer columns.
         or any(join.condition for stage in plan.join_stages for join in stage.joins)  # Repeated rows.
         or _may_have_misrouted_deletes(plan)
+        # The elements of a computed list lost their source type.
+        or (any(item.source_type for item in columns) and bool(re.search(r"\[]|list_value", repr(plan))))
         or bool(plan.binding and max(find_range_inputs(plan), default=0) >= plan.binding.fact_input_count)
     )
 

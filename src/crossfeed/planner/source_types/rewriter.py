@@ -12,7 +12,7 @@ from crossfeed.planner.expressions import normalize_call
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope, ScopeColumn
-from crossfeed.planner.source_types import comparisons, json_numbers, numerics
+from crossfeed.planner.source_types import comparisons, json_numbers, list_functions, numerics
 from crossfeed.planner.source_types.comparisons import BINARY_COLLATION, build_keys, convert_to_common_type
 from crossfeed.planner.source_types.padding import add_padding, resolve_char_type, strip_padding
 from crossfeed.planner.source_types.terms import (
@@ -41,7 +41,6 @@ _LIST_SEARCHES = {"contains", "&&", "@>", "<@"} | {
     for name in ("contains", "has", "has_any", "has_all", "position", "indexof")
 }
 _NESTING_FUNCTIONS = {"row", "struct_pack", "struct_insert", "struct_update"}
-_SUBSCRIPTS = {"ARRAY_EXTRACT", "list_extract", "array_extract", "list_element"}
 _LIKE_OPERATORS = {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape"}
 _SEARCHES = {"strpos", "instr"}
 _CITEXT_TEMPLATES = {
@@ -90,6 +89,9 @@ class ExpressionRewriter:
                 operands.append(self._rewrite_lambda(child, name, operands[:1], builder))
             else:
                 operands.append(self.rewrite_expression(child, scope))
+        unfiltered = list_functions.remove_comprehension_filter(builder, node)
+        if unfiltered and (source_type := self.rewrite_expression(unfiltered, scope).source_type):
+            return Term(replace_operands(node, operands), source_type, is_list=True)
         if not any(term.source_type or term.reads_json for term in operands):
             return Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
         self.has_source_types = True
@@ -150,7 +152,9 @@ class ExpressionRewriter:
         scope = Scope(tuple(ScopeColumn((), *item) for item in values.items()), builder.scope)
         body = strip_padding(builder, self.rewrite_expression(node["expr"], scope))
         [body] = numerics.convert_numerics(builder, [body], numerics.TO_DECIMAL)
-        return Term(node | {"expr": body.node}, reads_json=body.reads_json)
+        is_element = list_functions.is_transform(function_name) and not body.is_list
+        source_type = body.source_type if is_element else None
+        return Term(node | {"expr": body.node}, source_type, reads_json=body.reads_json)
 
     def _build_row_keys(self, rows: list[Node], builder: TermBuilder, is_ordered: bool) -> list[Term]:
         fields = [
@@ -202,9 +206,9 @@ def _rewrite_operator(builder: TermBuilder, node: Node, operands: list[Term]) ->
         values, source_type = convert_to_common_type(builder, operands)
         is_nested = any(term.is_list for term in operands)
         return Term(replace_operands(node, values), None if is_nested else source_type, is_list=True)
-    if first.is_list and name in (*_SUBSCRIPTS, "ARRAY_SLICE", "list_filter"):
-        return Term(replace_operands(node, operands), first.source_type, is_list=name not in _SUBSCRIPTS)
-    return _rewrite_text_function(builder, node, operands)
+    return list_functions.rewrite_list_function(builder, node, operands) or _rewrite_text_function(
+        builder, node, operands
+    )
 
 
 def _rewrite_pairwise(builder: TermBuilder, name: str, operands: list[Term]) -> Term:
