@@ -10,9 +10,8 @@ failed connection attempt that began after the request, and the served generatio
 attempts were rejected. The served generation and `stale` change only once capture has noticed the restore. Requiring
 `complete_at` to pass the call made a served position time out while any source of the view was down.
 
-**Cost and limits:** A call with a served position takes up to a second, and waits while capture or the coordinator is
-down. If the client reaches a restored source and capture does not, nothing tells that from an outage, and the position
-is compared with the old log.
+**Cost and limits:** A call with a served position takes up to a second, and waits while capture, the coordinator or that
+shard of the source is down.
 
 A tester of the fix pointed out that a request to a blocked capture outlived its caller. It now ends after 60 s, and a
 caller that still waits repeats it.
@@ -20,5 +19,8 @@ caller that still waits repeats it.
 **Test:** `test_position_of_a_replaced_log_does_not_end_the_wait`,
 `test_head_that_was_probed_before_the_request_is_no_answer`
 
-**Open:** `test_position_of_a_source_that_capture_cannot_reach_does_not_end_the_wait` is expected to fail. The gateway has the same inputs there as in a plain
-outage, so only making every call wait through an outage would close it. A call without a position does wait.
+**Second fix:** After a failed connection attempt, the position was still compared with the old log. That was wrong if the client
+reached a restored source and capture did not. The gateway has the same inputs there as in a plain outage, so a call now waits for a probe
+that succeeds. The cost is that a served position times out during an outage of its shard. Remembering positions that were confirmed
+before would avoid that, and was rejected: a restored Delta table repeats every version number, and LSNs can repeat too.
+Test: `test_position_of_a_source_that_capture_cannot_reach_does_not_end_the_wait`.

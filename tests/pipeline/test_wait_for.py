@@ -35,13 +35,15 @@ def test_wait_follows_an_outage_and_a_restore_of_the_source(tmp_path):
                 position = write_and_wait(-1)
 
                 server.stop()
-                assert connection.execute("SELECT crossfeed.wait_for('shop', %s)", [position]).fetchone() == (
-                    True,
-                )
-                with pytest.raises(psycopg.errors.QueryCanceled):
-                    connection.execute(
-                        "SET LOCAL statement_timeout = '2s'; SELECT crossfeed.wait_for('shop')"
-                    )
+                for arguments in ("'shop'", f"'shop', '{position}'"):
+                    with pytest.raises(psycopg.errors.QueryCanceled):
+                        connection.execute(
+                            f"SET LOCAL statement_timeout = '2s'; SELECT crossfeed.wait_for({arguments})"
+                        )
+                server.start()
+                sql = "SELECT crossfeed.wait_for('shop', %s)"
+                assert connection.execute(sql, [position]).fetchone() == (True,)
+                server.stop()
 
                 shutil.rmtree(server.data_directory)
                 (tmp_path / "backup").rename(server.data_directory)

@@ -11,9 +11,6 @@ from tests.rebuild.support import Shop
 TABLE_SQL = "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an LSN names no log, and capture sees only an outage"
-)
 def test_position_of_a_source_that_capture_cannot_reach_does_not_end_the_wait(tmp_path):
     with PostgresServer(tmp_path / "original") as original, PostgresServer(tmp_path / "restored") as restored:
         shop = Shop(original.url, tmp_path)
@@ -28,7 +25,7 @@ def test_position_of_a_source_that_capture_cannot_reach_does_not_end_the_wait(tm
             shop.execute(f"{TABLE_SQL}, (2)")
             [(position,)] = shop.execute("SELECT pg_current_wal_lsn()::text")
             with pipeline.connect() as connection, suppress(psycopg.errors.QueryCanceled):
-                connection.execute("SET statement_timeout = '60s'")
+                connection.execute("SET statement_timeout = '5s'")
                 connection.execute("SELECT crossfeed.wait_for('shop', %s)", [position])
                 if connection.execute("SELECT id FROM ids WHERE id = 2").fetchone() is None:
                     pytest.fail(f"wait_for has returned for {position}, and the view lacks that commit")

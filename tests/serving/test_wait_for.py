@@ -39,7 +39,7 @@ def test_wait_includes_a_published_view_that_is_being_loaded(gateway):
 def test_position_of_a_replaced_log_does_not_end_the_wait(gateway, head_offset):
     gateway.database.set_status(build_status(position="0/FFFF"))
     with gateway.connect() as connection:
-        gateway.head = HeadRead(1, head_offset)
+        gateway.head = HeadRead(1, 5)
         assert connection.execute("SELECT crossfeed.wait_for('erp', '0/1')").fetchone() == (True,)
         gateway.head = HeadRead(2, head_offset)
         check_wait_times_out(connection)
@@ -70,3 +70,9 @@ def test_wait_follows_a_correction_of_the_clock(gateway):
         connection.execute("SET statement_timeout = '20s'")
         gateway.context.get_time = get_time
         assert connection.execute("SELECT crossfeed.wait_for('erp')").fetchone() == (True,)
+
+
+def test_position_of_a_source_that_capture_cannot_reach_does_not_end_the_wait(gateway):
+    gateway.head = HeadRead(1, None)
+    with gateway.connect() as connection:
+        check_wait_times_out(connection)

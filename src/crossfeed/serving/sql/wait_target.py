@@ -6,6 +6,7 @@ source may have a shard that it lacks.
 
 A position such as an LSN does not name its generation, and repeats after a restore of the source. So a call
 with one takes the generation from that head, and no served position of an earlier generation satisfies it.
+It also waits while capture cannot read the head, since the caller may have reached a restored source.
 """
 
 import re
@@ -34,11 +35,10 @@ class WaitTarget(msgspec.Struct, frozen=True):
 
     def list_missing_heads(self, views: ViewStates, heads: Heads) -> set[ShardId]:
         """Return the shards whose head `is_reached` needs, and `heads` lacks."""
-        if self.position is None:
-            heads = {key: head for key, head in heads.items() if head.offset is not None}
-        elif _parse_position(self.position)[1]:
+        if self.position is not None and _parse_position(self.position)[1]:
             return set()
-        return {ShardId(shard.source, shard.shard) for shard in self._list_shards(views)} - heads.keys()
+        probed_ids = {shard_id for shard_id, head in heads.items() if head.offset is not None}
+        return {ShardId(shard.source, shard.shard) for shard in self._list_shards(views)} - probed_ids
 
     def is_reached(self, views: ViewStates, heads: Heads) -> bool:
         """Return whether every published view that reads the target's shard includes the target."""
