@@ -11,3 +11,9 @@ gateway serves it.
 **Cost and limits:** `/health/fresh` also fails while a restarted gateway loads, as its queries do.
 
 **Test:** `test_one_gateway_that_fails_queries_is_a_problem`
+
+**Two more cases:** Both were leads of the testers. A gateway that reached the coordinator but no query node of a shard stayed `fresh`,
+since only the coordinator's view of the nodes counted. It now marks its views stale once no node of a shard has renewed a lease for the 10 s
+that a query waits. A gateway whose PostgreSQL was paused stayed `fresh` too, and now reports the state of that process. A probe query was
+rejected, because it would block a thread and could restart a server that is being stopped. So a single paused backend is not noticed.
+Tests: `test_view_is_stale_while_no_listed_node_of_a_shard_replies`, `test_status_follows_changes_an_outage_and_a_stop`.

@@ -92,6 +92,14 @@ def test_status_follows_changes_an_outage_and_a_stop(tmp_path):
             gateway.resume()
             wait_until(lambda: fetch_health(page_url, "fresh")[0] == 200)
 
+            [private_server] = [child for child in gateway.children() if child.name() == "postgres"]
+            private_server.suspend()
+            try:
+                wait_until(lambda: "PostgreSQL server is paused" in fetch_health(page_url, "fresh")[1])
+            finally:
+                private_server.resume()
+            wait_until(lambda: fetch_health(page_url, "fresh")[0] == 200)
+
             server.stop()
             wait_until(lambda: "has stopped: source 'erp'" in fetch_health(page_url, "fresh")[1])
             assert (fetch_health(page_url, "fresh")[0], fetch_health(page_url, "live")[0]) == (503, 200)

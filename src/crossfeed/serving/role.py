@@ -135,7 +135,10 @@ def _serve_views(
     async def report_served_views() -> None:
         while True:
             views = context.database.get_latest_views()
-            link.notify(build_served_report(node.listen_address, views, get_metadata_error()))
+            error = get_metadata_error()
+            if context.analyzers.has_paused_server():
+                error = TransientError("its PostgreSQL server is paused")
+            link.notify(build_served_report(node.listen_address, views, error))
             await asyncio.sleep(_STATUS_REPORT_INTERVAL * node.config.polling_scale)
 
     async def accept_clients() -> None:

@@ -48,6 +48,7 @@ class _Node:
     entry: QueryNodeEntry
     connection: Connection | None = None
     running_count: int = 0
+    renewed_at: float = field(default_factory=time.monotonic)
 
     @property
     def is_connected(self) -> bool:
@@ -111,6 +112,17 @@ class QueryNodeClient:
     def has_one_shard(self) -> bool:
         """Return whether every known node has all rows. Any thread may call this."""
         return {entry.shard.shard_count for entry in self._entries} == {1}
+
+    def find_unreachable_shard(self) -> QueryShard | None:
+        """Return a shard that queries need, and whose nodes have not replied for `UNAVAILABLE_TIMEOUT`."""
+        earliest = time.monotonic() - UNAVAILABLE_TIMEOUT
+        reachable = {
+            shard for shard, nodes in self._replicas.items() for node in nodes if node.renewed_at > earliest
+        }
+        counts = Counter(shard.shard_count for shard in reachable)
+        if any(shard_count == reachable_count for shard_count, reachable_count in counts.items()):
+            return None
+        return min(self._replicas.keys() - reachable, default=None)
 
     async def gather_rows(self, request: RunFragment, spool: Spool, needs_one_shard: bool = False) -> None:
         """Fill `spool` with the result of `request` on one replica of every shard.
@@ -234,7 +246,7 @@ class QueryNodeClient:
             with suppress(TransientError):
                 node.connection = await self._network.connect(node.entry.address, self._receive_rows)
                 try:
-                    await self._renew_leases(node.connection, shard)
+                    await self._renew_leases(node, node.connection)
                 finally:
                     node.connection.close()
             await asyncio.sleep(_RECONNECT_DELAY)
@@ -242,8 +254,9 @@ class QueryNodeClient:
         if not self._replicas[shard]:
             del self._replicas[shard]
 
-    async def _renew_leases(self, connection: Connection, shard: QueryShard) -> None:
+    async def _renew_leases(self, node: _Node, connection: Connection) -> None:
         """Raises TransientError once the node is lost, is moved, or is silent and has a replica."""
+        shard = node.entry.shard
         while True:
             snapshot_ids = {item for items in list(self.pins.values()) for item in items}
             renewal = asyncio.create_task(connection.request(RetainSnapshots(shard, snapshot_ids), Done))
@@ -251,4 +264,5 @@ class QueryNodeClient:
                 if len(self._list_connected(shard)) > 1:
                     connection.close()
             renewal.result()
+            node.renewed_at = time.monotonic()
             await wait_for_event(connection.closed, _RENEWAL_INTERVAL)

@@ -131,8 +131,10 @@ class ServedViews:
         async with self._refresh_lock:
             if self._refreshed_at <= earliest_start:
                 self._refreshed_at = time.monotonic()
+                shard = self._client.find_unreachable_shard()
+                link_problem = f"no query node of {shard} replies to the gateway" if shard else None
                 try:
-                    directory = await asyncio.to_thread(self._update_views, dict(self._builds))
+                    directory = await asyncio.to_thread(self._update_views, dict(self._builds), link_problem)
                 except TransientError as error:
                     _logger.debug("cannot read the served versions: %s", error)
                     self.refresh_error = error
@@ -141,7 +143,7 @@ class ServedViews:
                     self._client.set_nodes(directory.nodes)
                     self._client.pins[self] = list_snapshot_ids(self._database.get_latest_views())
 
-    def _update_views(self, builds: Mapping[int, BuildReports]) -> ServingDirectory:
+    def _update_views(self, builds: Mapping[int, BuildReports], link_problem: str | None) -> ServingDirectory:
         entries = self._metadata.get_prefix(SERVING_PREFIX)
         if entry := entries.get(CEILINGS_KEY):
             self._ceilings = msgspec.msgpack.decode(entry.value, type=VersionRanks)
@@ -172,7 +174,9 @@ class ServedViews:
                 continue
             if served.build not in directory.view_names and not (newest and newest.report.record.version):
                 problem = f"the view is being replaced: {pending.message}"
-            self._serve_record(served, builds.get(served.build) or BuildReports(served), problem)
+            self._serve_record(
+                served, builds.get(served.build) or BuildReports(served), problem or link_problem
+            )
         return directory
 
     def _serve_record(self, record: ViewRecord, reports: BuildReports, problem: str | None) -> None:

@@ -34,13 +34,11 @@ def mark_stale(status: ViewStatus, cause: str) -> ViewStatus:
     return replace(status, shards=shards, message=cause)
 
 
-def build_served_report(
-    address: Address, views: ViewStates, metadata_error: TransientError | None
-) -> ServedReport:
-    """`metadata_error` keeps the gateway from confirming versions, so its readers get only errors."""
+def build_served_report(address: Address, views: ViewStates, error: TransientError | None) -> ServedReport:
+    """`error` keeps the gateway from answering queries."""
     statuses = {name: state.status for name, state in views.items()}
-    if metadata_error:
-        cause = f"the gateway at {address} fails its queries: {metadata_error.message}"
+    if error:
+        cause = f"the gateway at {address} fails its queries: {error.message}"
         statuses = {name: mark_stale(status, cause) for name, status in statuses.items()}
     return ServedReport(address, statuses)
 

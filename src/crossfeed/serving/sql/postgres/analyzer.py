@@ -202,6 +202,9 @@ class Analyzers:
         """Raises ConfigError if this machine has no usable PostgreSQL."""
         self._server.ensure_running()
 
+    def has_paused_server(self) -> bool:
+        return any(analyzer.server.is_paused() for analyzer in list(self._analyzers.values()))
+
     def stop_servers(self) -> None:
         for analyzer in self._analyzers.values():
             analyzer.server.stop()

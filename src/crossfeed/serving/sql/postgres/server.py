@@ -14,9 +14,10 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import psutil
 import psycopg
 
 from crossfeed.model.errors import ConfigError, LocalDiskError
@@ -89,6 +90,13 @@ class PostgresServer:
     @property
     def version(self) -> str:
         return read_version(locate_programs(self.program_directory))
+
+    def is_paused(self) -> bool:
+        """Return whether a signal has stopped the server. It takes no lock, so it never blocks."""
+        with suppress(psutil.Error):
+            if (process := self._process) and process.returncode is None:
+                return psutil.Process(process.pid).status() == psutil.STATUS_STOPPED
+        return False
 
     def ensure_running(self) -> int:
         """Return how many times the server has started. Raises ConfigError or LocalDiskError."""
