@@ -5,11 +5,11 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **Views.** `verify` cannot finish a view with an unused scalar subquery that returns several rows. `--repair` may never settle where tied rows
   have a failing expression. The cost of checking `TRY` over a fact and a dimension row by row is unmeasured. `_VariableWidthStore` counts
   a failed insert's bytes as live.
-- **Queries.** A prepared `'today'::timestamptz` follows a later `SET TimeZone`. `generate_series(min(id), max(id))` in a select list is
+- **Queries.** `generate_series(min(id), max(id))` in a select list is
   limited to 100,000 values, although it has one input row. A large series under `LIMIT` is sorted first. `stddev` of very large integers
-  overflows. The text of a row value uses DuckDB's offset in the zones whose rules differ. `txid_current()` is denied in DuckDB's dialect.
+  overflows. `txid_current()` is denied in DuckDB's dialect.
   The type `clock_text` shows in `pg_type`. A query that loses two nodes of a shard fails, also in a rolling restart.
-- **Gateway.** `/health/fresh` may stay 200 if a gateway is cut off only from its query nodes, or its PostgreSQL is paused. Zeroed pages
+- **Gateway.** `/health/fresh` may stay 200 if one backend of a gateway's PostgreSQL is paused. Zeroed pages
   and `pg_xact` of that PostgreSQL have no checksum. A view's own SQL has no guard against deep JSON.
 - **PostgreSQL.** `pg_upgrade`. A new inheritance child under `CREATE INDEX` held other views for 10 s. Releasing the previous database
   may race with a URL edit that is quickly reverted. A cut of the active capture's link to its source cost 11.4 s.

@@ -54,6 +54,11 @@ def test_now_is_the_start_of_a_chained_transaction(connection):
     assert quoted_now == now
 
 
+def test_chain_needs_a_transaction(connection):
+    with pytest.raises(psycopg.errors.NoActiveSqlTransaction):
+        connection.execute("COMMIT AND CHAIN")
+
+
 def test_rollback_to_closes_only_later_cursors(connection):
     connection.execute("BEGIN; DECLARE a CURSOR FOR SELECT 1; SAVEPOINT s; DECLARE b CURSOR FOR SELECT 2")
     connection.execute("ROLLBACK TO s; DECLARE b CURSOR FOR SELECT 3")

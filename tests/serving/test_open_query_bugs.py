@@ -24,3 +24,10 @@ def test_group_that_having_removes_causes_no_error_in_duckdbs_dialect(tmp_path):
         gateway.load_view("codes", "SELECT ['1', 'x'][i % 2 + 1] AS code FROM range(100) t(i)")
         sql = "SELECT sum(code::INTEGER) FROM codes GROUP BY code HAVING code <> 'x'"
         assert connection.execute(sql).fetchall() == [(50,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB's aggregate states drop the sign")
+@pytest.mark.parametrize("output", ["DISTINCT ON (tier) ARRAY[zero]", "min(ARRAY[zero])", "sum(zero)"])
+def test_negative_zero_keeps_its_sign(connection, output):
+    sql = f"SELECT {output} FROM (SELECT tier, -(order_id * 0::float8) AS zero FROM freight) zeros"
+    assert "-0" in str(connection.execute(sql).fetchone())

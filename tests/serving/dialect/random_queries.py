@@ -212,7 +212,7 @@ _GROUP_AGGREGATES = [
     "percentile_disc(0.5) WITHIN GROUP (ORDER BY {text} DESC)",
     "percentile_disc(0.7) WITHIN GROUP (ORDER BY {date})", "mode() WITHIN GROUP (ORDER BY {int})",
 ]  # fmt: skip
-_ORDERS = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
+ORDERS = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 _FRAMES = [
     "",
     " ROWS 2 PRECEDING",
@@ -222,6 +222,8 @@ _FRAMES = [
 
 
 class QueryGenerator:
+    group_keys = ("{key}", "{key}", "a.n2", "a.iv", "a.f8", "round({numeric}, 1)")
+
     def __init__(self, seed):
         self._random = random.Random(seed)
         self._choose = self._random.choice
@@ -263,20 +265,20 @@ class QueryGenerator:
 
     def _generate_projection(self):
         sql = f"SELECT a.id, {self._choose_sortable_kind()}, {{any}} FROM typed a{self._choose_filter()}"
-        order = self._choose(["", f" ORDER BY 2{self._choose(_ORDERS)}, 1 LIMIT 30"])
+        order = self._choose(["", f" ORDER BY 2{self._choose(ORDERS)}, 1 LIMIT 30"])
         return self._expand(sql + order, depth=self._choose([1, 2, 3]))
 
     def _generate_aggregation(self):
         aggregates = self._choose(_AGGREGATES) + self._choose(["", "", " FILTER (WHERE {bool})"])
         body = f"{aggregates}, {self._choose(_GROUP_AGGREGATES)} FROM typed a{self._choose_filter()}"
-        key = self._choose(["{key}", "{key}", "a.n2", "a.iv", "a.f8", "round({numeric}, 1)"])
+        key = self._choose(self.group_keys)
         grouping = self._choose(["1", "1", "ROLLUP (1)", "1 HAVING avg({numeric}) > {int!c}"])
         return self._expand(
             self._choose([f"SELECT {body}", *[f"SELECT {key}, {body} GROUP BY {grouping}"] * 2])
         )
 
     def _generate_window(self):
-        order = f"ORDER BY {self._choose_sortable_kind()}{self._choose(_ORDERS)}"
+        order = f"ORDER BY {self._choose_sortable_kind()}{self._choose(ORDERS)}"
         partition = self._choose(["", f"PARTITION BY {self._choose_sortable_kind()} "])
         ranking = self._choose(["rank()", "dense_rank()", "percent_rank()", "cume_dist()", "count(*)"])
         positional = [

@@ -186,4 +186,5 @@ def _round_double_arrays(answer):
 def _is_equal(expected, actual, tolerance):
     if expected == actual or None in (expected, actual, tolerance):
         return expected == actual
-    return math.isclose(float(expected), float(actual), rel_tol=tolerance)
+    has_same_sign = expected.startswith("-") == actual.startswith("-")  # Also of a zero.
+    return has_same_sign and math.isclose(float(expected), float(actual), rel_tol=tolerance)

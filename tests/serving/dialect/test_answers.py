@@ -1,6 +1,6 @@
 """A gateway gives the answers of a real PostgreSQL that holds the same rows, or an error.
 
-CROSSFEED_RANDOM_QUERY_COUNT lengthens the random test.
+CROSSFEED_RANDOM_QUERY_COUNT lengthens the random tests, and CROSSFEED_RANDOM_QUERY_SEED is their first seed.
 """
 
 import itertools
@@ -11,10 +11,14 @@ import psycopg
 import pytest
 
 from tests.serving.dialect.random_queries import QueryGenerator
-from tests.serving.dialect.reference import Verdict, compare_query, fetch_answer
+from tests.serving.dialect.random_sessions import SessionGenerator
+from tests.serving.dialect.random_ties import TieGenerator
+from tests.serving.dialect.reference import Verdict, compare_answers, compare_query, fetch_answer
 from tests.serving.gateway import load_view
 
 RANDOM_QUERY_COUNT = int(os.environ.get("CROSSFEED_RANDOM_QUERY_COUNT", "200"))
+FIRST_SEED = int(os.environ.get("CROSSFEED_RANDOM_QUERY_SEED", "0"))
+SEEDS = range(FIRST_SEED, FIRST_SEED + RANDOM_QUERY_COUNT)
 TIME_ZONES = ["UTC", "America/New_York"]
 
 
@@ -50,8 +54,28 @@ def test_ordinary_analyst_queries(reference, any_gateway, time_zone):
 
 @pytest.mark.parametrize("time_zone", TIME_ZONES)
 def test_random_queries_over_every_type(reference, any_gateway, time_zone):
-    queries = [QueryGenerator(f"{time_zone} {seed}").generate_query() for seed in range(RANDOM_QUERY_COUNT)]
+    queries = [QueryGenerator(f"{time_zone} {seed}").generate_query() for seed in SEEDS]
     check_queries(reference, any_gateway, time_zone, queries, max_refused_share=0.03)
+
+
+def test_random_queries_over_equal_values_that_differ_in_text(reference, any_gateway):
+    queries = [TieGenerator(seed).generate_query() for seed in SEEDS[::2]]
+    check_queries(reference, any_gateway, "UTC", queries, max_refused_share=0.03)
+
+
+def test_random_sessions(reference, unsharded_gateway):
+    failures = []
+    with reference.connect() as expected, unsharded_gateway.connect() as actual:
+        expected.prepare_threshold = actual.prepare_threshold = None
+        for seed in SEEDS[::4]:
+            statements = list(SessionGenerator(seed).generate_statements())
+            for index, sql in enumerate(statements):
+                answers = [fetch_answer(connection, sql) for connection in (expected, actual)]
+                comparison = compare_answers("; ".join(statements[: index + 1]), *answers, is_ordered=True)
+                if comparison.verdict not in (Verdict.EQUAL, Verdict.BOTH_FAILED):
+                    failures.append(str(comparison))
+                    break
+    assert not failures, "\n".join(failures)
 
 
 @pytest.mark.parametrize(

@@ -194,3 +194,14 @@ def test_group_that_having_removes_by_its_key_causes_no_error(reference, any_gat
         "SELECT unnest(ia) FROM typed GROUP BY 1 HAVING true",
     ]
     check_equal_answers(reference, any_gateway, queries)
+
+
+def test_zero_keeps_its_sign_in_extrema_and_distinct_on(reference, any_gateway):
+    queries = [
+        "SELECT id, greatest(f4, -f4), least(f4, 0), least(f8, -f8), least(ARRAY[f8], '{0}') FROM variants",
+        *(
+            f"SELECT DISTINCT ON (b, {key}) id, {key} FROM variants ORDER BY b, {key}, id DESC"
+            for key in ("f4", "f8", "iv")
+        ),
+    ]
+    check_equal_answers(reference, any_gateway, queries)

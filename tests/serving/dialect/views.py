@@ -14,6 +14,14 @@ def _quote_values(values):
     return ["'" + value.replace("'", "''") + "'" for value in values] + ["NULL"]
 
 
+def _build_typed_view(replaced_values):
+    outputs = [
+        f"{_pick_value(_quote_values(replaced_values.get(name, values)), name)}::{sql_type} AS {name}"
+        for name, (sql_type, values) in TYPED_COLUMNS.items()
+    ]
+    return f"SELECT i::INTEGER AS id, {', '.join(outputs)} FROM range(48) t(i)"
+
+
 # A column of every type that the gateway sends, with few distinct values, so that joins and groups match.
 TYPED_COLUMNS = {
     "b": ("BOOLEAN", ["true", "false"]),
@@ -87,10 +95,19 @@ TYPED_COLUMNS = {
     "ia": ("INTEGER[]", ["[]", "[1]", "[3, NULL, 2]", "[2, 2]"]),
     "ta": ("VARCHAR[]", ["[]", "[a]", '[a, "b c", "", NULL, "NULL", "x,y"]']),
 }
-_TYPED_OUTPUTS = [
-    f"{_pick_value(_quote_values(values), name)}::{sql_type} AS {name}"
-    for name, (sql_type, values) in TYPED_COLUMNS.items()
-]
+# These replace the values of TYPED_COLUMNS in the view `variants`.
+_VARIANT_VALUES = {
+    "n0": ["-1", "0", "1", "3"],
+    "n2": ["-1", "0", "0.5", "1", "1.5", "3"],
+    "n4": ["0", "0.5"],
+    "n9": ["-1", "0", "0.5", "1.5", "3"],
+    "f4": ["-0.0", "0", "0.25", "-2"],
+    "f8": ["-0.0", "0", "0.5", "-2"],
+    "iv": [
+        *("1 month", "30 days", "720 hours", "1 day", "24 hours", "2 days -24 hours"),
+        *("0 seconds", "1 month -30 days", "-1 month", "-29 days -24 hours"),
+    ],
+}
 _STATUSES = ["'new'", "'paid'", "'shipped'", "'delivered'", "'delivered'", "'cancelled'"]
 _CITIES = ["Oslo", "Lisbon", "São Paulo", "New York", "Gießen", "oslo"]
 _NOTES = [
@@ -140,5 +157,6 @@ VIEWS = {
             if(i < 3, NULL, i // 3 + 9)::INTEGER AS referrer_id
         FROM range(130) t(i)
     """,
-    "typed": f"SELECT i::INTEGER AS id, {', '.join(_TYPED_OUTPUTS)} FROM range(48) t(i)",
+    "typed": _build_typed_view({}),
+    "variants": _build_typed_view(_VARIANT_VALUES),
 }

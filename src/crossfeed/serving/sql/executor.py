@@ -241,6 +241,8 @@ class Executor:
                 self.settings.set_value(command.name, command.value, command.is_local)
                 tag = command.tag
             case EndTransaction():
+                if command.is_chained:
+                    self._require_transaction(f"{'COMMIT' if command.is_commit else 'ROLLBACK'} AND CHAIN")
                 is_committed = command.is_commit and self.status is not TransactionStatus.FAILED
                 self.end_transaction(is_committed)
                 if command.is_chained:

@@ -9,6 +9,7 @@ from crossfeed.serving.sql.values.comparison import (
     build_equality_key,
     build_sort_key,
     convert_to_text_numeric,
+    has_equal_variants,
     has_key,
     unify_representations,
 )
@@ -92,10 +93,12 @@ def build_extremum(function_name: str, values: Sequence[Expression]) -> Expressi
     values = unify_representations(values)
     keys = list(map(_build_extremum_key, values))
     extremum = f"{function_name}({', '.join(keys)})"
+    # DuckDB decodes the result for a FLOAT or a list from its sort key, which has no negative zero.
+    is_exact = values[0].type.name == "float8" or not has_equal_variants(values[0].type)
 
     def choose_result(choices: Sequence[str]) -> str:
         index = f"list_position([{', '.join(keys)}], {extremum})"
-        return extremum if choices == keys else f"list_extract([{', '.join(choices)}], {index})"
+        return extremum if is_exact and choices == keys else f"list_extract([{', '.join(choices)}], {index})"
 
     return _build_choice(values, choose_result)
 

@@ -3,9 +3,13 @@
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
-from crossfeed.serving.sql.values.comparison import build_equality_key, unify_representations
+from crossfeed.serving.sql.values.comparison import (
+    build_equality_key,
+    has_equal_variants,
+    unify_representations,
+)
 from crossfeed.serving.sql.values.expression import Expression
-from crossfeed.serving.wire.pg_types import INT8
+from crossfeed.serving.wire.pg_types import FLOAT4, INT8
 
 
 @dataclass
@@ -108,7 +112,22 @@ def remove_duplicates(rows: Rows, keys: Sequence[Expression], alias: str) -> Row
     """Keep the first row for each value of `keys`."""
     if has_plain_equality(keys) and {key.sql for key in keys} == set(list_stored_parts(rows.values)):
         return rows.wrap_in_subquery(alias, "DISTINCT ")
-    return rows.wrap_in_subquery(alias, f"DISTINCT ON ({', '.join(build_group_keys(keys))}) ")
+    # An output that is also a key would have the value of any row of its group.
+    items = (
+        f"coalesce({sql}, NULL)" if has_equal_variants(key.type) else sql
+        for key, sql in zip(keys, build_group_keys(keys), strict=True)
+    )
+    # DuckDB keeps a FLOAT as a sort key, which has no negative zero.
+    rows = _cast_reals(rows, "DOUBLE").wrap_in_subquery(alias, f"DISTINCT ON ({', '.join(items)}) ")
+    return _cast_reals(rows, "FLOAT")
+
+
+def _cast_reals(rows: Rows, duckdb_type: str) -> Rows:
+    values = [
+        replace(value, sql=f"CAST({value.sql} AS {duckdb_type})") if value.type is FLOAT4 else value
+        for value in rows.values
+    ]
+    return replace(rows, values=values)
 
 
 def build_group_keys(values: Sequence[Expression]) -> list[str]:

@@ -1,0 +1,24 @@
+# A zero lost its sign, and a chain began without a transaction
+
+**Found by:** the gateway's developer, with two new seeded generators. One queries a view whose values compare as equal and differ in
+text: signed zeros, `1 month` and `30 days`, and numerics of several scales. The other keeps prepared statements and cursors across
+settings, savepoints and transactions. The comparison's tolerance for floats had hidden the sign of a zero, and no longer does.
+
+**Symptom:** 15 of 1,200 queries differed. `greatest` and `least` of a `real` or an array returned 0 for -0. `DISTINCT ON (x) id, x` returned one
+row's `id` with another's zero. `COMMIT AND CHAIN` outside a transaction began one, where PostgreSQL fails.
+
+**Cause:** DuckDB keeps a `FLOAT` or a list in a sort key, which has one zero, and reads an output that equals a key from the group.
+
+**Fix:** An extremum of those types is picked by its position. A key with equal variants is wrapped so that it differs from the output,
+and a `real` passes through `DISTINCT ON` as a `DOUBLE`. `AND CHAIN` needs a transaction.
+
+**Left as it is:**
+
+- A sum of only negative zeros is 0, and so is a negative zero inside an array after `DISTINCT ON`, `min` or `max`. The values compare as
+  equal, and a fix would cost every sum of floats a second aggregate. `test_negative_zero_keeps_its_sign` is expected to fail.
+- A cursor keeps the settings of its first `FETCH`, or of the `COMMIT` that holds it. After a later `SET TimeZone`, a `timestamptz` is the right
+  instant with the earlier offset.
+- PostgreSQL's `RESET ALL` skips a setting after `SET LOCAL ... TO DEFAULT`, so the session's value returns at `COMMIT`. The gateway resets it.
+
+**Test:** `test_zero_keeps_its_sign_in_extrema_and_distinct_on`, `test_chain_needs_a_transaction`,
+`test_random_queries_over_equal_values_that_differ_in_text`, `test_random_sessions`
