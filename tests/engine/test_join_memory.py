@@ -5,6 +5,7 @@ import pytest
 from crossfeed.columnar.indexed_table import IndexedTable
 from crossfeed.engine import relation
 from tests.engine.literal_tables import LiteralTables, count_view_rows
+from tests.planner.catalog import build_table
 
 ROW_COUNT = 100
 PERIODS = ("id BIGINT; code BIGINT; first_day BIGINT; last_day BIGINT; v BIGINT", 100)
@@ -122,3 +123,77 @@ def test_periods_do_not_multiply_if_the_table_with_a_computed_key_is_written_las
         JOIN db.d ON d.id = o.text::BIGINT
         WHERE d.day BETWEEN x.first_day AND x.last_day AND d.day BETWEEN y.first_day AND y.last_day""")
     assert sum(match_counts) < ROW_COUNT**3
+
+
+TENANT_COLUMNS = "tenant BIGINT; id BIGINT; number BIGINT; ref BIGINT"
+TENANT_ROWS = f"SELECT 1, range, range, range FROM range({ROW_COUNT})"
+ORDER_JOIN = "JOIN db.o ON o.tenant = i.tenant AND o.number = i.ref"
+
+
+def assert_work_is_linear(tables, sql, match_counts):
+    expected = tables.compute_expected_rows(
+        sql.replace("CAST(", "TRY_CAST(")
+    )  # DuckDB ignores a key's guard.
+    assert count_view_rows(tables.load_view(sql)) == expected
+    assert sum(match_counts) < ROW_COUNT**2 / 4
+
+
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        f"{ORDER_JOIN} JOIN db.c ON c.tenant = i.tenant AND c.id = o.ref",
+        f"{ORDER_JOIN} JOIN db.c ON c.tenant = i.tenant AND c.number = o.ref",
+        f"LEFT {ORDER_JOIN} JOIN db.c ON c.tenant = i.tenant AND c.id = o.ref",
+        f"JOIN db.c ON c.tenant = i.tenant {ORDER_JOIN} AND c.id = o.ref",
+        "JOIN db.o ON o.number = i.ref JOIN db.c ON c.tenant = i.tenant AND c.id = o.ref",
+    ],
+)
+def test_join_on_part_of_a_key_waits_for_the_table_with_the_rest(clauses, match_counts):
+    sizes = {"i": 200_000, "o": 120_000, "c": 20_000}
+    tables = LiteralTables(**{name: (TENANT_COLUMNS, size, TENANT_ROWS) for name, size in sizes.items()})
+    tables.descriptions = [build_table(f"db.{name}", TENANT_COLUMNS, size, 2) for name, size in sizes.items()]
+    assert_work_is_linear(tables, f"SELECT i.id, c.number FROM db.i {clauses} WHERE c.ref >= 0", match_counts)
+
+
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "b.code = a.code AND b.day = a.time::DATE",
+        "b.code = a.code AND b.number = a.number - 1",
+        "b.number + 1 = a.number AND b.code = a.code",
+        "b.code + 1 = a.code + 1 AND b.number = a.number - 1",
+        "b.code = a.code AND b.text = substr(a.text, 1, 2)",
+        "b.code = a.code AND abs(b.number) < 60 AND (b.number * 2)::TINYINT = a.number",
+        "b.code = a.code AND CAST(a.number * 2 AS TINYINT) = b.number AND a.number < 60",
+        pytest.param(
+            "b.code = a.code AND b.number = a.text::BIGINT",
+            marks=pytest.mark.xfail(strict=True, reason="the other key may be what protects a cast of text"),
+        ),
+    ],
+)
+def test_computed_equality_is_part_of_the_key(join, condition, match_counts):
+    columns = "id BIGINT; code BIGINT; number BIGINT; text VARCHAR; day DATE; time TIMESTAMP"
+    rows = (
+        f"SELECT range, 1, range, range, DATE '2026-01-01' + range::INT AS day, day FROM range({ROW_COUNT})"
+    )
+    tables = LiteralTables(a=(columns, 10**6, rows), b=(columns, 1000, rows))
+    assert_work_is_linear(tables, f"SELECT a.id, b.number FROM db.a {join} db.b ON {condition}", match_counts)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "EXISTS (FROM db.x WHERE x.code = o.code AND o.id > 9)",
+        "(SELECT count(*) FROM db.x WHERE x.code = o.code AND nullif(o.id, 20) * 2 > 9 AND x.id > 1)",
+        "o.id NOT IN (SELECT nullif(x.id, 30) FROM db.x WHERE o.id > 9 AND x.code = o.code)",
+        "(SELECT x.id FROM db.x WHERE x.code = o.code AND o.id > 9 ORDER BY x.id LIMIT 1)",
+        pytest.param(
+            "(SELECT x.id FROM db.x WHERE x.code = o.code AND x.id <= o.id ORDER BY x.id DESC LIMIT 1)",
+            marks=pytest.mark.xfail(strict=True, reason="all matches are the stored input of the ranking"),
+        ),
+    ],
+)
+def test_correlated_subquery_stores_no_product(value, match_counts):
+    tables = LiteralTables(o=(*PERIODS, PERIOD_ROWS), x=(*PERIODS, PERIOD_ROWS))
+    assert_work_is_linear(tables, f"SELECT o.id, {value} AS result FROM db.o", match_counts)

@@ -8,6 +8,8 @@ from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar, compose_scalar
 
 _SIGNED_INTEGERS = {"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}
+_TEXT_PATTERN = re.compile(r"VARCHAR|JSON|BLOB")
+_PARSER_PATTERN = re.compile(r"json|->|strptime|decode|unhex|from_", re.IGNORECASE)
 # Two values of one of these types are equal exactly if their text forms are.
 _CANONICAL_TEXT_PATTERN = re.compile(
     r"VARCHAR|JSON|UUID|U?HUGEINT|BIGNUM|BIT|TIME(STAMP)?_(S|MS|NS)|ENUM\(.*\)"
@@ -27,6 +29,18 @@ def build_keys(left: Scalar, right: Scalar, sandbox: Sandbox) -> tuple[Scalar, S
     if not (is_carried_natively or key_type == "INTERVAL" or _CANONICAL_TEXT_PATTERN.fullmatch(key_type)):
         return None
     return _convert_key(left, key_type), _convert_key(right, key_type)
+
+
+def may_parse_text(scalar: Scalar) -> bool:
+    """Return whether `scalar` may fail on ordinary values, and not only by an overflow.
+
+    This only chooses when it is evaluated. A failure is an error in either case.
+    """
+    reads_text = any(_TEXT_PATTERN.search(variable.type) for variable in scalar.variables)
+    sql = scalar.format_sql(lambda variable: "")
+    has_plain_text = any(variable.type != "JSON" for variable in scalar.variables)
+    has_parser = "CAST(" in sql or (has_plain_text and bool(_PARSER_PATTERN.search(sql)))
+    return scalar.is_fallible and reads_text and (has_parser or scalar.type not in ("VARCHAR", "BLOB"))
 
 
 def _convert_key(key: Scalar, key_type: str) -> Scalar:

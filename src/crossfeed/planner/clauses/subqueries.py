@@ -3,9 +3,9 @@
 A subquery is computed for all rows of the enclosing query at once, grouped by its correlation keys. `EXISTS`
 is then a match among the distinct keys, and `NOT EXISTS` the lack of one.
 
-If all correlated conditions are equalities, they are the keys. Otherwise the subquery is joined to the
-*domain*, which is the distinct values of the enclosing query's columns that it reads, and those values are
-the keys.
+If all correlated conditions are equalities, they are the keys. A further condition on the outer row alone
+makes its key NULL unless it is true. Otherwise the subquery is joined to the *domain*, which is the distinct
+values of the enclosing query's columns that it reads, and those values are the keys.
 """
 
 from collections.abc import Mapping, Sequence
@@ -19,8 +19,9 @@ from crossfeed.planner.clauses.derived import (
     create_variable,
 )
 from crossfeed.planner.clauses.state import Bound, Query, QueryState
+from crossfeed.planner.join_keys import may_parse_text
 from crossfeed.planner.logical import Block, Predicate
-from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
+from crossfeed.planner.scalar import Scalar, Variable, compose_scalar, conjoin_scalars, guard_scalar
 from crossfeed.planner.source_types.terms import format_parameters
 from crossfeed.planner.syntax import Node, build_refusal
 
@@ -40,6 +41,16 @@ def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
     )
     if len(pairs) == len(correlated):
         return rest, pairs
+    conditions = (item.condition for item in correlated)
+    guards = [
+        item for item in conditions if variables.isdisjoint(item.variables) and not may_parse_text(item)
+    ]
+    if pairs and len(pairs) + len(guards) == len(correlated):
+        guard = conjoin_scalars(guards)
+        return rest, tuple(
+            (guard_scalar(guard, outer) if index == 0 or outer.is_fallible else outer, inner)
+            for index, (outer, inner) in enumerate(pairs)
+        )
     read = (
         variable for item in correlated for variable in item.condition.variables if variable not in variables
     )

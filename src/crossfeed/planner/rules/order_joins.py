@@ -7,11 +7,16 @@ infallible one can, and in written order. It then sees no row that the written o
 
 A many-to-many join waits like a fallible step while a condition on its rows, such as a test for a validity
 period, needs a further table. Otherwise a stage would store the product that this condition reduces.
+
+There is one exception to the order of errors. A many-to-many join also probes by its fallible equalities that
+parse no text, such as `b.day = a.time::DATE`, because testing those on all pairs takes quadratic time.
 """
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from itertools import permutations
 
+from crossfeed.planner.join_keys import may_parse_text
 from crossfeed.planner.logical import (
     Block,
     Derived,
@@ -31,6 +36,7 @@ from crossfeed.planner.scalar import Scalar, conjoin_scalars, guard_scalar
 from crossfeed.planner.syntax import build_refusal
 
 _Step = Predicate | LeftJoin
+_Edge = tuple[tuple[Scalar, Scalar], frozenset[Pipeline]]  # The keys of a pending equality, and its tables.
 
 
 @dataclass(frozen=True)
@@ -48,6 +54,13 @@ class _Candidate:
     def is_fallible(self) -> bool:
         keys = [key for pair in self.pairs for key in (pair.left, pair.right)]
         return any(scalar.is_fallible for scalar in (*keys, *self.conditions))
+
+    @property
+    def is_many_to_many(self) -> bool:
+        return not (
+            self.right.is_identified_by([pair.right for pair in self.pairs])
+            or self.left.is_identified_by([pair.left for pair in self.pairs])
+        )
 
 
 def order_joins(view: LogicalView) -> LogicalView:
@@ -77,7 +90,7 @@ class _JoinOrderer:
                 c for step in self._steps for c in self._find_candidates(step, allow_fallible=False)
             ]
             if ready := [c for c in candidates if not self._is_premature(c)]:
-                self._apply_join(min(ready, key=self._rank_candidate))
+                self._apply_join(min(self._drop_incomplete_joins(ready), key=self._rank_candidate))
             elif not any(self._apply_fallible_step(step, candidates) for step in list(self._steps)):
                 break
         if self._steps or len(self._pipelines) > 1:
@@ -100,9 +113,7 @@ class _JoinOrderer:
 
     def _is_premature(self, join: _Candidate) -> bool:
         """Return whether `join` multiplies rows, and a condition on them needs a table that is not joined."""
-        if join.right.is_identified_by([pair.right for pair in join.pairs]) or join.left.is_identified_by(
-            [pair.left for pair in join.pairs]
-        ):
+        if not join.is_many_to_many:
             return False
         variables = join.left.input_indexes.keys() | join.right.input_indexes.keys()
         return any(
@@ -112,6 +123,44 @@ class _JoinOrderer:
             and not variables.issuperset(step.condition.variables)
             for step in self._steps
         )
+
+    def _drop_incomplete_joins(self, joins: Sequence[_Candidate]) -> list[_Candidate]:
+        """Drop the many-to-many `joins` that gain keys by waiting, as one on `tenant_id` alone does.
+
+        Such a join is on a cycle. It waits for another join on a cycle if only itself would gain a primary
+        key, or else if the other is written first and has more keys.
+        """
+        edges = self._list_edges()
+        links = {ends for _, ends in edges}
+        is_tree = sum(len(ends) - 1 for ends in links) < len(frozenset().union(*links))
+        if is_tree or not any(join.is_many_to_many for join in joins):
+            return list(joins)
+        gains_primary_key: dict[int, bool] = {}
+        for index, join in enumerate(joins):
+            if right_keys := _list_later_keys(edges, join.right, join.left):
+                left_keys = _list_later_keys(edges, join.left, join.right)
+                gains_primary_key[index] = join.is_many_to_many and (
+                    join.left.is_identified_by([*left_keys, *(pair.left for pair in join.pairs)])
+                    or join.right.is_identified_by([*right_keys, *(pair.right for pair in join.pairs)])
+                )
+
+        def must_wait(index: int, other: int) -> bool:
+            if gains_primary_key[index] != gains_primary_key[other]:
+                return gains_primary_key[index]
+            has_fewer_keys = len(joins[index].pairs) < len(joins[other].pairs)
+            return other < index and has_fewer_keys and joins[index].is_many_to_many
+
+        waiting = {index for index, other in permutations(gains_primary_key, 2) if must_wait(index, other)}
+        return [join for index, join in enumerate(joins) if index not in waiting]
+
+    def _list_edges(self) -> list[_Edge]:
+        pipelines = [*self._pipelines, *(p for step, p in self._right_sides.items() if step in self._steps)]
+        holders = {variable: pipeline for pipeline in pipelines for variable in pipeline.input_indexes}
+        return [
+            (item.keys, frozenset(holders[v] for v in item.condition.variables if v in holders))
+            for item in Block((), tuple(self._steps)).list_predicates()
+            if item.keys
+        ]
 
     def _is_selective(self, join: _Candidate) -> bool:
         """Return whether a condition on the right side's columns removes left rows during or after `join`."""
@@ -173,7 +222,24 @@ class _JoinOrderer:
             candidates = self._find_left_joins(step)
         else:
             candidates = self._find_inner_joins(step)
-        return (candidate for candidate in candidates if allow_fallible or not candidate.is_fallible)
+        return (self._add_computed_keys(c) for c in candidates if allow_fallible or not c.is_fallible)
+
+    def _add_computed_keys(self, join: _Candidate) -> _Candidate:
+        """Return `join` with further fallible equalities as keys, for as long as it is many-to-many."""
+        steps = join.steps[0].predicates if isinstance(join.steps[0], LeftJoin) else self._steps
+        predicates = [step for step in steps if isinstance(step, Predicate)]
+        for predicate in predicates:
+            pair = _orient_keys(predicate, join.left, join.right)
+            if not (pair and join.is_many_to_many) or any(map(may_parse_text, (pair.left, pair.right))):
+                continue
+            if all(item.condition != pair.condition for item in join.pairs):
+                join = replace(
+                    join,
+                    pairs=[*join.pairs, _guard_keys(pair, predicate, predicates, join.left, join.right)],
+                    conditions=[item for item in join.conditions if item != pair.condition],
+                    steps=[*join.steps, predicate],
+                )
+        return join
 
     def _find_inner_joins(self, predicate: Predicate) -> Iterator[_Candidate]:
         """Yield the join on `predicate` and on all infallible equalities, with each side as the driver."""
@@ -207,6 +273,15 @@ class _JoinOrderer:
         return scans[0]
 
 
+def _list_later_keys(edges: Sequence[_Edge], side: Pipeline, other: Pipeline) -> list[Scalar]:
+    """Return the keys of `side` in its equalities with the tables that `other` could join first."""
+    reached = {other}
+    while added := [ends for _, ends in edges if side not in ends and ends & reached and ends - reached]:
+        reached.update(*added)
+    later = (keys for keys, ends in edges if side in ends and ends & (reached - {other}))
+    return [key for keys in later for key in keys if side.can_evaluate(key)]
+
+
 def _orient_keys(predicate: Predicate, left: Pipeline, right: Pipeline) -> KeyPair | None:
     if predicate.keys is not None:
         for left_key, right_key in (predicate.keys, predicate.keys[::-1]):
@@ -229,16 +304,21 @@ def _split_left_join_predicates(
     }
     if pairs and not infallible:
         predicate, pair = next(iter(pairs.items()))
-        index = predicates.index(predicate)
-        guards = [p.condition for i, p in enumerate(predicates) if i < index or not p.condition.is_fallible]
-
-        def guard_key(key: Scalar, side: Pipeline) -> Scalar:
-            guard = conjoin_scalars([condition for condition in guards if side.can_evaluate(condition)])
-            return guard_scalar(guard, key) if key.is_fallible else key
-
-        pairs = {
-            predicate: replace(pair, left=guard_key(pair.left, left), right=guard_key(pair.right, right))
-        }
+        pairs = {predicate: _guard_keys(pair, predicate, predicates, left, right)}
     else:
         pairs = infallible
     return list(pairs.values()), [p.condition for p in predicates if p not in pairs]
+
+
+def _guard_keys(
+    pair: KeyPair, predicate: Predicate, predicates: Sequence[Predicate], left: Pipeline, right: Pipeline
+) -> KeyPair:
+    """Return the keys of `predicate`, each NULL unless its side passes the `predicates` that protect it."""
+    index = predicates.index(predicate)
+    guards = [p.condition for i, p in enumerate(predicates) if i < index or not p.condition.is_fallible]
+
+    def guard_key(key: Scalar, side: Pipeline) -> Scalar:
+        guard = conjoin_scalars([condition for condition in guards if side.can_evaluate(condition)])
+        return guard_scalar(guard, key) if key.is_fallible else key
+
+    return replace(pair, left=guard_key(pair.left, left), right=guard_key(pair.right, right))

@@ -1,0 +1,13 @@
+# A join on `tenant_id` alone ran first, and stored a product
+
+Found by the independent tester of views: `items JOIN orders ON (tenant_id, number) JOIN customers ON (i.tenant_id, o.customer_id)`
+with a filter on the customers exhausted a worker's memory. The plan joined items to customers first, by the tenant alone.
+
+Cause: a replicated join with a filter ranks before one that needs a new stage, even if it is many-to-many.
+
+Fix (`planner/rules/order_joins.py`): a many-to-many join on a cycle of equalities waits if that gives it a primary key, or if an
+earlier join on a cycle has more keys. Plans without such a cycle are unchanged, and so are stored plans.
+
+Rejected: using the written order for every such cycle, which would spoil plans of comma joins that are good today.
+
+Test: `test_join_on_part_of_a_key_waits_for_the_table_with_the_rest` in `tests/engine/test_join_memory.py`.
