@@ -9,9 +9,11 @@ a silent source 30 s.
 behind. Nothing checked that a fault had an effect.
 
 **Fix:** The proxy also delays polls, and `fault_effect` fails a run whose log was not late. With a delay of 80 s, the
-lag now reaches 93 s. The suite asserts the 60 s, and a silent source gets 15 s.
+lag now reaches 93 s. The suite asserts the 60 s, and a silent source gets 15 s. A further test keeps a coordinator and a capture slow
+until their standbys hold the leases. It fails for both when `MIN_SLOW_DELAY` is out of reach.
 
 **Cost and limits:** The checker still compares only sampled versions, and its oracle follows no change of generation.
-The slow-node test does not assert that a role moved. The catch-up after 10 minutes is unmeasured.
+The catch-up after 10 minutes is unmeasured.
 
-**Test:** `test_delay_without_an_effect_fails_the_run`, `test_view_must_be_stale_within_15_seconds_of_a_silent_source`
+**Test:** `test_delay_without_an_effect_fails_the_run`, `test_view_must_be_stale_within_15_seconds_of_a_silent_source`,
+`test_lease_moves_from_a_slow_node_to_its_standby`

@@ -88,6 +88,11 @@ def test_slow_nodes_change_no_answer(tmp_path):
     assert_correct(check_faults(tmp_path, faults), len(faults))
 
 
+def test_lease_moves_from_a_slow_node_to_its_standby(tmp_path):
+    faults = ["slow:coordinator:0", "slow:capture-erp:0"]
+    assert_correct(check_faults(tmp_path, faults, holds_until_takeover=True), len(faults))
+
+
 def test_export_stays_exact_with_the_sources_on_another_host(tmp_path, request):
     if reason := find_missing_prerequisite():
         pytest.skip(reason)

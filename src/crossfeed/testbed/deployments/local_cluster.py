@@ -55,6 +55,7 @@ class FaultScenario(Scenario, frozen=True, kw_only=True):
             fault is in the middle of the one before. Only the first group can fall into the phase `backfill`.
         baseline_seconds: Further time before the first fault, in which a change's usual egress is measured.
         holds_until_fresh: A fault is repaired only once the gateways are fresh in spite of it.
+        holds_until_takeover: A fault is repaired only once another process holds its target's lease.
         entry_point: The command that stands for `crossfeed`.
     """
 
@@ -72,6 +73,7 @@ class FaultScenario(Scenario, frozen=True, kw_only=True):
     baseline_seconds: float = 0
     catch_up_timeout_seconds: float = 180
     holds_until_fresh: bool = False
+    holds_until_takeover: bool = False
     log_directory: Path | None = None
     entry_point: Sequence[str] = ENTRY_POINT
 
@@ -259,6 +261,8 @@ class _ClusterDeployment(LocalDeployment):
                 run.monitor_deployment((spec.hold_seconds - inner_specs[0].hold_seconds) / 2)
                 inner_periods = self._hold_faults(run, injector, inner_specs)
             run.monitor_deployment(repair_time - time.monotonic())
+            if self._scenario.holds_until_takeover:
+                self._wait_for_takeover(run, injector, spec, hosts)
             if self._scenario.holds_until_fresh:
                 self._wait_for_recovery(run, f"the injection of {spec.kind}:{spec.target}")
             ended_at = time.time()
@@ -277,6 +281,17 @@ class _ClusterDeployment(LocalDeployment):
                 return
             time.sleep(0.05)
         raise CrossfeedError("The backfill has not started.")
+
+    def _wait_for_takeover(
+        self, run: Run, injector: FaultInjector, spec: FaultSpec, hosts: Sequence[Server]
+    ) -> None:
+        deadline = time.monotonic() + MAX_LAG_SECONDS
+        while injector.select_hosts(spec.target) == hosts:
+            if time.monotonic() > deadline:
+                message = f"No standby took over during {spec.kind}:{spec.target}."
+                run.history.violations.append(Violation("recovery", message))
+                return
+            run.monitor_deployment(0.5)
 
     def _wait_for_recovery(self, run: Run, cause: str, backlog_seconds: float = 0) -> None:
         deadline = time.monotonic() + max(self._scenario.catch_up_timeout_seconds, backlog_seconds)
