@@ -140,3 +140,23 @@ def test_cancellation_does_not_wait_for_a_blocked_commit(tmp_path):
         block_write,
     )
     commit_two_versions(storage, lambda coroutine: asyncio.run(cancel_chain(coroutine)))
+
+
+def test_failed_commit_does_not_discard_a_cancellation(tmp_path):
+    storage = create_storage(tmp_path, "commit")
+
+    async def block_successor(request, reply_type):
+        reply = await run_step(request, reply_type)
+        return reply if request.target.sequence == 1 else await asyncio.Event().wait()
+
+    async def cancel_chain(coroutine):
+        task = asyncio.create_task(coroutine)
+        await asyncio.to_thread(storage.objects.has_successor.wait)
+        while any(item.get_coro().__name__ == "_commit_version" for item in asyncio.all_tasks()):
+            await asyncio.sleep(0.01)
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+    run_step, storage.objects.run_step = storage.objects.run_step, block_successor
+    commit_two_versions(storage, lambda coroutine: asyncio.run(cancel_chain(coroutine)))

@@ -145,9 +145,13 @@ class VersionChain:
                         version = await self._compute_version(attempts, parent.record, planned)
                 except asyncio.CancelledError:
                     commit.cancel()  # It may wait for the metadata store for as long as that is cut off.
+                    # An error of `commit` must not replace the cancellation, or the caller would retry.
+                    await asyncio.gather(commit, return_exceptions=True)
                     raise
-                finally:
+                except Exception:
                     await commit
+                    raise
+                await commit
         for runner in self.runners:
             runner.set_head(self.store.record.manifest)
 
