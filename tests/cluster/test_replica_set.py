@@ -94,6 +94,26 @@ def test_demoted_worker_gives_up_its_range_and_no_copy_moves():
     asyncio.run(demote_worker())
 
 
+def test_demoted_worker_does_not_run_while_its_standby_catches_up():
+    async def demote_worker():
+        cluster, head = Cluster(range_count=2), ManifestRef(9, "later")
+        for _ in range(2):
+            await cluster.add_worker()
+        await cluster.wait_for_runners(2, {2: 4})
+        while not all(map(cluster.replicas.has_standby, range(2))):
+            await asyncio.sleep(0.01)
+        runners = await cluster.wait_for_runners(2, {2: 4})
+        await asyncio.sleep(2.1)  # Standbys do not follow during a slow chain of versions.
+        for runner in runners:
+            runner.set_head(head)
+        cluster.membership.demote_worker((demoted := runners[0].worker).address)
+        while not (runners := cluster.replicas.find_runners(head)):
+            await asyncio.sleep(0.01)
+        assert demoted not in [runner.worker for runner in runners]
+
+    asyncio.run(demote_worker())
+
+
 def test_new_coordinator_runs_the_ranges_that_the_workers_hold():
     async def take_over():
         cluster = Cluster(range_count=8)

@@ -76,14 +76,21 @@ def test_role_that_slows_every_holder_moves_at_most_six_times_in_an_hour():
     assert sum(seconds < 3600 for seconds in move_times) == 6
 
 
-@pytest.mark.parametrize(("delays", "expected"), [([0.05, 0.05, 1.0], [2]), ([0.5, 0.5, 1.0], [])])
-def test_worker_is_demoted_only_if_others_are_much_faster(delays, expected):
+@pytest.mark.parametrize(
+    ("delays", "busy_times", "expected"),
+    [
+        ([0.05, 0.05, 1.0], [0.5, 0.5, 10], [2]),
+        ([0.5, 0.5, 1.0], [5, 5, 10], []),
+        pytest.param([0.05, 0.05, 1.0], [1, 9, 5], [2], id="slow worker has the median busy time"),
+    ],
+)
+def test_worker_is_demoted_only_if_others_are_much_faster(delays, busy_times, expected):
     membership, probe_counts = Membership(len(delays), 1, 0.0), [0] * len(delays)
 
     def create_handler(index):
         async def handle_message(connection, message, payload):
             if not isinstance(message, ProbeNode):
-                return ReplicaActivity(busy_seconds=10 * delays[index])
+                return ReplicaActivity(busy_seconds=busy_times[index])
             probe_counts[index] += 1
             return NodeProbed(delays[index])
 

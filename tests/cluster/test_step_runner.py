@@ -3,6 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from crossfeed.cluster.connection import PeerUnreachableError
 from crossfeed.cluster.coordinator.membership import Membership, Worker
 from crossfeed.cluster.coordinator.step_runner import SlowWorkerError, StoreWaitError, run_step
 from crossfeed.cluster.coordinator.stragglers import StragglerDetector
@@ -20,6 +21,7 @@ from crossfeed.cluster.node import ignore_message
 from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.engine.step import Step
 from crossfeed.model.addresses import Address
+from crossfeed.model.errors import TransientError
 from crossfeed.storage.manifest import ManifestRef
 
 
@@ -87,3 +89,18 @@ def test_forwarded_step_takes_one_message_per_group(may_forward, expected_messag
     results = asyncio.run(run_step(workers, requests, 600, lambda _: True, stragglers, may_forward))
     assert [result.next_row_id for result in results] == list(range(100))
     assert len(messages) == expected_message_count
+
+
+@pytest.mark.parametrize("is_demoted", [False, True])
+def test_demoted_worker_cannot_have_its_peer_quarantined(is_demoted):
+    async def report_peer(message, reply_type):
+        raise PeerUnreachableError("the connection was lost", Address("worker", 1))
+
+    worker, head = Worker(SimpleNamespace(request=report_peer), Address("worker", 0)), ManifestRef()
+    request = RunStep(ReplicaId(1, 1, 0), Attempt(1, 1), 0, head, head, {}, Step(1, False, True), [])
+    membership = Membership(1, 1, 0.0)
+    if is_demoted:
+        membership.demote_worker(worker.address)
+    with pytest.raises(TransientError) as raised:
+        asyncio.run(run_step([worker], [request], 600, lambda _: True, StragglerDetector(membership)))
+    assert isinstance(raised.value, PeerUnreachableError) != is_demoted

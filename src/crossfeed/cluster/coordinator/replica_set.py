@@ -28,6 +28,7 @@ from crossfeed.storage.records import ViewDefinition
 _MAX_WARM_DISTANCE = 2
 _MAX_WAIT_FOR_PRIMARY = 1.0
 _MAX_WAIT_FOR_RESIZE = 10.0
+_MAX_WAIT_AFTER_DEMOTION = 5.0
 _MIN_STANDBY_SYNC_INTERVAL, _STANDBY_SYNCS_PER_SECOND = 1.0, 100
 """A standby applies several versions at once, which costs about as much as one."""
 _SYNC_PHASE_COUNT = 7
@@ -87,10 +88,14 @@ class ReplicaState:
     def is_ready(self, head: ManifestRef) -> bool:
         return self.head == head and not self.has_failed_step and self.sync_started_at is None
 
+    def is_catching_up(self, max_wait: float) -> bool:
+        """Return whether the replica is loaded, and has not synchronized for over `max_wait` seconds."""
+        now = time.monotonic()
+        return self.head is not None and now - (self.sync_started_at or now) <= max_wait
+
     def is_warm(self, head: ManifestRef, committed_at: float, max_wait: float) -> bool:
         """Return whether the replica is ready, or should be within `max_wait` seconds."""
-        now = time.monotonic()
-        if self.head is None or now - (self.sync_started_at or now) > max_wait:
+        if self.head is None or not self.is_catching_up(max_wait):
             return False
         is_recent = committed_at - self.current_at <= self.standby_sync_interval + max_wait
         return is_recent or head.sequence - self.head.sequence <= _MAX_WARM_DISTANCE
@@ -244,7 +249,11 @@ class ReplicaSet:
 
         if primary and primary.is_warm(head, self._committed_at, _MAX_WAIT_FOR_PRIMARY):
             return primary if is_primary_ready else None
-        return next((state for state in states.values() if state.is_ready(head)), None)
+        ready = [state for state in states.values() if state.is_ready(head)]
+        if primary and primary.is_catching_up(_MAX_WAIT_AFTER_DEMOTION):
+            # A step that starts on a demoted worker is not abandoned for that worker's slowness.
+            ready = [state for state in ready if not self._membership.is_demoted(state.worker)]
+        return next(iter(ready), None)
 
     def _start_waiting_loads(self) -> None:
         load_limit = max(_MIN_LOAD_LIMIT, len(self._ranges) // _RANGES_PER_LOAD)

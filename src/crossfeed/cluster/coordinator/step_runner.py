@@ -60,10 +60,19 @@ async def run_step(
     messages then grow only with the square root of the ranges.
     """
 
+    async def run_range(worker: Worker, index: int) -> StepDone:
+        try:
+            return await worker.connection.request(requests[index], StepDone)
+        except PeerUnreachableError as error:
+            if error.address != worker.address and stragglers.is_demoted(worker) and has_standby(index):
+                # Its own link is the likelier cause, and the peer may hold its standby.
+                raise TransientError(f"the worker at {worker.address} is slow: {error}") from error
+            raise
+
     async def run_ranges(indexes: Sequence[int]) -> list[StepDone]:
         connection = workers[indexes[0]].connection
         if len(indexes) == 1:
-            return [await connection.request(requests[indexes[0]], StepDone)]
+            return [await run_range(workers[indexes[0]], indexes[0])]
         request = RunGroupStep([(workers[index].address, requests[index]) for index in indexes])
         return (await connection.request(request, GroupStepDone)).results
 

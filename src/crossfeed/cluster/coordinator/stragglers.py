@@ -2,14 +2,16 @@
 
 Every range waits for the slowest at each exchange, so a late step does not show its cause. The suspects are
 the workers that answer a message last, or have been busy longest. Each runs a probe (see `health`) at the
-same time as a typical worker. Only one that is much slower, twice in a row, is demoted, so nothing moves when
-all are slow or when the step is merely large.
+same time as a worker with median times. That one is a suspect too, since a slow link need not show in either
+time. Only one that is much slower than a typical one, twice in a row, is demoted, so nothing moves when all
+are slow or when the step is merely large.
 """
 
 import asyncio
+import heapq
 import logging
 import time
-from collections.abc import Awaitable, Mapping
+from collections.abc import Awaitable, Collection, Mapping
 from contextlib import suppress
 from typing import TypeVar
 
@@ -23,6 +25,7 @@ ReplyT = TypeVar("ReplyT")
 _QUERY_TIMEOUT = 0.5
 _PROBE_TIMEOUT = 1.5
 _CONFIRMATION_COUNT = 2
+_SUSPECT_COUNT = 3
 _SEARCH_INTERVAL = 2.0
 _SEARCH_INTERVAL_PER_WORKER = 0.01
 _RECOVERY_CHECK_INTERVAL = 4.0
@@ -31,7 +34,8 @@ _logger = logging.getLogger(__name__)
 
 async def _await_reply(request: Awaitable[ReplyT], timeout: float) -> ReplyT | None:
     with suppress(TimeoutError, TransientError):
-        return await asyncio.wait_for(request, timeout)
+        async with asyncio.timeout(timeout):  # In Python 3.11, `wait_for` can discard a cancellation.
+            return await request
     return None
 
 
@@ -40,11 +44,14 @@ async def _probe_worker(worker: Worker) -> float:
     return reply.delay_seconds if reply else _PROBE_TIMEOUT
 
 
-async def _select_slower(suspects: list[Worker], reference: Worker) -> list[Worker]:
-    reference_delay, *delays = await asyncio.gather(*map(_probe_worker, [reference, *suspects]))
-    return [
-        item for item, delay in zip(suspects, delays, strict=True) if is_much_slower(delay, reference_delay)
-    ]
+async def _probe_workers(workers: Collection[Worker]) -> dict[Worker, float]:
+    delays = dict(zip(workers, await asyncio.gather(*map(_probe_worker, workers)), strict=True))
+    _logger.debug("probe delays: %s", {str(worker.address): round(delays[worker], 2) for worker in workers})
+    return delays
+
+
+def _select_slower(delays: Mapping[Worker, float], reference: Worker) -> list[Worker]:
+    return [worker for worker, delay in delays.items() if is_much_slower(delay, delays[reference])]
 
 
 class StragglerDetector:
@@ -90,13 +97,16 @@ class StragglerDetector:
             return []
         await asyncio.gather(*map(query_worker, queried))
         workers.sort(key=lambda worker: reply_seconds.get(worker, 0.0) + busy_seconds.get(worker, 0.0))
-        reference = workers[(len(workers) - 1) // 2]
-        suspects = list(
-            {max(queried, key=times.__getitem__) for times in (reply_seconds, busy_seconds)} - {reference}
-        )
-        for _ in range(_CONFIRMATION_COUNT):
-            suspects = await _select_slower(suspects, reference) if suspects else []
-        return suspects
+        median_worker = workers[(len(workers) - 1) // 2]
+        suspects = {median_worker}
+        for times in (reply_seconds, busy_seconds):
+            suspects.update(heapq.nlargest(_SUSPECT_COUNT, queried, key=times.__getitem__))
+        delays = await _probe_workers(suspects)
+        median_suspect = sorted(delays, key=delays.__getitem__)[(len(delays) - 1) // 2]
+        reference = min(median_worker, median_suspect, key=delays.__getitem__)
+        if not (slower := _select_slower(delays, reference)):
+            return []
+        return _select_slower(await _probe_workers([reference, *slower]), reference)
 
     async def _demote_until_recovered(self, worker: Worker) -> None:
         healthy_count = 0
@@ -104,5 +114,5 @@ class StragglerDetector:
             self._membership.demote_worker(worker.address)
             await asyncio.sleep(_RECOVERY_CHECK_INTERVAL)
             others = self._list_active_workers()
-            is_slow = bool(others) and bool(await _select_slower([worker], others[0]))
+            is_slow = bool(others and _select_slower(await _probe_workers([others[0], worker]), others[0]))
             healthy_count = 0 if is_slow else healthy_count + 1
