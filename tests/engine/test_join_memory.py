@@ -197,3 +197,19 @@ def test_computed_equality_is_part_of_the_key(join, condition, match_counts):
 def test_correlated_subquery_stores_no_product(value, match_counts):
     tables = LiteralTables(o=(*PERIODS, PERIOD_ROWS), x=(*PERIODS, PERIOD_ROWS))
     assert_work_is_linear(tables, f"SELECT o.id, {value} AS result FROM db.o", match_counts)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id, e, n FROM db.t LEFT JOIN unnest(list) WITH ORDINALITY u(e, n) ON true",
+        "SELECT id, e FROM db.t, unnest(list) u(e) ORDER BY e LIMIT 3",
+        "SELECT id, e FROM (SELECT id, list[2:] AS tail FROM db.t), unnest(tail) u(e) ORDER BY e LIMIT 3",
+        "SELECT id, e FROM (SELECT *, unnest(list) AS e FROM db.t) ORDER BY e LIMIT 3",
+    ],
+)
+def test_element_does_not_store_its_list(sql):
+    tables = LiteralTables(t=("id BIGINT; list BIGINT[]", 3, "VALUES (1, range(1000)), (2, []), (3, NULL)"))
+    cluster = tables.load_view(sql)
+    assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
+    assert sum(rows.nbytes for rows in cluster.read_relation_rows("unnest")) < 100 * 1000

@@ -23,6 +23,10 @@ VIEWS = {
     "failure": f"SELECT v FROM (SELECT *, coalesce((v * 20)::TINYINT, 0) AS bad FROM db.t) {FIRST}",
     "union": f"SELECT v FROM (FROM db.t UNION ALL FROM db.u) {FIRST}",
     "join": f"SELECT t.v, u.v AS w FROM db.t LEFT JOIN db.u USING (k, rank) {FIRST}",
+    "unnest": f"SELECT l, e FROM (SELECT k, rank, [v, 1] AS l FROM db.t), unnest(l) u(e) {FIRST}",
+    "padded-unnest": f"""SELECT v, e FROM db.t FULL JOIN (
+        SELECT id * 2 AS id, l, e FROM (SELECT id, [v, 1] AS l FROM db.u), unnest(l) u(e)
+    ) USING (id) {FIRST}""",
     "groups": "SELECT v % 10 AS g FROM db.t GROUP BY 1 ORDER BY count(*) LIMIT 3",
     "float-groups": "SELECT v / 2 AS g FROM db.t GROUP BY 1 ORDER BY count(*) LIMIT 3",
     "correlated": "SELECT id, (SELECT v FROM db.u WHERE u.k = t.k ORDER BY rank LIMIT 1) AS v FROM db.t",
@@ -43,8 +47,9 @@ def test_choice_among_ties_depends_only_on_the_rows(sql, tmp_path):
     assert_verification_passes(other, {"report": sql}, describe_table, read_rows, tmp_path)
 
 
-def test_tie_breaker_reads_no_further_column():
-    [mirror] = plan_sql(VIEWS["unused-columns"], LiteralTables(t=(COLUMNS, 30, ROWS)).descriptions).mirrors
+@pytest.mark.parametrize("sql", [VIEWS["unused-columns"], f"SELECT e FROM db.t, unnest([v]) u(e) {FIRST}"])
+def test_tie_breaker_reads_no_further_column(sql):
+    [mirror] = plan_sql(sql, LiteralTables(t=(COLUMNS, 30, ROWS)).descriptions).mirrors
     assert mirror.table.arrow_schema.names == ["id", "k", "rank", "v"]
 
 

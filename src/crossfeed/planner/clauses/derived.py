@@ -138,18 +138,21 @@ def build_union(branches: Sequence[tuple[Block, Sequence[Scalar]]], variables: S
     return Applied(inputs[0].variables, indicator, row_count, UnionAll(), inputs, optional=optional)
 
 
-def build_unnest(block: Block, values: Scalar, element: Variable, keeps_empty: bool) -> Applied:
-    """Return a row of `block` for each `element` of the list `values`. Its `indicator` is their number."""
+def build_unnest(
+    block: Block, values: Scalar, element: Variable, keeps_empty: bool, computed: Mapping[Variable, Scalar]
+) -> Applied:
+    """Return a row of `block` for each `element` of the list `values`. Its `indicator` is their number.
+
+    The variables `computed` are evaluated once for each list, so that no element stores their arguments.
+    """
     if values.type != (list_type := f"{get_carried_type(element.type)}[]"):
         values = cast_scalar(values, list_type)
     if keeps_empty:
         values = compose_scalar(
             list_type, "CASE WHEN len(", values, ") > 0 THEN ", values, " ELSE [NULL] END"
         )
-    passed, number = block.list_variables(), Variable("number", "BIGINT")
-    rows = _build_projection(
-        block, _pass_variables(passed) | {Variable("list", list_type): values}, (), passed
-    )
+    passed, number = {**_pass_variables(block.list_variables()), **computed}, Variable("number", "BIGINT")
+    rows = _build_projection(block, passed | {Variable("list", list_type): values}, (), passed)
     variables = _name_variables([*passed, element, number])
     return Applied(variables, number, rows.estimated_row_count, Unnest(), (rows,), optional=rows.optional)
 

@@ -10,11 +10,11 @@ from crossfeed.planner.clauses import subqueries
 from crossfeed.planner.clauses.derived import build_top_rows, build_unnest
 from crossfeed.planner.clauses.grouping import Grouping, is_aggregate, is_scalar
 from crossfeed.planner.clauses.state import Bound, Query, QueryState, iterate_expression, transform_expression
-from crossfeed.planner.clauses.ties import TIE_BREAKER_FIELD, bind_tie_breaker
+from crossfeed.planner.clauses.ties import TIE_BREAKER_FIELD, bind_tie_breaker, create_digests
 from crossfeed.planner.expressions import normalize_call
 from crossfeed.planner.logical import Block
 from crossfeed.planner.restrictions import UNNEST_FUNCTIONS
-from crossfeed.planner.scalar import Scalar, Variable
+from crossfeed.planner.scalar import Scalar, Variable, compose_scalar, guard_scalar
 from crossfeed.planner.scope import Scope
 from crossfeed.planner.source_types.terms import list_operands
 from crossfeed.planner.syntax import (
@@ -58,13 +58,13 @@ def bind_unnest(state: QueryState, call: Node, keeps_empty: bool = False) -> tup
             f"UNNEST of the type {values.type}", "Cast a JSON array to a list, such as JSON[]."
         )
     element = Variable("element", values.type.rpartition("[")[0])
-    rows = build_unnest(state.block, values, element, keeps_empty)
+    computed, has_elements = create_digests(state), Variable("has_elements", "BOOLEAN")
+    computed[has_elements] = compose_scalar("BOOLEAN", "(len(", values, ") > 0)")
+    rows = build_unnest(state.block, values, element, keeps_empty, computed)
     state.block = Block((rows,))
     number = Scalar.from_variable(rows.indicator)
     if keeps_empty:
-        number = state.bind_template(
-            "CASE WHEN len($1) > 0 THEN $2 END", Bound(values, syntax), Bound(number, syntax)
-        ).value
+        number = guard_scalar(Scalar.from_variable(has_elements), number)
     value = replace(Scalar.from_variable(element), source_type=values.source_type)
     return Bound(value, state.build_syntax("unnest($1)", syntax)), number
 

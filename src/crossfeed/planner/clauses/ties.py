@@ -7,9 +7,10 @@ The hash has 63 bits, which leaves `TIE_BREAKER_ERROR_BIT` to the engine.
 
 from collections.abc import Sequence
 
+from crossfeed.model.types import get_carried_type
 from crossfeed.planner.clauses.state import Bound, QueryState
 from crossfeed.planner.logical import Block, Scan
-from crossfeed.planner.scalar import Scalar
+from crossfeed.planner.scalar import Scalar, Variable, compose_scalar
 from crossfeed.planner.syntax import build_column_reference
 
 TIE_BREAKER_FIELD = "has_tie_breaker"
@@ -32,7 +33,7 @@ def bind_tie_breaker(
         if isinstance(column.value, Scalar) and column.value.variables
     ]
     columns = [
-        item
+        _substitute_digest(state, item)
         for item in (columns if group_keys is None else group_keys)
         if rewriter.unread_variables.isdisjoint(item.value.variables)
     ]
@@ -42,6 +43,27 @@ def bind_tie_breaker(
         for number, item in enumerate(columns, 1)
     )
     return state.bind_template(f"hash([{', '.join(texts)}]) >> 1", *columns) if columns else None
+
+
+def create_digests(state: QueryState) -> dict[Variable, Scalar]:
+    """Return a variable for the digest of each column that may be long. It stands for it in the hash."""
+    digests, variables = {}, state.block.variables
+    for value in (column.value for column in state.scope.columns if isinstance(column.value, Scalar)):
+        is_long = get_carried_type(value.type) in ("VARCHAR", "BLOB")
+        is_local = variables >= set(value.variables) > set()
+        if is_long and is_local and state.rewriter.digests.get(value) not in variables:
+            variable = state.rewriter.digests[value] = Variable("digest", "VARCHAR")
+            digests[variable] = compose_scalar("VARCHAR", "TRY(md5(CAST(", value, " AS VARCHAR)))")
+    return digests
+
+
+def _substitute_digest(state: QueryState, column: Bound) -> Bound:
+    variable = state.rewriter.digests.get(column.value)
+    if variable is None or variable not in state.block.variables:
+        return column
+    return Bound(
+        Scalar.from_variable(variable), state.build_syntax("md5(CAST($1 AS VARCHAR))", column.syntax)
+    )
 
 
 def _is_identified_by(block: Block, keys: Sequence[Scalar]) -> bool:

@@ -62,11 +62,13 @@ class ExpressionRewriter:
         erased_nested_types: The types of the structs and lists so far that hold such a column as plain text.
         has_ties: Whether rows may tie in the order of a `row_number()` so far.
         unread_variables: Those that need a column which no mirror has. None if the mirrors are not known yet.
+        digests: The variable that stands for a long value in a tie breaker after an `unnest`.
     """
 
     def __init__(self, sandbox: Sandbox) -> None:
         self.has_ties = False
         self.unread_variables: set[Variable] | None = None
+        self.digests: dict[Scalar, Variable] = {}
         self._sandbox = sandbox
         self.has_source_types = False
         self.has_order_dependence = False
