@@ -56,7 +56,7 @@ def test_reply_to_a_lookup_of_one_key_is_no_larger_than_a_step():
     assert reply_size <= STEP_SIZE_PER_RANGE
 
 
-@expect_failure("a step is sized by its input, and holds the whole result of its joins")
+@expect_failure("a step that adds rows to a join's right side is not split")
 def test_backfill_step_holds_a_bounded_part_of_a_large_join_result(monkeypatch):
     monkeypatch.setattr("crossfeed.engine.relation._MAX_BATCH_PAIR_COUNT", 1000)
     view = RatedOrders(NON_DIMENSION_SQL)

@@ -12,7 +12,13 @@ import pyarrow as pa
 
 from crossfeed.cluster.messages import Done, Failure, Message
 from crossfeed.model.addresses import Address
-from crossfeed.model.errors import CrossfeedError, DataError, TransientError, UnreadableObjectError
+from crossfeed.model.errors import (
+    CrossfeedError,
+    DataError,
+    StepTooLargeError,
+    TransientError,
+    UnreadableObjectError,
+)
 
 Handler = Callable[["Connection", Message, bytes], Awaitable[Message | None]]
 """Handles a message and its payload. Handlers start in the order of arrival, and run concurrently."""
@@ -94,6 +100,8 @@ class Connection:
                 raise PeerUnreachableError(reply.message, reply.unreachable_peer)
             if reply.unreadable_object_name:
                 raise UnreadableObjectError(reply.message, reply.unreadable_object_name)
+            if reply.is_step_too_large:
+                raise StepTooLargeError(reply.message)
             raise (DataError if reply.is_data_error else TransientError)(reply.message)
         if not isinstance(reply, reply_type):  # A node of another role has taken over the address.
             raise TransientError(f"{self.peer_name} does not handle {type(message).__name__}")
@@ -175,7 +183,8 @@ class Connection:
         except CrossfeedError as error:
             address = error.address if isinstance(error, PeerUnreachableError) else None
             object_name = error.object_name if isinstance(error, UnreadableObjectError) else ""
-            reply = Failure(str(error), isinstance(error, DataError), address, object_name)
+            is_too_large = isinstance(error, StepTooLargeError)
+            reply = Failure(str(error), isinstance(error, DataError), address, object_name, is_too_large)
         except Exception as error:
             _logger.exception("handling %s failed", type(envelope.message).__name__)
             reply = Failure(f"internal error: {error!r}", False)

@@ -66,6 +66,7 @@ class Failure(_Message, frozen=True):
     is_data_error: bool
     unreachable_peer: Address | None = None
     unreadable_object_name: str = ""
+    is_step_too_large: bool = False
 
 
 class WorkerHello(_Message, frozen=True):
@@ -323,6 +324,7 @@ class RunStep(_Message, frozen=True):
         lookup_targets: By mirror name, for the range that makes its lookups.
         committed_sequence: That of the newest committed manifest, if `base` is not committed yet.
         max_deferred_size: The largest share of a layer that the range may leave to the sender to write.
+        row_slice: An index and a count of equal slices. Only that slice of each of `reads` is the input.
     """
 
     replica_id: ReplicaId
@@ -336,6 +338,7 @@ class RunStep(_Message, frozen=True):
     lookup_targets: dict[str, LookupTarget] = {}
     committed_sequence: int | None = None
     max_deferred_size: int = 0
+    row_slice: tuple[int, int] | None = None
 
 
 class MirrorActivity(msgspec.Struct, frozen=True, array_like=True):

@@ -53,6 +53,7 @@ from crossfeed.engine.tuples import (
     pad_tuples,
     take_tuples,
 )
+from crossfeed.model.errors import StepTooLargeError
 from crossfeed.model.plan import Stage
 
 # The caller tests the tuples of the last join anyway, so they are tested early only if they multiply by more.
@@ -79,12 +80,17 @@ def _find_value_only_inputs(stage: Stage) -> set[int]:
 class DeltaJoin:
     """How the current step changes the joined tuples of a stage. Some that fail its filter are left out.
 
-    A stage with a condition or an early filter needs a `lineage`.
+    A stage with a condition or an early filter needs a `lineage`. `max_growth` is `Step.max_join_growth`.
     """
 
     def __init__(
-        self, reader: TupleReader, evaluator: ExpressionEvaluator, lineage: Lineage | None = None
+        self,
+        reader: TupleReader,
+        evaluator: ExpressionEvaluator,
+        lineage: Lineage | None = None,
+        max_growth: int | None = None,
     ) -> None:
+        self._max_growth = max_growth
         self.evaluator = TupleEvaluator(reader, evaluator)
         self._lineage = lineage
         self._reader = reader
@@ -122,7 +128,11 @@ class DeltaJoin:
         """Return the tuples that the step adds."""
         tuples = [self._relations[0].added]
         for right, join in self._joins.items():
-            parts = [self._join_next_input(tuples, AFTER_STEP, uses_conditions=True)[1]]
+            parts = [
+                self._join_next_input(tuples, AFTER_STEP, uses_conditions=True, max_growth=self._max_growth)[
+                    1
+                ]
+            ]
             if len(self._relations[right].added):
                 parts.append(self._match_changed_rows(right, is_added=True, uses_conditions=True))
             if join.kind == "left" and len(self._relations[right].deleted):
@@ -194,8 +204,20 @@ class DeltaJoin:
             origins, tuples = origins[indexes[is_unchanged]], take_tuples(tuples, is_unchanged)
         return origins, tuples
 
-    def _join_next_input(self, tuples: Tuples, states: Mask, uses_conditions: bool) -> tuple[Indexes, Tuples]:
+    def _join_next_input(
+        self, tuples: Tuples, states: Mask, uses_conditions: bool, max_growth: int | None = None
+    ) -> tuple[Indexes, Tuples]:
         """Join `tuples` to the next input's rows in `states`. Also return each result's index in `tuples`."""
+        result_count = 0
+
+        def count_results(origins: Indexes) -> None:
+            nonlocal result_count
+            result_count += len(origins)
+            if max_growth is not None and result_count > tuple_count + max_growth:
+                raise StepTooLargeError(
+                    f"a join of {tuple_count:,} rows has at least {result_count:,} results"
+                )
+
         right, tuple_count = len(tuples), len(tuples[0])
         if tuple_count == 0:
             return tuples[0], pad_tuples(tuples)
@@ -211,7 +233,11 @@ class DeltaJoin:
                 if uses_conditions or not join.condition:
                     is_unmatched[origins] = False
                 batches.append(self._drop_excluded(origins, matches, uses_conditions))
+                count_results(batches[-1][0])
         else:
+            if max_growth is not None and right in self._reader.stage.key_inputs:
+                for origins, _ in relation.iterate_matches(key_names, keys, states):
+                    count_results(origins)
             origins, slots = relation.probe(key_names, keys, states)
             keeps_all = join.kind == "left" or len(origins) == tuple_count
             if keeps_all and not (origins[1:] == origins[:-1]).any():

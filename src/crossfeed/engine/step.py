@@ -27,6 +27,7 @@ class Step:
         hot_keys: By the name of each relation that has any.
         hot_key_row_count: The rows from which a key is reported as hot.
         is_relayed: Whether rows travel through one range of each group (see `routing`).
+        max_join_growth: By how many tuples a join may multiply its added left side, if that is limited.
     """
 
     first_row_id: int
@@ -36,6 +37,7 @@ class Step:
     hot_keys: dict[str, HotKeys] = field(default_factory=dict)
     hot_key_row_count: int = NO_LIMIT
     is_relayed: bool = False
+    max_join_growth: int | None = None
 
 
 @dataclass(frozen=True)

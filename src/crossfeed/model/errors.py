@@ -60,6 +60,10 @@ class TableLockedError(TransientError):
     """Another transaction has held a lock for too long. The source's other tables can still be read."""
 
 
+class StepTooLargeError(TransientError):
+    """A join has more results than its step allows. Steps with a part of the input may succeed."""
+
+
 class LocalDiskError(TransientError):
     """This node cannot write to its own disk. Another node may be able to do the work."""
 

@@ -62,6 +62,7 @@ class VersionAttempt:
             record.hot_keys,
             self.hot_key_row_count,
             is_relaying_cheaper(len(self.runners), step_input.decoded_size),
+            step_input.max_join_growth,
         )
         range_count, requests = len(self.runners), []
         max_deferred_size = max(_DEFERRED_SIZE // range_count, _MIN_DEFERRED_SIZE_PER_RANGE)
@@ -86,6 +87,7 @@ class VersionAttempt:
                     lookup_targets,
                     self.committed_sequence,
                     max_deferred_size=max_deferred_size if step_index == 0 and range_count > 1 else 0,
+                    row_slice=step_input.row_slice,
                 )
             )
         return requests

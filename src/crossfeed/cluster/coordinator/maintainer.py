@@ -32,13 +32,20 @@ from crossfeed.cluster.coordinator.step_runner import (
     SlowWorkerError,
     StoreWaitError,
 )
+from crossfeed.cluster.coordinator.step_splitting import split_backfill_step
 from crossfeed.cluster.coordinator.stragglers import StragglerDetector
 from crossfeed.cluster.coordinator.view_store import ViewStore
 from crossfeed.cluster.damaged_builds import report_damaged_build
 from crossfeed.cluster.messages import ViewReport
 from crossfeed.cluster.node import RepeatedErrorLog, wait_for_event
 from crossfeed.config.pipeline import Config
-from crossfeed.model.errors import CrossfeedError, DataError, TransientError, UnreadableObjectError
+from crossfeed.model.errors import (
+    CrossfeedError,
+    DataError,
+    StepTooLargeError,
+    TransientError,
+    UnreadableObjectError,
+)
 from crossfeed.model.positions import LogOffset
 from crossfeed.storage.pipeline_storage import PipelineStorage
 from crossfeed.storage.records import (
@@ -191,6 +198,9 @@ class ViewMaintainer:
                 state, delay = self._state.record_data_error(str(error), time.monotonic() - started_at)
                 self._set_state(state)
                 await asyncio.sleep(delay)
+            except StepTooLargeError as error:
+                _logger.info("view %r splits a backfill step, because %s", self.definition.name, error)
+                self._set_state(self._state.record_split())
             except TransientError as error:
                 self._handle_transient_error(error)
                 await self._recover_lost_object(error)
@@ -350,7 +360,10 @@ class ViewMaintainer:
             self._access.list_held_sources(),
         )
         is_idle = record.cursors and not record.repair_causes and not scheduler.find_unfinished_logs(record)
-        return create_schedule() if is_idle else await asyncio.to_thread(create_schedule)
+        schedule = create_schedule() if is_idle else await asyncio.to_thread(create_schedule)
+        if record.cursors or self._state.is_netting:
+            return schedule
+        return split_backfill_step(self.definition.plan, schedule, self._state.split_count)
 
     def _find_donor(self, build: int) -> DonorState | None:
         if (donor := self._builds.maintainers.get(build)) is None:

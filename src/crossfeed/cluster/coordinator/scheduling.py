@@ -59,9 +59,14 @@ _NETTED_LIMITS = _Limits(256 << 20, 4000)
 
 @dataclass
 class StepInput:
-    """The segment parts of one step, in groups. One range reads a whole group, in order."""
+    """The segment parts of one step, in groups. One range reads a whole group, in order.
+
+    `row_slice` is that of `RunStep`, and `max_join_growth` that of `Step`.
+    """
 
     groups: list[list[Read]] = field(default_factory=list)
+    row_slice: tuple[int, int] | None = None
+    max_join_growth: int | None = None
 
     @property
     def has_partial_moves(self) -> bool:

@@ -43,6 +43,7 @@ class BuildState:
         move_count: How often the current version has left a slow worker.
         failure: Why its last attempt failed.
         outrun_count: How many attempts in a row have taken longer than a source's history lasts.
+        split_count: How often workers have refused the current backfill step as too large.
     """
 
     error: str | None = None
@@ -54,6 +55,7 @@ class BuildState:
     repair_due_at: float = float("-inf")
     failure: str | None = None
     outrun_count: int = 0
+    split_count: int = 0
 
     def record_success(self, record: ViewRecord) -> "BuildState":
         error = record.errors.describe_blocking()
@@ -73,6 +75,9 @@ class BuildState:
             self, is_taking_over=False, move_count=self.move_count + has_left_worker, failure=cause
         )
         return state.record_delay(cause, now)
+
+    def record_split(self) -> Self:
+        return dataclasses.replace(self, is_taking_over=False, split_count=self.split_count + 1)
 
     def record_data_error(self, cause: str, attempt_seconds: float) -> tuple[Self, float]:
         """Also return the seconds until the next attempt."""

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from typing import Any
 from uuid import uuid4
 
+import numpy as np
 from msgspec.structs import replace
 
 from crossfeed.cluster.messages import MAX_REVERSIBLE_STEP_COUNT, MirrorActivity, ReplicaId, RunStep, StepDone
@@ -21,6 +22,11 @@ from crossfeed.model.plan import Plan
 from crossfeed.storage.layers import Layer, LayerFold, LayerWriter, prefetch_layers
 from crossfeed.storage.manifest import ManifestRef, read_added_layers, read_manifest
 from crossfeed.storage.object_store import ObjectNotFoundError, ObjectStore
+
+
+def _slice_changes(changes: Changes, index: int, count: int) -> Changes:
+    assert not (changes.truncate or changes.range_deletes)
+    return changes.take(np.arange(len(changes) * index // count, len(changes) * (index + 1) // count))
 
 
 class Replica:
@@ -163,6 +169,8 @@ class Replica:
         parts = defaultdict(list)
         extents = [extent for _, extent in request.reads]
         all_changes = self._segments.read_parts(extents)
+        if request.row_slice:
+            all_changes = [_slice_changes(changes, *request.row_slice) for changes in all_changes]
         for (channel, _), changes in zip(request.reads, all_changes, strict=True):
             parts[channel].append(changes.conform_to(self._tables[channel[0]]))
         return {channel: concatenate_changes(channel_parts) for channel, channel_parts in parts.items()}

@@ -23,7 +23,7 @@ from crossfeed.engine.step import Step, StepContext
 from crossfeed.engine.tuple_evaluator import EvaluatedTuples
 from crossfeed.engine.tuples import TupleReader
 from crossfeed.model.deltas import Delta
-from crossfeed.model.hot_keys import NO_HOT_KEYS, HotKeys, KeyDigests
+from crossfeed.model.hot_keys import NO_HOT_KEYS, KeyDigests
 from crossfeed.model.plan import Stage
 from crossfeed.model.row_errors import ViewErrors
 
@@ -56,14 +56,15 @@ class JoinOperator(Operator):
                 step.hot_keys, step.hot_key_row_count, step.first_row_id
             )
             if any(deltas) or copies:
-                delta = self._compute_delta(step.hot_keys.get(self._stage.name, NO_HOT_KEYS))
+                delta = self._compute_delta(step)
         errors = self._reader.sample_right_key_errors(1, self._state.router.range_index)
         if self._fact_errors and not self._state.plan.binding:
             errors += sample_recorded_errors(self._fact_errors)
         return OperatorResult(delta, ViewErrors(errors))
 
-    def _compute_delta(self, hot_keys: HotKeys) -> Delta:
-        reader, join = self._reader, DeltaJoin(self._reader, self._state.evaluator, self._lineage)
+    def _compute_delta(self, step: Step) -> Delta:
+        reader, hot_keys = self._reader, step.hot_keys.get(self._stage.name, NO_HOT_KEYS)
+        join = DeltaJoin(reader, self._state.evaluator, self._lineage, step.max_join_growth)
         key_column_count = 1 + self._layout.key_count
         select_own_tuples = self._hot_keys.select_own_tuples
         deleted = select_own_tuples(join.find_deleted_candidates())
