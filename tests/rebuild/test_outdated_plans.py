@@ -9,7 +9,7 @@ from crossfeed.config.loader import load_config
 from crossfeed.model.types import SourceType
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.pipeline_storage import open_storage
-from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition
+from crossfeed.storage.records import CATALOG_KEY, Catalog, ViewDefinition, ViewSnapshot
 from crossfeed.testbed.servers import PostgresServer
 from tests.planner.catalog import build_table, plan_sql
 from tests.rebuild.support import ObservedPipeline, Shop
@@ -109,3 +109,34 @@ def test_plan_with_a_list_of_a_source_type_is_outdated(value, is_outdated):
     table = replace(table, schema=replace(table.schema, columns=columns))
     plan = plan_sql(f"SELECT id FROM db.t WHERE {value} = 'a'", [table])
     assert has_outdated_plan(ViewDefinition("v", 1, "", (), plan)) == is_outdated
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id, (item->'n')::BIGINT AS n FROM db.orders, unnest(items::JSON::JSON[]) AS t(item)",
+        "SELECT id, (items->'n')::BIGINT AS n FROM db.orders",
+    ],
+)
+def test_plan_that_reads_text_as_json_is_outdated(sql):
+    plan = plan_sql(sql, [build_table("db.orders", "id BIGINT; items VARCHAR", 1000)])
+    assert has_outdated_plan(ViewDefinition("v", 1, "", (), plan))
+
+
+def test_blocking_error_of_an_earlier_release_is_evaluated_again(tmp_path):
+    with PostgresServer(tmp_path / "postgres") as server:
+        shop = Shop(server.url, tmp_path)
+        shop.execute("CREATE TABLE orders (id int PRIMARY KEY, amount numeric(6, 2))")
+        shop.views = {"ids": "SELECT id FROM shop.orders", "amounts": "SELECT id, amount FROM shop.orders"}
+        shop.write_config()
+        with shop.pipeline:
+            shop.wait_until_exact()
+            shop.execute("INSERT INTO orders VALUES (1, 'NaN')")
+            shop.pipeline.wait_for_status("amounts", "stale", "correction")
+        config, stored = load_config(shop.pipeline.config_path), shop.pipeline.read_views()
+        old = tuple(replace(item, planner_version=0) for item in stored.catalog.definitions)
+        catalog = replace(stored.catalog, definitions=old)
+        for _ in range(2):
+            views = ViewSnapshot(catalog, stored.records)
+            catalog = reconcile_catalog(config, open_storage(config).pipeline_id, views, upgrades_plans=True)
+            assert [(item.name, item.build) for item in catalog.definitions[2:]] == [("amounts", 3)]

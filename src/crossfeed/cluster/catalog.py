@@ -269,12 +269,17 @@ class _Reconciliation:
                         self._outdated_builds.add(item.build)
 
     def add_error_columns(self) -> None:
-        """Replace each build of an earlier release that lacks an error column. Mark the others as checked."""
+        """Replace each build of an earlier release that lacks an error column, or has a blocking error.
+
+        This release may not need the value that failed. The other builds are marked as checked.
+        """
         for index, item in enumerate(self._definitions):
             is_used = item.name in self._config.views and not item.is_removed and self._is_current(item)
             if is_used and item.planner_version < PLANNER_VERSION:
+                record = self._stored.records.get(item.build)
+                is_blocked = record is not None and record.latest.errors.blocking.count > 0
                 with suppress(CrossfeedError):  # It is tried again.
-                    if lacks_error_columns(item, self._sources):
+                    if is_blocked or lacks_error_columns(item, self._sources):
                         self._add_build(self._plan_build(item.name))
                         self._definitions[index] = replace(item, is_outdated=True)
                     else:
@@ -516,7 +521,7 @@ def reconcile_catalog(
     An edited view keeps its last published build, which serves readers until the new one is published. So
     does a view that is planned again because a table in one of the `blocked_shards` has been altered, or,
     with `expands_stars`, because a table of which it selects `*` has a new column, or, with
-    `upgrades_plans`, because this release has cell errors for more of its columns.
+    `upgrades_plans`, because this release has cell errors for more of its columns, or blocks on fewer.
     """
     reconciliation = _Reconciliation(config, pipeline_id, stored)
     if expands_stars:

@@ -24,7 +24,7 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
     plan = definition.plan
     columns = [column for mirror in plan.mirrors for column in mirror.table.columns]
     return (
-        any(item.type == "JSON" for item in columns)  # Conversions changed numbers.
+        bool(re.search("json|->", repr(plan), re.IGNORECASE))  # Conversions changed numbers, also of text.
         or math.prod(len(item.inputs) for item in plan.stages if isinstance(item, UnionAll)) > _MAX_ID_FACTOR
         or bool(plan.binding and re.search(r"TRY\(|DECIMAL\(38", repr(plan)))  # Failures went unnoticed.
         or any(item.source_type and item.source_type.kind == "char" for item in columns)  # Wrong padding.
