@@ -88,6 +88,27 @@ def test_star_does_not_select_columns_added_later(tmp_path, planned_columns, uns
     assert count_differences(tmp_path, *arguments, planned_columns=planned_columns) == {}
 
 
+@pytest.mark.parametrize("planned_columns", [{}, PLANNED_COLUMNS])
+def test_excluded_columns_may_have_been_dropped(tmp_path, planned_columns):
+    def describe_narrower_table(source_name, name_parts):
+        return TableDescription(TableSchema(source_name, name_parts[0], COLUMNS[:2], ("id",)), 10)
+
+    for rows, difference_count in (([(1, "a", "upper")], 0), ([(1, "wrong", "upper")], 2)):
+        arguments = ({"actual": STAR_SQL}, rows, describe_narrower_table)
+        assert (
+            len(count_differences(tmp_path, *arguments, planned_columns=planned_columns)) == difference_count
+        )
+
+
+def test_both_tables_of_an_earlier_releases_star_may_gain_one_column(tmp_path):
+    def describe_wider_table(source_name, name_parts):
+        schema = TableSchema(source_name, name_parts[0], (*COLUMNS, Column("note", "VARCHAR")), ("id",))
+        return TableDescription(schema, 10, {"shape": "unsupported"})
+
+    sql = STAR_SQL.replace("u.name AS other", "u.* EXCLUDE (id, shape, name)")
+    assert count_differences(tmp_path, {"actual": sql}, [(1, "a", None)], describe_wider_table) == {}
+
+
 @pytest.mark.parametrize(
     "value",
     [

@@ -11,11 +11,10 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
 
 import duckdb
-from msgspec.structs import replace
 
-from crossfeed.cluster.catalog import list_read_columns
 from crossfeed.cluster.verification.database import CATALOG_NAME, define_columns, insert_rows
 from crossfeed.cluster.verification.error_suppression import suppress_cast_errors, suppress_errors
+from crossfeed.cluster.verification.planned_columns import restore_planned_columns
 from crossfeed.cluster.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
 from crossfeed.cluster.verification.version_copy import VersionCopy
 from crossfeed.engine.accumulators import sum_exactly
@@ -25,7 +24,6 @@ from crossfeed.model.types import get_carried_type, quote_identifier
 from crossfeed.planner.binder import Binder, DescribeTable
 from crossfeed.planner.clauses.grouping import EXACT_SUM_FUNCTIONS
 from crossfeed.planner.clauses.ties import TIE_BREAKER_FIELD
-from crossfeed.planner.planner import plan_view
 from crossfeed.planner.references import parse_views
 from crossfeed.planner.sandbox import Sandbox, get_catalog_name
 from crossfeed.planner.syntax import Node, get_name_path, iterate_nodes
@@ -48,7 +46,7 @@ def compare_with_join(
     describe_table: DescribeTable,
 ) -> tuple[Difference, ...]:
     """Compare the stored rows and the join as multisets."""
-    plan, describe_table = definition.plan, _hide_added_columns(definition, view_sql, describe_table)
+    plan, describe_table = definition.plan, restore_planned_columns(definition, view_sql, describe_table)
     database.execute(f"CREATE SCHEMA {_SCHEMA}")
     for mirror in plan.mirrors:
         name = f"{_SCHEMA}.mirror_{mirror.name}"
@@ -118,25 +116,6 @@ def _prefer_kept_hashes(query: Node) -> None:
         *orders, last = window["orders"]
         is_kept = last | {"type": "DESCENDING", "expression": template | {"child": last["expression"]}}
         window["orders"] = [*orders, is_kept, last]
-
-
-def _hide_added_columns(
-    definition: ViewDefinition, view_sql: Mapping[str, str], describe_table: DescribeTable
-) -> DescribeTable:
-    """Return `describe_table` without the columns that were added after `definition` was planned."""
-    added: set[tuple[str, str]] = set()
-    if not definition.planned_columns:  # Only the columns that a `*` now selects can be told then.
-        current_plan = plan_view(definition.name, view_sql, describe_table)
-        added = list_read_columns(current_plan) - list_read_columns(definition.plan)
-
-    def describe_planned_table(source_name: str, name_parts: Sequence[str]) -> TableDescription:
-        table = describe_table(source_name, name_parts)
-        label, names = table.schema.label, [*table.schema.value_names, *table.unsupported_columns]
-        kept = {name for name in definition.planned_columns.get(label, names) if (label, name) not in added}
-        unsupported = {name: cause for name, cause in table.unsupported_columns.items() if name in kept}
-        return replace(table, schema=table.schema.select_columns(kept), unsupported_columns=unsupported)
-
-    return describe_planned_table
 
 
 def _create_views(
