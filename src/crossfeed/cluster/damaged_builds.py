@@ -16,9 +16,9 @@ DAMAGED_BUILDS_KEY = "damaged-builds"
 _FREEZE_CAUSE = "a stored object is lost, or `crossfeed verify --repair` has requested a rebuild"
 
 
-def report_damaged_build(metadata: MetadataStore, build: int) -> None:
-    """Make the coordinator replace `build`."""
-    OwnedRecord.acquire(metadata, DAMAGED_BUILDS_KEY, set[int], lambda stored: {*(stored or ()), build})
+def report_damaged_build(metadata: MetadataStore, *builds: int) -> None:
+    """Make the coordinator replace `builds`, in one change of the catalog."""
+    OwnedRecord.acquire(metadata, DAMAGED_BUILDS_KEY, set[int], lambda stored: {*(stored or ()), *builds})
 
 
 def read_damaged_builds(metadata: MetadataStore) -> set[int]:
@@ -30,11 +30,20 @@ def replace_damaged_builds(views: ViewSnapshot, damaged_builds: set[int]) -> Cat
     definitions, next_build = list(views.catalog.definitions), views.catalog.next_build
     newest_builds = {item.name: item.build for item in definitions if not item.is_removed}
     restarted_builds = set()
+    repaired_names = {
+        d.name for d in definitions if d.build in damaged_builds and views.is_published(d.build)
+    }
     for index, item in enumerate(views.catalog.definitions):
         if item.build not in damaged_builds or item.build not in views.records:
             continue
         if not views.is_published(item.build):
-            definitions.append(replace(item, build=next_build))
+            # Another view's mirror may have the same wrong rows, and only a frozen one is compared.
+            donors = {
+                name: chosen
+                for name, chosen in item.donors.items()
+                if item.name not in repaired_names or any(donor.build in damaged_builds for donor in chosen)
+            }
+            definitions.append(replace(item, build=next_build, donors=donors))
             restarted_builds.add(item.build)
             next_build += 1
             continue

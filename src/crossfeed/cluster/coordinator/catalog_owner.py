@@ -71,11 +71,9 @@ class CatalogOwner:
                     read_request_state, self._storage.metadata
                 )
                 damaged_builds = await asyncio.to_thread(read_damaged_builds, self._storage.metadata)
-            if (
-                damaged_builds
-                and (catalog := replace_damaged_builds(get_views(), damaged_builds)) != self.catalog
-            ):
-                async with builds.catalog_lock:
+            if damaged_builds and replace_damaged_builds(get_views(), damaged_builds) != self.catalog:
+                async with builds.catalog_lock:  # Its previous holder may have published a build.
+                    catalog = replace_damaged_builds(get_views(), damaged_builds)
                     await asyncio.to_thread(self._record.write, catalog)
                     await handle_change()
             blocked_shards = [key for key, item in builds.membership.captures.items() if item.is_blocked]

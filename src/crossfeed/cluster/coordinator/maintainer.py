@@ -144,7 +144,8 @@ class ViewMaintainer:
 
     def publish_report(self) -> None:
         successors = self._list_successors() if self.definition.is_frozen else []
-        blocking = (item._latest.errors.describe_blocking() for item in successors)
+        blocking = [item._latest.errors.describe_blocking() for item in successors]
+        blocking += [item._create_scheduler().find_table_error() for item in successors]
         repair = transitions.describe_repair(self._latest)
         causes = dict.fromkeys([self._state.error, self._builds.metadata_error, repair, *blocking])
         error = "\n".join(filter(None, causes)) or None

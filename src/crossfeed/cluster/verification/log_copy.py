@@ -71,9 +71,14 @@ class LogCopy:
 
     def read_changes(self, cursor: Cursor, table_name: str) -> Iterator[Changes]:
         """Yield the copied changes to a table after `cursor`."""
-        if (
-            gap := self._fetch_record().table_gaps.get(table_name)
-        ) and cursor.position.log_offset < gap.offset:
+        record, offset = self._fetch_record(), cursor.position.log_offset
+        if error := record.table_errors.get(table_name):
+            raise TransientError(
+                f"the log lacks the latest changes to table {table_name!r}, because: {error}"
+            )
+        if offset < record.corrected_offsets.get(table_name, offset):
+            raise IncompleteLogError(f"the changes to table {table_name!r} were delayed by an error")
+        if (gap := record.table_gaps.get(table_name)) and offset < gap.offset:
             raise IncompleteLogError(gap.cause)
         for sequence in range(cursor.sequence, self._next_sequence):
             if sequence not in self._names:

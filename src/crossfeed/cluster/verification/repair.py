@@ -6,7 +6,7 @@ from crossfeed.cluster.damaged_builds import report_damaged_build
 from crossfeed.cluster.lease import COORDINATOR_LEASE_KEY, LEASE_DURATION
 from crossfeed.model.errors import DataError, TransientError
 from crossfeed.storage.metadata_store import MetadataStore
-from crossfeed.storage.records import ViewDefinition, ViewSnapshot, read_view_snapshot
+from crossfeed.storage.records import ViewDefinition, ViewSnapshot, read_capture_records, read_view_snapshot
 
 _POLL_INTERVAL = 0.5
 
@@ -14,21 +14,27 @@ _POLL_INTERVAL = 0.5
 def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeout: float) -> None:
     """Return once another build is published. Raise if an error blocks that build.
 
-    Also raise after `stall_timeout` seconds without a coordinator.
+    Also raise after `stall_timeout` seconds without a coordinator, or with an error of a whole table.
     """
-    report_damaged_build(metadata, definition.build)
-    lease, renewed_at = None, time.monotonic()
-    while _find_served_build(views := read_view_snapshot(metadata), definition.name) == definition.build:
-        is_frozen = any(
-            item.is_frozen for item in views.catalog.definitions if item.build == definition.build
-        )
+    builds = _list_affected_builds(read_view_snapshot(metadata), definition)
+    report_damaged_build(metadata, *builds)
+    lease, renewed_at, error_free_at = None, time.monotonic(), time.monotonic()
+    while (served := _find_served_build(views := read_view_snapshot(metadata), definition.name)) in builds:
+        is_frozen = any(item.is_frozen for item in views.catalog.definitions if item.build == served)
         for record in views.records.values() if is_frozen else ():
-            is_successor = record.name == definition.name and record.build > definition.build
+            is_successor = record.name == definition.name and record.build > max(builds)
             if is_successor and (cause := record.describe_settled_error()):
                 raise DataError(
                     f"view {definition.name!r} is not repaired yet, because {cause}",
                     "The view is stale, and its repair finishes once the row is corrected.",
                 )
+        if (cause := _find_table_error(metadata, definition)) is None:
+            error_free_at = time.monotonic()
+        elif time.monotonic() - error_free_at > stall_timeout:
+            raise DataError(
+                f"view {definition.name!r} is not repaired yet, because: {cause}",
+                "The view is stale, and its repair finishes once the table is captured again.",
+            )
         if (entry := metadata.get(COORDINATOR_LEASE_KEY)) != lease:
             lease, renewed_at = entry, time.monotonic()
         if time.monotonic() - renewed_at > max(stall_timeout, LEASE_DURATION):
@@ -37,6 +43,27 @@ def repair_view(metadata: MetadataStore, definition: ViewDefinition, stall_timeo
                 "The request is stored, and the pipeline repairs the view when it starts.",
             )
         time.sleep(_POLL_INTERVAL)
+
+
+def _list_affected_builds(views: ViewSnapshot, definition: ViewDefinition) -> set[int]:
+    """Return the build of `definition`, its successors, and the unpublished builds that copy from those."""
+    later = [item for item in views.catalog.definitions if item.build > definition.build]
+    builds = {definition.build} | {item.build for item in later if item.name == definition.name}
+    return builds | {
+        item.build
+        for item in later
+        if not views.is_published(item.build)
+        and any(donor.build in builds for donors in item.donors.values() for donor in donors)
+    }
+
+
+def _find_table_error(metadata: MetadataStore, definition: ViewDefinition) -> str | None:
+    errors = (
+        record.table_errors.get(mirror.table.name)
+        for shard_id, record in read_capture_records(metadata).items()
+        for mirror in definition.get_captured_mirrors(shard_id)
+    )
+    return next(filter(None, errors), None)
 
 
 def _find_served_build(views: ViewSnapshot, view_name: str) -> int | None:
