@@ -7,7 +7,7 @@ The resume token now counts the stream's events in a window: about the last 100,
 the oplogs, and fewer is a gap. A restore or forced failover ends the cursor and removes the end of a shard's oplog, so it is detected if that shard had
 an event in the window. Restarts and elections keep every majority-committed event, so they cause no repair.
 
-Cost: a session's start reads the window again (only the events' tokens are sent). Removing a shard that had an event in the window causes a repair.
+Cost: [after a change of a shard's primary](mongodb-session-start-rereads-oplog.md), a session's start reads the window again (only the events' tokens are sent).
 
 Open: a shard whose last captured event precedes the window, or that has had none since the backfill. A proof needs
 each shard's last event, or the knowledge that no shard has restarted:
@@ -15,7 +15,7 @@ each shard's last event, or the knowledge that no shard has restarted:
 | Option | Why not |
 |---|---|
 | The last event of each shard | Events do not name their shard. Deriving it from the shard key needs `config.chunks` as of the event, a new privilege |
-| The shards' process ids | A router passes on only its own. Shards are often unreachable for clients |
+| A repair whenever a shard's process id has changed | Every election and restart of any shard would compare every collection |
 | A repair unless `explain` attributes an event of the window to each shard | One quiet shard would make every election, and every restart of capture, compare every collection |
 | A window since the backfill | Each session would start by reading the whole oplog |
 

@@ -8,8 +8,17 @@ the second. Refusing every other database was rejected: the manual promises a re
 an edit of the URL is the operator's request for that. The identifier is stored only after a session has opened, so a
 wrong URL at the first start after an upgrade does not become the reference.
 
-No fix is possible for a physical copy, or for Valkey, Delta Lake and `mongos`: a copy and a restored backup are the same
-bytes, and the backup must be repaired.
+Through `mongos`, the identifier is the `clusterId` of `config.version`. Reading it is a new privilege, which stays optional so that existing roles work.
+The shards' names would change with each added shard, and the UUID of `config.system.sessions` whenever that collection is recreated.
+Test: `test_database_id_names_the_cluster`.
+
+No fix is possible for the rest, because the same observation must start a repair:
+
+| Store | Looks like |
+|---|---|
+| A physical copy | A restored backup: they are the same bytes |
+| Another Valkey | A restart from an AOF: the run ID and both replication IDs are new, the address may be too, and capture may not write a marker |
+| Another Delta Lake directory | Tables that were deleted and written again at their paths: each has a new table id, and the directory has none |
 
 Cost: after `pg_upgrade`, or a restore into a new cluster at the same address, the views wait for an edit of the URL.
 Test: `test_other_database_behind_the_same_url_needs_an_edit_of_the_url`.

@@ -15,7 +15,9 @@ from pymongo.read_concern import ReadConcern
 
 from crossfeed.model.errors import ConfigError, LogGapError, TransientError
 from crossfeed.sources.base import SessionRequest
+from crossfeed.sources.mongodb.client import Client
 from crossfeed.sources.mongodb.scalars import format_json
+from crossfeed.sources.mongodb.sharding import fetch_primary_ids
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
 from crossfeed.testbed.servers.mongo_cluster import MongosServer
 from crossfeed.testbed.servers.ports import LOOPBACK_HOST
@@ -389,6 +391,8 @@ def test_documented_privileges_suffice(tmp_path):
             replica.catch_up()
             replica.reopen()
             assert_replicated(client.db, replica)
+            with Client(replica.source.context) as capture_client:
+                assert len(wait_until(lambda: fetch_primary_ids(capture_client))) == 1
 
 
 def test_lookup_before_a_dropped_database_is_not_empty(database):

@@ -14,7 +14,7 @@ from crossfeed.sources.mongodb import event_window
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
 from tests.background import run_repeatedly
 from tests.sources.mongodb.helpers import build_replica, get_rows, get_url
-from tests.sources.mongodb.test_recovery import catch_up_with_retries
+from tests.sources.mongodb.test_recovery import assert_gap_on_resume, catch_up_with_retries
 from tests.waiting import wait_until
 
 pytestmark = pytest.mark.skipif((MongoServer.version or "8.2") < "8.2", reason="older clusters are refused")
@@ -156,12 +156,24 @@ def test_restore_of_a_shard_is_a_gap_after_the_captured_columns_have_changed(clu
             catch_up_with_retries(replica)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the oplog shows a shard's restore")
-def test_session_start_does_not_read_the_oplog_between_captured_changes_again(cluster, client):
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "",
+        "restart_shard reopen",
+        pytest.param(
+            "restart_shard",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only the oplog tells a restart from a restore"
+            ),
+        ),
+    ],
+)
+def test_session_start_does_not_read_the_oplog_between_captured_changes_again(cluster, client, steps):
     def count_scanned_documents():
         return shard.admin.command("serverStatus")["metrics"]["queryExecutor"]["scannedObjects"]
 
-    shipments, update_count = create_shipments(client, "reread"), 5000
+    shipments, update_count = create_shipments(client, f"reread{len(steps)}"), 5000
     shipments.insert_many({"_id": key} for key in range(update_count))
     with (
         build_replica(get_url(shipments.database)) as replica,
@@ -172,10 +184,36 @@ def test_session_start_does_not_read_the_oplog_between_captured_changes_again(cl
         shipments.update_many({}, {"$set": {"unused": 1}})
         shipments.insert_one({"_id": -2})
         replica.catch_up()
+        if "restart_shard" in steps:
+            cluster.shards[0].kill()
+            cluster.shards[0].start()
+            assert shipments.find_one({"_id": -1})
+        if "reopen" in steps:
+            replica.reopen()
+            replica.catch_up()
         start_count = count_scanned_documents()
         replica.reopen()
         replica.catch_up()
         assert count_scanned_documents() - start_count < update_count
+
+
+def test_removal_of_a_shard_is_a_gap(tmp_path):
+    cluster = ShardedMongoCluster(tmp_path, 2, {"setParameter": "orphanCleanupDelaySecs=0"})
+    with cluster, pymongo.MongoClient(cluster.url) as client:
+        shipments = create_shipments(client, "drained")
+        url = get_url(shipments.database)
+        with build_replica(url) as stopped, build_replica(url) as running:
+            stopped.backfill()
+            running.backfill()
+            stopped.session.close()
+            shipments.insert_one({"_id": 1})
+            client.admin.command(
+                "moveChunk", shipments.full_name, find={"_id": 0}, to="shard0", _waitForDelete=True
+            )
+            wait_until(lambda: client.admin.command("removeShard", "shard1")["state"] == "completed")
+            assert_gap_on_resume(stopped, "removed")
+            with pytest.raises(LogGapError, match="'shard1' was removed"):
+                catch_up_with_retries(running)
 
 
 def test_lookup_in_a_collection_that_moved_with_its_database_starts_a_repair(client):
@@ -190,3 +228,10 @@ def test_lookup_in_a_collection_that_moved_with_its_database_starts_a_repair(cli
             replica.session.look_up_rows(table, pa.table({"_id": ["1"]}), position)
         with pytest.raises(LogGapError, match="moved to another shard"):
             replica.catch_up()
+
+
+def test_database_id_names_the_cluster(client):
+    cluster_id = client.config.version.find_one()["clusterId"]
+    with build_replica(get_url(create_shipments(client, "identified").database)) as replica:
+        identity = replica.source.fetch_identity(["shipments"])
+    assert identity.database_id == f"database identified of cluster {cluster_id}"

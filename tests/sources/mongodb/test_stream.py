@@ -46,7 +46,13 @@ def test_late_log_is_returned_without_waiting_for_a_whole_slice(monkeypatch):
     )
     config = SimpleNamespace(backfill_parallelism=4)
     stream = ChangeStream(
-        SimpleNamespace(config=config, last_head=600 << 32, list_process_ids=list, get_config_version=int),
+        SimpleNamespace(
+            config=config,
+            last_head=600 << 32,
+            is_sharded=False,
+            list_process_ids=list,
+            get_config_version=int,
+        ),
         {},
         [],
         0,

@@ -121,6 +121,7 @@ class Client:
         snapshot_uuids: By name, the collection that a snapshot read must find. Without that, a mongos
             answers with no documents once the database has been dropped, whatever the read's time.
         has_uuid_mismatch: Whether such a read has failed since the last `check_snapshot_uuids`.
+        shard_names: The replica set of every shard that a heartbeat has reached.
     """
 
     def __init__(self, context: ShardContext[MongoConfig]) -> None:
@@ -130,6 +131,8 @@ class Client:
         self.last_head = 0
         self.snapshot_uuids: dict[str, bytes] = {}
         self.has_uuid_mismatch = False
+        self.shard_names: set[str] = set()
+        self._removed_shard_names: set[str] = set()
         self._context = context
         self._router_address: tuple[str, int | None] | None = None
         try:
@@ -247,6 +250,16 @@ class Client:
             if bytes(entry["info"].get("uuid", b"")) != self.snapshot_uuids[name]:
                 raise LogGapError(f"{self.label}: collection {name!r} was moved to another shard or replaced")
 
+    def check_shard_names(self) -> None:
+        """Raise `LogGapError` if a heartbeat has not reached one of `shard_names`.
+
+        A new stream lacks that shard's events, and an open one waits for its no-ops, which are 10 s apart.
+        """
+        if self._removed_shard_names:
+            raise LogGapError(
+                f"{self.label}: shard {min(self._removed_shard_names)!r} was removed from the cluster"
+            )
+
     def fetch_head(self) -> int:
         """Return a cluster time that includes every acknowledged commit and precedes an oplog entry.
 
@@ -257,7 +270,11 @@ class Client:
         if self.is_sharded:
             write_concern = {"w": "majority", "wtimeout": TIMEOUT_MS}
             note = {"appendOplogNote": 1, "data": {"crossfeed": "heartbeat"}, "writeConcern": write_concern}
+            expected_names = self.shard_names.copy()
             reply = self.run_command(note, database_name="admin")
+            names = {seed_list.partition("/")[0] for seed_list in reply["raw"]}
+            self._removed_shard_names.update(expected_names - names)
+            self.shard_names.update(names)
             if error := reply.get("writeConcernError"):
                 raise TransientError(f"{self.label}: a shard has no majority: {error['errmsg']}")
         else:
@@ -310,8 +327,8 @@ class Client:
                 f"{self.label}: not authorized to follow the sharded cluster's transactions and shard keys",
                 'In the admin database run: db.createRole({role: "crossfeed", privileges: [{resource: '
                 '{cluster: true}, actions: ["appendOplogNote", "inprog"]}, {resource: {db: "config", '
-                'collection: "collections"}, actions: ["find"]}], roles: []}), and grant that role to the '
-                "URL's user.",
+                'collection: "collections"}, actions: ["find"]}, {resource: {db: "config", collection: '
+                '"version"}, actions: ["find"]}], roles: []}), and grant that role to the URL\'s user.',
             )
         if error.code == _UNAUTHORIZED:
             return ConfigError(

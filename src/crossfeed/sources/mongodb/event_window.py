@@ -1,9 +1,12 @@
 """The check that no shard has lost recent events.
 
-A restore or a forced failover removes the end of one shard's oplog. Events do not name their shard, and a
-router does not show the shards' processes, so the last event of the merged stream says nothing of the other
-shards. The resume token therefore counts the events of a recent interval, and the next session counts them
-again. A restore or failover ends the stream, so there always is a next session.
+A restore or a forced failover removes the end of one shard's oplog. Events do not name their shard, so the
+last event of the merged stream says nothing of the other shards. The resume token therefore counts the events
+of a recent interval, and the next session counts them again. A restore or failover ends the stream, so there
+always is a next session.
+
+That session skips the count if each shard's primary is the process that served the stream. A process never
+removes an entry that it knows to be majority-committed: it exits instead of rolling that back.
 
 The stored count is a lower bound: the events at the interval's first and last time may be counted in part.
 A count holds only for the pipeline that gave it, so the token has that too, and those of earlier sessions.

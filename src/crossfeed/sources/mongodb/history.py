@@ -50,6 +50,8 @@ class ResumeToken(msgspec.Struct, frozen=True):
     primary_id: bytes = b""
     unresolved_tables: list[str] = []
     event_counts: list[EventCounts] = []
+    shard_primary_ids: list[str] = []
+    shard_names: list[str] = []
 
 
 class History:
@@ -61,6 +63,7 @@ class History:
     Attributes:
         replay_time: If set, the log must be read from this time, and have no event up to the checkpoint.
         event_counts: The log's `EventWindow.counts`, in a sharded cluster.
+        shard_primary_ids: The processes that are known to have those events.
         table_gaps: The `LogBatch.table_gaps` of the events that were applied. The log clears it.
     """
 
@@ -96,6 +99,8 @@ class History:
         }
         self.replay_time: int | None = None
         self.event_counts = stored.event_counts
+        self.shard_primary_ids = stored.shard_primary_ids
+        client.shard_names.update(stored.shard_names)
         if request.checkpoint:
             self._check_server(stored, head)
         self._tables_digest = hashlib.sha256(msgspec.msgpack.encode(request.tables)).digest()[:8]
@@ -118,6 +123,8 @@ class History:
                 self._primary_id,
                 sorted(unresolved_tables),
                 self.event_counts,
+                self.shard_primary_ids,
+                sorted(self._client.shard_names),
             )
         )
 

@@ -94,7 +94,8 @@ class LogReader:
         stages = build_pipeline(list(layouts.values()), client.database_name)
         self._stream = ChangeStream(client, options, stages, self._stream_time)
         self._window = EventWindow(client, stages, history.event_counts) if client.is_sharded else None
-        if self._window:
+        primary_ids = self._stream.shard_primary_ids
+        if self._window and not (primary_ids and primary_ids == history.shard_primary_ids):
             self._window.check_log(options)
 
     def close(self) -> None:
@@ -118,6 +119,7 @@ class LogReader:
         """Buffer one reply. Return whether the next one should be requested at once."""
         batch, has_backlog = self._stream.fetch_reply(wait_seconds)
         self._history.record_processes(self._stream.process_ids, self._stream.config_version)
+        self._history.shard_primary_ids = self._stream.shard_primary_ids
         if len(batch.documents):
             self._buffer_events(batch.documents)
             self._buffered_bytes += batch.byte_count

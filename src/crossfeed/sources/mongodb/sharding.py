@@ -17,6 +17,7 @@ import time
 from collections import deque
 from collections.abc import Collection
 
+from crossfeed.model.errors import ConfigError
 from crossfeed.sources.mongodb.client import Client, to_timestamp
 from crossfeed.sources.mongodb.layout import ShardKey
 
@@ -35,6 +36,10 @@ _COMMITTING_PIPELINE = [
     {"$project": {"session": _SESSION, "number": _NUMBER}},
     {"$group": {"_id": ["$session.id", "$session.txnUUID", "$number"]}},
 ]
+_PROCESS_PIPELINE = [
+    {"$currentOp": {"allUsers": True}},
+    {"$group": {"_id": "$shard", "ids": {"$addToSet": "$command.topologyVersion.processId"}}},
+]
 
 
 def fetch_shard_keys(client: Client, names: Collection[str]) -> dict[str, ShardKey]:
@@ -52,6 +57,27 @@ def fetch_shard_keys(client: Client, names: Collection[str]) -> dict[str, ShardK
         paths = tuple(path for path in entry["key"] if path.partition(".")[0] != "_id")
         keys[namespaces[entry["_id"]]] = ShardKey(bytes(entry["uuid"]), paths, tuple(entry["key"]))
     return keys
+
+
+def fetch_database_id(client: Client) -> str:
+    """Return the `SourceIdentity.database_id`, which is empty unless the user may read `config.version`."""
+    try:
+        entries = client.read_documents({"find": "version"}, "config")
+    except ConfigError:
+        return ""
+    return f"database {client.database_name} of cluster {entries[0]['clusterId']}" if entries else ""
+
+
+def fetch_primary_ids(client: Client) -> list[str]:
+    """Return the process id of every shard's primary, or nothing if one is unknown.
+
+    Each router keeps a `hello` waiting on each member. It names the process id, and a server with another
+    id answers at once.
+    """
+    shards = client.read_documents({"aggregate": 1, "pipeline": _PROCESS_PIPELINE, "cursor": {}}, "admin")
+    if any(len(shard["ids"]) != 1 for shard in shards):
+        return []
+    return sorted(str(shard["ids"][0]) for shard in shards)
 
 
 def list_committing_transactions(client: Client) -> set[bytes]:
@@ -82,6 +108,7 @@ class CommitBarrier:
 
     def _sample_cluster(self) -> None:
         previous_head, self._head = self._head, self._client.fetch_head()
+        self._client.check_shard_names()
         if ready_times := [candidate for candidate, awaited in self._candidates if not awaited]:
             self._proofs.append((ready_times[-1], self._head))
         committing = list_committing_transactions(self._client)

@@ -41,7 +41,11 @@ from crossfeed.sources.mongodb.log import LogReader
 from crossfeed.sources.mongodb.lookups import look_up_rows, read_page
 from crossfeed.sources.mongodb.profile import fetch_history_seconds, profile_collection
 from crossfeed.sources.mongodb.raw_bson import compile_kernels
-from crossfeed.sources.mongodb.sharding import fetch_shard_keys, list_committing_transactions
+from crossfeed.sources.mongodb.sharding import (
+    fetch_database_id,
+    fetch_shard_keys,
+    list_committing_transactions,
+)
 
 _HISTORY_CHECK_INTERVAL_SECONDS = 10
 _MIN_WIRE_VERSION = 21  # MongoDB 7.0, the first major release with `disambiguatedPaths`.
@@ -65,12 +69,13 @@ class MongoSource(Source[MongoConfig]):
     def fetch_identity(
         self, table_names: Sequence[str], checkpoint: Checkpoint | None = None
     ) -> SourceIdentity:
-        """Routers have no identifier of their cluster, and cloned replica sets have equal UUIDs."""
+        """A cluster has several routers, and cloned replica sets have equal UUIDs."""
         with Client(self.context) as client:
             _check_server(client)
             if client.is_sharded:
                 uuids = filter(None, map(_get_uuid, client.list_collections(table_names).values()))
-                return SourceIdentity(frozenset(f"collection {uuid.hex()}" for uuid in uuids))
+                locations = frozenset(f"collection {uuid.hex()}" for uuid in uuids)
+                return SourceIdentity(locations, fetch_database_id(client))
             database_id = f"database {client.database_name} of replica set {client.hello['setName']}"
             process_id = client.hello["topologyVersion"]["processId"]
         return SourceIdentity(frozenset([f"{database_id}, on process {process_id}"]), database_id)

@@ -19,6 +19,7 @@ import numpy as np
 
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.mongodb.client import Client, Cursor, CursorBatch, to_timestamp
+from crossfeed.sources.mongodb.sharding import fetch_primary_ids
 
 _REPLY_EVENT_COUNT = 10_000
 # A slice's last reply reaches into the next slice, so small replies waste less.
@@ -70,6 +71,7 @@ class ChangeStream:
     Attributes:
         process_ids: Listed before a reply of the current cursor, so they precede any restore of the server.
         config_version: Read at the same time, so the cursor's server has continued its oplog in that version.
+        shard_primary_ids: The processes on which mongos has opened every cursor, or nothing if unknown.
     """
 
     def __init__(
@@ -84,6 +86,7 @@ class ChangeStream:
         self._progress: deque[tuple[int, int]] = deque(maxlen=2 * _SLICE_REPLY_COUNT)  # Seconds, and events.
         self.process_ids = client.list_process_ids()
         self.config_version: int | None = None
+        self.shard_primary_ids = fetch_primary_ids(client) if client.is_sharded else []
         self._reader = _Reader(self._open_cursor, start_time)
 
     def close(self) -> None:
@@ -120,6 +123,8 @@ class ChangeStream:
         pipeline = [{"$changeStream": options}, *self._stages]
         cursor = Cursor(self._client, {"aggregate": 1, "pipeline": pipeline, "cursor": {"batchSize": 0}})
         cursor.fetch_batch()
+        if self.shard_primary_ids and self.shard_primary_ids != fetch_primary_ids(self._client):
+            self.shard_primary_ids = []
         return cursor
 
     def _start_slices(self, batch: CursorBatch) -> None:
