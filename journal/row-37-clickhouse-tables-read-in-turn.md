@@ -9,6 +9,7 @@ of each table after a change.
 Open: tables that change during each of four passes. ClickHouse has no snapshot across tables outside its experimental
 transactions, and one query takes its tables' snapshots in turn too. Cycling without a bound would stop every view of a source
 with two busy tables, also those that read only one, so the poll then ends with its last reads.
+An error for only the tables that kept changing fails the same way: under steady inserts no view of them would ever get a version.
 
 Test: `test_poll_has_table_states_that_coexisted`, whose last case is an expected failure.
 

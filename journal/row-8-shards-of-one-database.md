@@ -11,8 +11,12 @@ cloning a server. So a location has the server's start time or process id, the r
 Through `mongos` only the collection's UUID is available.
 
 Two replicas of one replicated ClickHouse table are recognized by `zookeeper_path`, if it has a UUID and the user may read `system.replicas`.
-Open: any other path, since independent clusters often use the same one (`/clickhouse/tables/01/orders`), and refusing them would stop a correct
-pipeline. The creation id of the path in `system.zookeeper` would tell them apart, but needs another grant, and the tests have no Keeper.
+Independent clusters often use the same other path (`/clickhouse/tables/01/orders`), so such a location also has the value and creation time of the path's
+`table_shared_id` in `system.zookeeper`. The test has a view in place of that table. By hand, with ZooKeeper 3.8, two replicas had a common location, a table that was
+created again at the path had another, and with ZooKeeper stopped the check took 0.5 s.
+
+Open: a user without those grants, an auxiliary Keeper, and a Keeper that is down at each check. Refusing then would stop correct pipelines of the last release, whose
+manual asks only for `SELECT` on the tables. The replicas' names do not help, since independent clusters repeat them too.
 Test, with the expected failure: `test_replicas_of_one_table_are_one_shard`.
 
 The tester of the connector fixes found that ClickHouse servers from one disk image were refused, since `serverUUID()` is stored on the disk. A

@@ -49,19 +49,22 @@ def test_servers_from_one_disk_image_are_different_shards(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("paths", "is_same_shard"),
+    ("paths", "shared_ids", "is_same_shard"),
     [
-        ([f"/tables/{TABLE_UUID}/1"] * 2, True),
-        ([f"/tables/{TABLE_UUID}/1", f"/tables/{TABLE_UUID}/2"], False),
+        ([f"/tables/{TABLE_UUID}/1"] * 2, [], True),
+        ([f"/tables/{TABLE_UUID}/1", f"/tables/{TABLE_UUID}/2"], [], False),
+        (["/tables/1/rates"] * 2, ["a", "a"], True),
+        (["/tables/1/rates"] * 2, ["a", "b"], False),
         pytest.param(
             ["/tables/1/rates"] * 2,
+            [],
             True,
             marks=pytest.mark.xfail(strict=True, reason="two Keeper ensembles can have the same path"),
         ),
     ],
 )
-def test_replicas_of_one_table_are_one_shard(tmp_path, paths, is_same_shard):
-    """Without a Keeper, ATTACH creates a read-only replica."""
+def test_replicas_of_one_table_are_one_shard(tmp_path, paths, shared_ids, is_same_shard):
+    """Without a Keeper, ATTACH creates a read-only replica, and a view can take the name system.zookeeper."""
     locations = []
     for index, path in enumerate(paths):
         with ClickHouseServer(tmp_path / str(index)) as server:
@@ -70,5 +73,10 @@ def test_replicas_of_one_table_are_one_shard(tmp_path, paths, is_same_shard):
                 f"ATTACH TABLE shop.rates UUID '{TABLE_UUID}' (id Int64) "
                 f"ENGINE ReplicatedMergeTree('{path}', 'replica{index}') ORDER BY id",
             )
+            if shared_ids:
+                Database(server.url).execute(
+                    f"CREATE VIEW system.zookeeper AS SELECT '{path}' AS path, 'table_shared_id' AS name, "
+                    f"'{shared_ids[index]}' AS value, toDateTime(0) AS ctime"
+                )
             locations.append(fetch_locations(server))
     assert bool(locations[0] & locations[1]) == is_same_shard

@@ -49,8 +49,8 @@ def fetch_server_identity(client: Client) -> str:
 def fetch_table_locations(client: Client, name: str) -> set[str]:
     """Return the `SourceIdentity.locations` of the table with the canonical `name`.
 
-    Servers from one disk image have one UUID, so a location also has the host and the directories. Only a
-    Keeper path with a UUID identifies a replicated table: another can exist in several Keeper ensembles.
+    Servers from one disk image have one UUID, so a location also has the host and the directories. A
+    Keeper path without a UUID can exist in several Keeper ensembles, so it does not identify a table alone.
     """
     database, table = _format_name(name)
     locations = set()
@@ -66,9 +66,25 @@ def fetch_table_locations(client: Client, name: str) -> set[str]:
                 f"SELECT zookeeper_path FROM system.replicas WHERE database = {database} AND table = {table}"
             )
             with suppress(ConfigError):  # The grant on system.replicas is optional.
-                paths = (replica["zookeeper_path"] for replica in _fetch_rows(client, query))
-                locations |= {f"replicated table {path}" for path in paths if _UUID_PATTERN.search(path)}
+                for path in (replica["zookeeper_path"] for replica in _fetch_rows(client, query)):
+                    if _UUID_PATTERN.search(path):
+                        locations.add(f"replicated table {path}")
+                    else:
+                        locations |= _fetch_keeper_locations(client, path)
     return locations
+
+
+def _fetch_keeper_locations(client: Client, path: str) -> set[str]:
+    """Return nothing without the grant or without Keeper, whose outage must not stop capture."""
+    query = (
+        "SELECT value, toUnixTimestamp(ctime) AS created_at FROM system.zookeeper "
+        f"WHERE path = {format_str(path)} AND name = 'table_shared_id' SETTINGS insert_keeper_max_retries = 0"
+    )
+    try:
+        nodes = _fetch_rows(client, query)
+    except CrossfeedError:
+        return set()
+    return {f"replicated table {path} with id {node['value']} of time {node['created_at']}" for node in nodes}
 
 
 def resolve_table(client: Client, name_parts: Sequence[str]) -> tuple[str, int]:
