@@ -10,7 +10,8 @@ The first version took the number of replicas from `num-slaves`. That includes c
 Sentinels stopped capture. It now comes from `SENTINEL REPLICAS` at the start of a session, and from the replicas that capture has seen since.
 
 Open: a replica whose primary capture cannot reach, and whose stream flows but is late. The stream has no timestamps, so that
-replica looks like a current one. Cost: one more connection, and 2 s at the start of a session if the primary does not answer.
+replica looks like a current one: a stream that is always 60 s late has the same bytes at the same intervals as that of a primary whose writes came 60 s later.
+Counting PINGs would show only a growing delay, and the times in `PEXPIREAT` include an unknown TTL. Refusing such a replica would refuse a documented setup. Cost: one more connection, and 2 s at the start of a session if the primary does not answer.
 
 Tests: `test_head_is_confirmed_without_sentinels_only_while_every_replica_follows`, `test_head_of_a_late_replica_is_its_primarys`,
 `test_replica_with_a_silent_link_has_no_head`.
@@ -19,3 +20,6 @@ Expected failure: `test_head_of_a_late_replica_is_not_reached_without_access_to_
 Two costs that the tester of the connector fixes pointed out are kept. A dead replica that the Sentinels list counts as one that may have been
 promoted: ignoring those with `s_down` would trust a Sentinel on the old primary's side of a partition. And with a `repl-ping-replica-period`
 above 11 s, an idle replica whose primary capture cannot ask is unreachable between PINGs, because it looks like one with a dead link.
+
+The replica count does not fall within a session, also after a planned removal. That is kept: `SENTINEL RESET` empties the list for up to 10 s, and so does a missing
+permission, so a shorter list does not show a removal. It matters only while no Sentinel confirms the primary, and the next session counts again.

@@ -18,4 +18,4 @@ It now uses the resume token. Test: `test_identity_is_that_of_the_primary_with_t
 Behind one load-balanced host, a single stale Sentinel is "all of them". A lower epoch with another address is now refused while the stored
 primary answers as a primary with the stored replication ID. Staying on that primary would be wrong if the Sentinels were recreated for
 another one, so the views are stale instead, until a current Sentinel answers or one primary is left. If the stored primary
-does not answer, the lower epoch is still accepted. Test: `test_lower_epoch_behind_one_host_is_accepted_only_once_the_primary_is_gone`.
+does not answer, the lower epoch is accepted, unless its Sentinel is [isolated](valkey-isolated-sentinel.md). Test: `test_lower_epoch_behind_one_host_is_accepted_only_once_the_primary_is_gone`.

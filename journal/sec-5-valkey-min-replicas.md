@@ -34,3 +34,13 @@ and would still miss a first start. So a value above 1 stays open. Expected fail
 
 `INFO` does show the server's own count of good replicas. That count, less the current consumers, now bounds capture's count, so a
 `min-replicas-max-lag` below 10 holds too. Test: `test_capture_without_permission_for_config_does_not_stand_in_for_a_late_replica`.
+
+## A suspended stream and `repl-backlog-ttl`
+
+A primary without consumers frees its backlog after `repl-backlog-ttl`, an hour by default, and changes its replication ID. With a value of 2 s, a cluster node without its quorum was scanned
+three times in 25 s, each in a new generation, and every checkpoint was right. That is kept, because connecting only to keep the backlog would let the primary accept writes.
+
+## A single primary without its quorum
+
+A scan, and `INFO` polls that show an unchanged offset, cannot replace the stream. Without a backlog the server does not advance its offset, so expiry, or writes while the setting is
+lowered between two polls, would go unseen. Only a consumer creates the backlog.

@@ -12,5 +12,4 @@ The tester of the connector fixes aborted such a migration and deleted the key, 
 another still has now counts only if a holder serves or imports its slot. The claims are read before the streams' heads, so a slot that has moved on shows as a delete.
 Test: `test_copy_left_by_an_aborted_migration_does_not_outlive_a_delete`.
 
-Open: a leftover copy whose original was deleted before capture started, or during the import with no conflict before. The second looks like any migrated key, and
-tracking those would put a whole slot's keys into each resume token. Expected failure: the test's case `delete abort`.
+The remaining cases are in [valkey-aborted-migration.md](valkey-aborted-migration.md).

@@ -13,9 +13,7 @@ From the independent testers and the developers. Each is a suspicion from readin
   and `pg_xact` of that PostgreSQL have no checksum. A view's own SQL has no guard against deep JSON.
 - **PostgreSQL.** `pg_upgrade`. A new inheritance child under `CREATE INDEX` held other views for 10 s. Releasing the previous database
   may race with a URL edit that is quickly reverted. A cut of the active capture's link to its source cost 11.4 s.
-- **MongoDB.** `removeShard` during an outage on 8.2. After `removeShard`, commits took 10 to 20 s until the shard was shut down.
-- **Valkey.** A suspended stream that outlives `repl-backlog-ttl` may force a scan. The Sentinels' replica count never falls after a
-  planned removal. No real module has been tested.
+- **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
 - **Cluster.** `verify --repair` during an automatic rebuild that has already copied the damaged mirrors. An upgrade with separate `crossfeed node`
   processes. The exporter under lost replies or wrong clocks.
 - **Fault tests.** The cluster fault tests never reach their first fault with about 0.6 cores each. The export test that once failed has not

@@ -9,6 +9,7 @@ import valkey
 from valkey.crc import key_slot
 
 from crossfeed.model.errors import TransientError
+from crossfeed.sources.valkey.follower import Follower
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.valkey_groups import ValkeyClusterNode
 from tests.background import run_repeatedly
@@ -485,9 +486,7 @@ def test_failover_after_deletes_needs_no_scan(cluster):
         "abort update delete",
         "update delete abort",
         "abort delete create delete",
-        pytest.param(
-            "delete abort", marks=pytest.mark.xfail(strict=True, reason="it looks like a migrated key")
-        ),
+        "delete abort",
     ],
 )
 def test_copy_left_by_an_aborted_migration_does_not_outlive_a_delete(cluster, steps):
@@ -514,3 +513,59 @@ def test_copy_left_by_an_aborted_migration_does_not_outlive_a_delete(cluster, st
         replica.reopen()
         replica.backfill()
         assert (pair,) not in replica.rows["counts"]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    ["start migrate abort", "migrate start abort", "start migrate stop abort", "migrate abort start"],
+)
+def test_migrated_key_is_a_row_only_while_its_migration_is_not_aborted(cluster, steps):
+    def begin_migration():
+        run_commands(target.client, f"CLUSTER SETSLOT {slot} IMPORTING {source.node_id}")
+        run_commands(source.client, f"CLUSTER SETSLOT {slot} MIGRATING {target.node_id}")
+
+    source, target = cluster.nodes
+    pair = next(pair for pair, owner in cluster.owners.items() if owner is source)
+    slot, key = key_slot(b"%d" % pair), list_keys(pair)[2]
+    for step in steps.split():
+        if step == "start":
+            replica = cluster.stack.enter_context(start_replica(source.url, TABLES))
+        elif step == "stop":
+            replica.catch_up()
+            replica.session.close()
+        elif step == "migrate":
+            begin_migration()
+            run_commands(source.client, f"MIGRATE 127.0.0.1 {target.port} {key} 0 60000")
+        else:
+            for node in cluster.nodes:
+                run_commands(node.client, f"CLUSTER SETSLOT {slot} STABLE")
+    assert source.client.get(key) is None
+    if "stop" in steps:
+        replica.reopen()
+    replica.catch_up()
+    assert (pair,) not in replica.rows["counts"]
+    replica.reopen()
+    begin_migration()
+    replica.catch_up()
+    assert get_counts(replica) == cluster.counts
+
+
+def test_key_that_is_renamed_before_its_slot_moves_is_in_every_checkpoint(cluster, monkeypatch):
+    """The slot moves after a cut's offsets are chosen, and before its nodes are asked for their slots."""
+
+    def migrate_and_resolve(follower, duration):
+        if cluster.owners[pair] is source and follower.stream.offset >= offset:
+            source.client.rename(f"account:{{{pair}}}:2", f"account:{{{pair}}}:0")
+            cluster.migrate_keys(pair, target)
+        return resolve(follower, duration)
+
+    source, target = cluster.nodes
+    pair = next(pair for pair, owner in cluster.owners.items() if owner is source)
+    with start_replica(source.url, TABLES) as replica:
+        source.client.rename(f"account:{{{pair}}}:0", f"account:{{{pair}}}:2")
+        offset, resolve = source.client.info("replication")["master_repl_offset"], Follower.resolve
+        replica.reopen()
+        monkeypatch.setattr(Follower, "resolve", migrate_and_resolve)
+        replica.catch_up()
+        assert cluster.owners[pair] is target
+        assert len(replica.rows["accounts"]) == 2 * PAIR_COUNT

@@ -7,6 +7,7 @@ import valkey
 from crossfeed.model.addresses import Address
 from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.testbed.proxy import Proxy
+from crossfeed.testbed.servers.ports import PortReservation
 from crossfeed.testbed.servers.valkey_groups import SentinelServer
 from tests.background import run_repeatedly
 from tests.rebuild.support import ObservedPipeline
@@ -200,3 +201,62 @@ def test_lower_epoch_behind_one_host_is_accepted_only_once_the_primary_is_gone(s
         replica.reopen()
         replica.catch_up()
         assert not replica.rows["tiers"]
+
+
+def add_unreachable_peers(sentinel):
+    """Restart `sentinel` as one of three, of which the others are not running."""
+    sentinel.kill()
+    sentinel.peers = [PortReservation(), PortReservation()]
+    with (sentinel.data_directory / "sentinel.conf").open("a") as file:
+        for index, peer in enumerate(sentinel.peers):
+            file.write(f"sentinel known-sentinel main 127.0.0.1 {peer.port} {index:040}\n")
+    sentinel.start()
+
+    def are_peers_silent():
+        peers = connect(sentinel).execute_command("SENTINEL", "SENTINELS", "main")
+        return all(int(peer[peer.index(b"last-ping-sent") + 1]) > 1000 for peer in peers)
+
+    wait_until(are_peers_silent)
+
+
+@pytest.mark.parametrize(
+    "acl_rule",
+    [
+        "+sentinel|sentinels",
+        pytest.param(
+            "-sentinel|sentinels",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="it looks like a recreated Sentinel"
+            ),
+        ),
+    ],
+)
+def test_lower_epoch_of_an_isolated_sentinel_is_refused_while_the_primary_is_unreachable(
+    service, stale_sentinel, acl_rule
+):
+    _, standby, sentinel, _ = service
+    add_unreachable_peers(stale_sentinel)
+    run_commands(connect(stale_sentinel), f"ACL SETUSER default {acl_rule}")
+    with ExitStack() as stack, ExitStack() as first_route:
+        proxy = first_route.enter_context(Proxy(sentinel.port))
+        replica = stack.enter_context(start_replica(f"valkey://127.0.0.1:{proxy.port}?sentinel_service=main"))
+        first_route.close()
+        stack.enter_context(Proxy(stale_sentinel.port, Address(proxy.host, proxy.port)))
+        standby.kill()
+        with pytest.raises(TransientError, match=str(standby.port)):
+            replica.reopen()
+
+
+def test_isolated_sentinel_does_not_confirm_a_primary_that_has_lost_a_replica(service):
+    _, standby, sentinel, url = service
+    wait_until(lambda: connect(sentinel).info("sentinel")["master0"]["slaves"] == 1)
+    add_unreachable_peers(sentinel)
+    with start_replica(url) as replica:
+        for _ in range(3):
+            replica.catch_up()
+        standby.kill()  # To the primary and the Sentinel, it may be a primary beyond a network partition.
+        with pytest.raises(TransientError, match="may have been replaced"):
+            replica.read_until(lambda: not replica.session.fetch_head(), timeout=20)
+        replica.reopen()
+        with pytest.raises(TransientError, match="may have been replaced"):
+            replica.session.fetch_head()

@@ -33,7 +33,9 @@ def test_repair_reads_the_server_and_not_captures_copy(tmp_path):
             pipeline.wait_for(lambda: pipeline.query("SELECT * FROM tiers") == [(1, 3)])
 
 
-@pytest.mark.parametrize(("name", "is_scanned"), [("LOYALTY.AWARD", True), ("JSON.SET", False)])
+@pytest.mark.parametrize(
+    ("name", "is_scanned"), [("LOYALTY.AWARD", True), ("JSON.SET", False), ("VADD", False)]
+)
 def test_unknown_modules_command_may_change_any_key(tmp_path, monkeypatch, name, is_scanned):
     """A renamed command that has the flag `module` and an unlogged write stand for a module's command."""
     execute = Client.execute

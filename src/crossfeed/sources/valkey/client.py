@@ -4,7 +4,7 @@ import threading
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain, islice, repeat
-from typing import Any
+from typing import Any, cast
 
 import hiredis
 
@@ -14,12 +14,14 @@ from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.connection import TIMEOUT_SECONDS, Connection, Request
 from crossfeed.sources.valkey.packed_values import pack_fields
 from crossfeed.sources.valkey.scan_script import ScanPage, build_scan_request, decode_scan_reply
+from crossfeed.sources.valkey.slot_imports import compute_slot
 from crossfeed.sources.valkey.table_copy import UNKNOWN, Value
 from crossfeed.sources.valkey.table_layout import TableLayout
 from crossfeed.sources.valkey.urls import Login
 
 # A module can open any key. These implement data types of their own, and write no other hash or string.
 _DATA_TYPE_MODULE_PREFIXES = (b"JSON.", b"BF.", b"CF.", b"CMS.", b"TOPK.", b"TDIGEST.", b"TS.")
+_VECTOR_SET_COMMANDS = (b"VADD", b"VREM", b"VSETATTR")
 _REPLICATION_INFO_REQUEST = ("INFO", "replication")
 # A cluster node refuses a transaction over several slots, but not a script that declares no keys.
 _KEY_SCRIPT = """
@@ -52,12 +54,18 @@ class KeyRead:
 
 
 class Client:
-    """Read-only queries on one connection. Thread-safe."""
+    """Read-only queries on one connection. Thread-safe.
+
+    Attributes:
+        refused_slots: The slots in which a cluster node has refused to read a key, which then counted as
+            absent. The node may have that key, as after an aborted import.
+    """
 
     def __init__(
         self, context: ShardContext, address: Address, login: Login, timeout: float = TIMEOUT_SECONDS
     ) -> None:
         self.connection = Connection(context, address, login, timeout)
+        self.refused_slots: set[int] = set()
         self._lock = threading.Lock()
         self._prefetched_requests: Sequence[Request] = ()
         # Both are optional. NO-TOUCH keeps scans out of the server's LRU and LFU statistics.
@@ -93,9 +101,9 @@ class Client:
         flags, first_key_index, key_specifications = 2, 3, 8
         if not description:
             return False
-        if b"module" in description[flags] and not command_name.upper().startswith(
-            _DATA_TYPE_MODULE_PREFIXES
-        ):
+        name = command_name.upper()
+        is_known = name.startswith(_DATA_TYPE_MODULE_PREFIXES) or name in _VECTOR_SET_COMMANDS
+        if b"module" in description[flags] and not is_known:
             return False
         return bool(description[first_key_index] or description[key_specifications])
 
@@ -135,6 +143,11 @@ class Client:
         if self.is_cluster_node:
             (results,), info, later_info = self._run_transaction([_build_key_script(requests)])
             self._check_replies(requests, results)
+            self.refused_slots.update(
+                compute_slot(cast(bytes, request[1]))
+                for request, error in _list_errors(requests, results)
+                if "not on this node" in error
+            )
         else:
             results, info, later_info = self._run_transaction(requests)
         remaining = iter(results)

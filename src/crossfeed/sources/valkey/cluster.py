@@ -9,8 +9,11 @@ key, and then the source deletes it. So a cut is used only if it passes two test
    it.
 2. Nodes that have the same key agree on its value. Otherwise the source is behind, and is advanced past its
    delete. If its stream has none, as after a MIGRATE that timed out, the key's *owner* is the node that
-   serves its slot to clients. Only that value counts. After the owner's delete, the other copy counts only
-   while its node serves or imports the slot.
+   serves its slot to clients. Only that value counts.
+
+A key counts only while its node serves or imports its slot. Neither the abort of an import nor its resumption
+is logged, so each cut asks a node that has such keys. It refuses to read them in between, so it is scanned
+once it serves or imports a slot in which it has refused a read.
 
 A table is then the union of the copies, and a migration changes no row. A primary continues the stored copy
 whose replication ID it has inherited, so a failover costs no scan. A detached replica inherits that ID too,
@@ -36,7 +39,13 @@ from crossfeed.model.positions import Checkpoint, LogOffset, Position
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.follower import Follower
 from crossfeed.sources.valkey.server_group import ServerGroup
-from crossfeed.sources.valkey.slot_imports import is_being_imported, is_import_end, is_in_ranges
+from crossfeed.sources.valkey.slot_imports import (
+    compute_slot,
+    expand_ranges,
+    is_being_imported,
+    is_import_end,
+    is_in_ranges,
+)
 from crossfeed.sources.valkey.state import NodeToken, ResumeToken
 from crossfeed.sources.valkey.table_copy import Difference, TableCopy
 from crossfeed.sources.valkey.table_layout import TableLayout
@@ -46,17 +55,26 @@ _HEAD_NUMBER_SHIFT = 24
 _MAX_PENDING_HEAD_COUNT = 10_000
 _MIN_SETTLE_SECONDS = 0.5
 _SAMPLE_KEY_COUNT = 200
+_CLAIM_LIFETIME_SECONDS = 1.0
 _NO_OWNER = -1
 
 
 @dataclass(eq=False)
 class _Node:
-    """A primary, or without a `client` a former one. `token` describes it at the last checkpoint."""
+    """A primary, or without a `client` a former one. `token` describes it at the last checkpoint.
+
+    Attributes:
+        stable_slots: Those of its last `SlotClaim`, which is read again after `claim_expires_at`.
+        unserved_keys: Its keys outside `stable_slots`.
+    """
 
     token: NodeToken
     copies: dict[str, TableCopy]
     client: Client | None = None
     follower: Follower = field(init=False)
+    stable_slots: set[int] = field(default_factory=set)
+    claim_expires_at: float = 0.0
+    unserved_keys: set[bytes] = field(default_factory=set)
 
     def get_value(self, table_name: str, key: bytes) -> bytes | None:
         value = self.copies[table_name].get_exact(key)
@@ -88,6 +106,44 @@ class _Node:
             if command[0].upper() in (b"DEL", b"UNLINK"):
                 missing_keys.difference_update(command[1:])
         return bool(missing_keys)
+
+    def select_unchanged_keys(self, keys: Set[bytes]) -> set[bytes]:
+        """Return the `keys` that no received command after the stream's offset may change."""
+        stream, unchanged_keys = self.follower.stream, set(keys)
+        for command, _ in stream.peek(stream.offset, stream.received_offset):
+            unchanged_keys.difference_update(command)
+            if self.follower.interpreter.may_change(command, unchanged_keys):
+                return set()
+        return unchanged_keys
+
+    def find_unclaimed_keys(self) -> set[bytes]:
+        """Update `unserved_keys`, and return those whose slot the server now neither serves nor imports."""
+        assert self.client
+        keys = self.unserved_keys.union(*map(self.list_written_keys, self.copies))
+        if time.monotonic() < self.claim_expires_at:
+            keys = self._select_keys_outside(keys, self.stable_slots)
+        if not keys:
+            self.unserved_keys = set()
+            return set()
+        claim = fetch_slot_claim(self.client)
+        self.stable_slots = claim.list_stable_slots()
+        self.claim_expires_at = time.monotonic() + _CLAIM_LIFETIME_SECONDS
+        self.unserved_keys = keys = self._select_keys_outside(keys, self.stable_slots)
+        return self._select_keys_outside(keys, claim.migrating_slots | expand_ranges(claim.imported_ranges))
+
+    def scan_refused_slots(self) -> None:
+        """Start a scan if the server now serves or imports a slot in which it has refused a read."""
+        assert self.client
+        if not (slots := self.client.refused_slots):
+            return
+        claim = fetch_slot_claim(self.client)
+        if not slots.isdisjoint(claim.list_stable_slots() | expand_ranges(claim.imported_ranges)):
+            slots.clear()
+            for copy in self.copies.values():
+                copy.start_scan()
+
+    def _select_keys_outside(self, keys: Set[bytes], slots: Set[int]) -> set[bytes]:
+        return {key for key in keys if compute_slot(key) not in slots and self.has_key(key)}
 
     def list_written_keys(self, table_name: str) -> Set[bytes]:
         """Return at least the keys whose two values differ, and those that have come and gone."""
@@ -148,6 +204,10 @@ class Cluster(ServerGroup):
             )
             node.follower = Follower(node.client, start, list(node.copies.values()))
             node.follower.interpreter.imports = token.imports if start.is_continued else {}
+            if start.is_continued:
+                node.client.refused_slots.update(token.refused_slots)
+                if token.has_unserved_keys:
+                    node.unserved_keys.update(*(copy.committed for copy in node.copies.values()))
             is_continued &= start.is_continued
             if (
                 start.is_continued
@@ -172,6 +232,8 @@ class Cluster(ServerGroup):
         if not self._is_settling:
             for follower in followers:
                 follower.advance(duration / len(followers))
+            for node in self._live_nodes:
+                node.scan_refused_slots()
         self._is_settling = True  # A node that is exact now waits for the others.
         while sum(follower.resolve(duration / len(followers)) for follower in followers) == len(followers):
             if (offsets := self._find_required_offsets()) is None or not offsets:
@@ -205,7 +267,7 @@ class Cluster(ServerGroup):
     def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
         merged = {}
         written_keys = (node.list_written_keys(table_name) for node in self._nodes)
-        for key in set(self._committed_owners).union(*written_keys):
+        for key in set(self._committed_owners).union(self._owners, *written_keys):
             nodes = _sort_nodes(self._live_nodes, self._owners.get(key))
             value = _find_value(node.get_value(table_name, key) for node in nodes)
             if value != self._get_committed_value(table_name, key):
@@ -233,7 +295,12 @@ class Cluster(ServerGroup):
             stream, interpreter = node.follower.stream, node.follower.interpreter
             identity = (node.token.number, node.client.connection.address, stream.replication_id)
             node.token = NodeToken(
-                *identity, stream.offset, interpreter.selected_database, interpreter.imports
+                *identity,
+                stream.offset,
+                interpreter.selected_database,
+                interpreter.imports,
+                bool(node.unserved_keys),
+                frozenset(node.client.refused_slots),
             )
         tokens = [node.token for node in self._live_nodes]
         self._offset += tokens != old_tokens or self._owners != self._committed_owners
@@ -260,7 +327,7 @@ class Cluster(ServerGroup):
     def _find_required_offsets(self) -> dict[_Node, int] | None:
         """Return None if the cut passes both tests, or else the known offsets that a better one needs."""
         absent_keys, conflicting_keys, deleting_nodes = set(), set(), set()
-        remaining_keys = set()  # Those that some node still has after a delete or a conflict.
+        remaining_keys = set()  # Those that some node still has after a delete, a conflict or an abort.
         for node in self._live_nodes:
             for name in node.copies:
                 written_keys = node.list_written_keys(name)
@@ -273,6 +340,9 @@ class Cluster(ServerGroup):
                         conflicting_keys.add(key)
                     elif values and (key in absent_keys or key in self._committed_owners):
                         remaining_keys.add(key)
+        for node in deleting_nodes:  # The delete may be a migration.
+            node.claim_expires_at = 0.0
+        remaining_keys |= self._find_aborted_imports()
         self._owners = {}
         if not absent_keys and not conflicting_keys and not remaining_keys:
             return None
@@ -303,6 +373,15 @@ class Cluster(ServerGroup):
             if key in orphaned_keys or (key in self._committed_owners and key not in conflicting_keys)
         } | self._find_owners(conflicting_keys)
         return None if self._owners.keys() >= conflicting_keys else {}
+
+    def _find_aborted_imports(self) -> set[bytes]:
+        """Return the keys that a node still has, although it neither serves nor imports their slot."""
+        unclaimed_keys = {node: keys for node in self._live_nodes if (keys := node.find_unclaimed_keys())}
+        for node in unclaimed_keys:  # A node that has become a replica claims no slot.
+            self._check_primaries(node.client)
+        if unclaimed_keys:
+            self._receive_heads()
+        return {key for node, keys in unclaimed_keys.items() for key in node.select_unchanged_keys(keys)}
 
     def _find_unserved_keys(self, keys: Set[bytes]) -> dict[bytes, int]:
         """Map each of `keys` that no node has and serves to an importer's number, or to `_NO_OWNER`."""

@@ -106,7 +106,7 @@ class SingleServer(ServerGroup):
         self._client = client
         self._token = token or ResumeToken(None, None)
         self._upstream = Upstream(self._context, client, self._resources)
-        self._has_sentinel_answered = True
+        self._is_primary_confirmed = bool(self._sentinel_primary and self._sentinel_primary.is_confirmed)
         self._replica_count = self._sentinel_primary.replica_count if self._sentinel_primary else 0
         self._sentinel_executor = ThreadPoolExecutor(1, "sentinel")
         self._sentinel_answer: Future[SentinelPrimary] | None = None
@@ -132,8 +132,10 @@ class SingleServer(ServerGroup):
         info = self._client.fetch_info("replication")
         self._follower.check_server(info)
         if self._url.sentinel_service:
-            self._check_primary()
-            self._check_replicas(info)
+            count = count_replicas(info, _MAX_REPLICA_LAG_SECONDS)
+            self._replica_count = max(self._replica_count, count)
+            self._check_primary(checks_isolation=count < self._replica_count)
+            self._check_replicas(count)
         return (self._generation, self._upstream.fetch_head_offset(info))
 
     def merge_differences(self, table_name: str, differences: Mapping[TableCopy, Difference]) -> Difference:
@@ -153,25 +155,29 @@ class SingleServer(ServerGroup):
         position = Position(self._generation, stream.offset, f"{stream.replication_id}:{stream.offset}")
         return Checkpoint(position, msgspec.msgpack.encode(token))
 
-    def _check_primary(self) -> None:
+    def _check_primary(self, checks_isolation: bool) -> None:
         """A replaced primary may not know it. Sentinels that do not answer delay nothing."""
         if (answer := self._sentinel_answer) and not answer.done():
             return
-        self._has_sentinel_answered = not (answer and answer.exception())
-        if answer and self._has_sentinel_answered:
+        if answer and answer.exception():
+            self._is_primary_confirmed = False
+        elif answer:
             if (address := answer.result().address) != self._client.connection.address:
                 raise TransientError(f"{self._client.connection.label}: Sentinel has promoted {address}.")
             self._sentinel_primary = answer.result()
+            self._is_primary_confirmed = answer.result().is_confirmed
         self._sentinel_answer = self._sentinel_executor.submit(
-            find_sentinel_primary, self._context, self._url, self._sentinel_primary
+            find_sentinel_primary,
+            self._context,
+            self._url,
+            self._sentinel_primary,
+            checks_isolation=checks_isolation,
         )
 
-    def _check_replicas(self, info: Mapping[str, str]) -> None:
-        """Without a Sentinel, only replicas that still follow the primary show that none has replaced it."""
-        count = count_replicas(info, _MAX_REPLICA_LAG_SECONDS)
-        self._replica_count = max(self._replica_count, count)
-        if not self._has_sentinel_answered and count < self._replica_count:
+    def _check_replicas(self, count: int) -> None:
+        """Without a Sentinel, only the `count` of following replicas shows that none has been promoted."""
+        if not self._is_primary_confirmed and count < self._replica_count:
             raise TransientError(
-                f"{self._client.connection.label} may have been replaced: no Sentinel answers, and only "
-                f"{count} of its {self._replica_count} replicas follow it."
+                f"{self._client.connection.label} may have been replaced: no Sentinel that reaches its peers "
+                f"answers, and only {count} of its {self._replica_count} replicas follow it."
             )

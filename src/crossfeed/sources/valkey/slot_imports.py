@@ -34,6 +34,14 @@ def is_being_imported(imports: ImportedRanges, key: bytes) -> bool:
 
 def is_in_ranges(ranges: Iterable[tuple[int, int]], key: bytes) -> bool:
     """`ranges` have their first and last slots."""
-    hash_tag, closing_brace, _ = key.partition(b"{")[2].partition(b"}")
-    slot = binascii.crc_hqx(hash_tag if hash_tag and closing_brace else key, 0) % _SLOT_COUNT
+    slot = compute_slot(key)
     return any(first <= slot <= last for first, last in ranges)
+
+
+def compute_slot(key: bytes) -> int:
+    hash_tag, closing_brace, _ = key.partition(b"{")[2].partition(b"}")
+    return binascii.crc_hqx(hash_tag if hash_tag and closing_brace else key, 0) % _SLOT_COUNT
+
+
+def expand_ranges(ranges: Iterable[tuple[int, int]]) -> set[int]:
+    return set(itertools.chain.from_iterable(range(first, last + 1) for first, last in ranges))

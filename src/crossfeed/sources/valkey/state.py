@@ -26,7 +26,12 @@ class Record(msgspec.Struct, kw_only=True):
 
 
 class NodeToken(msgspec.Struct, frozen=True, array_like=True):
-    """Where the stream of a cluster's primary continues. `number` is in the names of its stored copies."""
+    """Where the stream of a cluster's primary continues. `number` is in the names of its stored copies.
+
+    Attributes:
+        has_unserved_keys: Whether its copies may have a key of a slot that it does not serve.
+        refused_slots: See `Client.refused_slots`.
+    """
 
     number: int
     address: Address
@@ -34,15 +39,22 @@ class NodeToken(msgspec.Struct, frozen=True, array_like=True):
     offset: int = 0
     selected_database: int | None = None
     imports: ImportedRanges = {}
+    has_unserved_keys: bool = True
+    refused_slots: frozenset[int] = frozenset()
 
 
 class SentinelPrimary(msgspec.Struct, frozen=True, order=True):
-    """The primary of `service` in a configuration `epoch`, and how many replicas could replace it."""
+    """The primary of `service` in a configuration `epoch`, and how many replicas could replace it.
+
+    Attributes:
+        is_confirmed: False if a majority of the Sentinels may know a later epoch.
+    """
 
     epoch: int
     address: Address
     service: str
     replica_count: int = 0
+    is_confirmed: bool = True
 
 
 class ResumeToken(Record):

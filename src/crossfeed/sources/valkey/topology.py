@@ -5,6 +5,7 @@ from contextlib import ExitStack, closing, contextmanager
 from typing import NamedTuple
 
 import hiredis
+from msgspec.structs import replace
 
 from crossfeed.model.addresses import Address
 from crossfeed.model.concurrency import map_in_threads
@@ -12,10 +13,12 @@ from crossfeed.model.errors import ConfigError, CrossfeedError, TransientError
 from crossfeed.sources.base import ShardContext
 from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.connection import Connection
+from crossfeed.sources.valkey.slot_imports import expand_ranges
 from crossfeed.sources.valkey.state import ResumeToken, SentinelPrimary
 from crossfeed.sources.valkey.urls import SourceUrl, parse_url
 
 _SENTINEL_TIMEOUT_SECONDS = 2.0
+_MAX_PEER_PING_MS = 1000
 _SLOT_COUNT = 16384
 
 
@@ -33,6 +36,11 @@ class SlotClaim(NamedTuple):
     epoch: int
     ranges: list[tuple[int, int]]
     imported_ranges: list[tuple[int, int]]
+    migrating_slots: set[int]
+
+    def list_stable_slots(self) -> set[int]:
+        """Return the slots that the node serves, and is not migrating to another."""
+        return expand_ranges(self.ranges) - self.migrating_slots
 
 
 def select_url_token(url: SourceUrl, token: ResumeToken | None) -> ResumeToken:
@@ -88,11 +96,13 @@ def find_sentinel_primary(
     url: SourceUrl,
     known_primary: SentinelPrimary | None = None,
     counts_replicas: bool = False,
+    checks_isolation: bool = True,
 ) -> SentinelPrimary:
     """Ask all Sentinels. One that has missed a failover answers with a lower configuration epoch.
 
-    `known_primary` counts as the answer of any that is unreachable. If all answer with lower epochs, they
-    have been recreated. `replica_count` is 0 unless `counts_replicas`, which makes the reply much longer.
+    `known_primary` counts as the answer of any that is unreachable. If all answer with lower epochs, and
+    one is not isolated, they have been recreated. `replica_count` is 0 unless `counts_replicas`, which makes
+    the reply much longer. So does `checks_isolation`, without which no Sentinel counts as isolated.
     """
     service = url.sentinel_service
     assert service
@@ -105,6 +115,7 @@ def find_sentinel_primary(
         try:
             with closing(Connection(context, address, url.sentinel_login, _SENTINEL_TIMEOUT_SECONDS)) as link:
                 reply, announced, *listings = link.execute_pipeline(requests)
+                is_isolated = checks_isolation and _is_isolated(link, service)
         except CrossfeedError as error:
             return error
         if isinstance(reply, hiredis.ReplyError):
@@ -122,14 +133,30 @@ def find_sentinel_primary(
         # Sentinels list capture as a replica too, with the port 0.
         replicas = (item for listing in listings if isinstance(listing, list) for item in listing)
         replica_count = sum(item[item.index(b"port") + 1] != b"0" for item in replicas)
-        return SentinelPrimary(epoch, Address(host.decode(), int(port)), service, replica_count)
+        return SentinelPrimary(
+            epoch, Address(host.decode(), int(port)), service, replica_count, not is_isolated
+        )
 
     results = list(map_in_threads(ask_sentinel, url.addresses, len(url.addresses)))
     if answers := [result for result in results if isinstance(result, SentinelPrimary)]:
-        if known_primary and len(answers) < len(results) and known_primary.epoch > max(answers).epoch:
-            return known_primary
-        return max(answers)
+        primary, is_confirmed = max(answers), any(answer.is_confirmed for answer in answers)
+        is_complete = is_confirmed and len(answers) == len(results)
+        if known_primary and known_primary.epoch > primary.epoch and not is_complete:
+            primary = known_primary
+        return replace(primary, is_confirmed=is_confirmed)
     raise next(result for result in results if isinstance(result, CrossfeedError))
+
+
+def _is_isolated(sentinel: Connection, service: str) -> bool:
+    """Return whether the peers that do not answer `sentinel` are a majority, which can run a failover."""
+    (peers,) = sentinel.execute_pipeline([("SENTINEL", "SENTINELS", service)])
+    if isinstance(peers, hiredis.ReplyError):  # The permission is optional.
+        return False
+    silent_count = sum(
+        b"disconnected" in fields[b"flags"] or int(fields[b"last-ping-sent"]) > _MAX_PEER_PING_MS
+        for fields in (dict(zip(peer[::2], peer[1::2], strict=True)) for peer in peers)
+    )
+    return 2 * silent_count > len(peers) + 1
 
 
 def check_lower_epoch(
@@ -200,7 +227,10 @@ def fetch_slot_claim(client: Client) -> SlotClaim:
     rows = map(str.split, client.execute("CLUSTER", "NODES").decode().splitlines())
     _, _, _, _, _, _, epoch, _, *slots = next(row for row in rows if "myself" in row[2].split(","))
     imported_slots = [text[1:].partition("-<-")[0] for text in slots if "-<-" in text]
-    return SlotClaim(int(epoch), _parse_slot_ranges(slots), _parse_slot_ranges(imported_slots))
+    migrating_slots = {int(text[1:].partition("->-")[0]) for text in slots if "->-" in text}
+    return SlotClaim(
+        int(epoch), _parse_slot_ranges(slots), _parse_slot_ranges(imported_slots), migrating_slots
+    )
 
 
 def _parse_slot_ranges(slots: Sequence[str]) -> list[tuple[int, int]]:
