@@ -12,8 +12,8 @@ The cause is the same: `CLUSTER SETSLOT` changes which keys exist for clients, a
 - The token has the slots in which a node has refused a read. When the node serves or imports one, it is scanned.
 
 Keys with a later command wait for a later cut. Advancing the stream to that command might find no cut during a fast resharding, since more slots move on at each step.
-The first version looked only for a later delete, and so hid a key that was renamed just before its slot moved.
-Test: `test_key_that_is_renamed_before_its_slot_moves_is_in_every_checkpoint`.
+The first version looked only for a later delete, and so could hide a key that was renamed just before its slot moved.
+Test: `test_key_that_is_renamed_before_its_slot_moves_has_one_row`.
 
 Cost: a CRC for each written key, and one `CLUSTER NODES` a second for each written node, or one for each cut while it migrates or deletes keys, or has a refused slot. The names of hidden keys are in every
 resume token until the migration is resumed or they are deleted. A slot that returns to a node can cost one needless scan.

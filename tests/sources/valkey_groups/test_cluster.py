@@ -10,6 +10,7 @@ from valkey.crc import key_slot
 
 from crossfeed.model.errors import TransientError
 from crossfeed.sources.valkey.follower import Follower
+from crossfeed.sources.valkey.state import ResumeToken, decode_record
 from crossfeed.testbed.proxy import Proxy
 from crossfeed.testbed.servers.valkey_groups import ValkeyClusterNode
 from tests.background import run_repeatedly
@@ -84,6 +85,8 @@ class Cluster:
         run_commands(source.client, f"CLUSTER SETSLOT {slot} MIGRATING {target.node_id}")
         for key in list_keys(pair):
             run_commands(source.client, f"MIGRATE 127.0.0.1 {target.port} {key} 0 60000")
+        for key in source.client.execute_command("CLUSTER", "GETKEYSINSLOT", slot, 10):
+            source.client.execute_command("MIGRATE", "127.0.0.1", target.port, key, 0, 60000)
         for node in dict.fromkeys([target, *(node for node in self.nodes if node not in self.replicas)]):
             run_commands(node.client, f"CLUSTER SETSLOT {slot} NODE {target.node_id}")
         self.owners[pair] = target
@@ -550,22 +553,41 @@ def test_migrated_key_is_a_row_only_while_its_migration_is_not_aborted(cluster, 
     assert get_counts(replica) == cluster.counts
 
 
-def test_key_that_is_renamed_before_its_slot_moves_is_in_every_checkpoint(cluster, monkeypatch):
-    """The slot moves after a cut's offsets are chosen, and before its nodes are asked for their slots."""
+@pytest.mark.parametrize("migrate", [Cluster.migrate_keys, Cluster.migrate_atomically])
+@pytest.mark.parametrize("is_target_current", [False, True])
+def test_key_that_is_renamed_before_its_slot_moves_has_one_row(
+    cluster, monkeypatch, migrate, is_target_current
+):
+    """The source's stream, and optionally the target's, is applied only as far as a cut requires."""
 
-    def migrate_and_resolve(follower, duration):
-        if cluster.owners[pair] is source and follower.stream.offset >= offset:
-            source.client.rename(f"account:{{{pair}}}:2", f"account:{{{pair}}}:0")
-            cluster.migrate_keys(pair, target)
-        return resolve(follower, duration)
+    def advance_selected_stream(follower, duration):
+        if follower.stream.replication_id != info["master_replid"]:
+            return advance(follower, duration) if is_target_current else True
+        while follower.stream.received_offset < info["master_repl_offset"]:
+            follower.stream.receive(duration)
+        return follower.apply_until(info["master_repl_offset"])
 
     source, target = cluster.nodes
     pair = next(pair for pair, owner in cluster.owners.items() if owner is source)
+    names = [f"account:{{{pair}}}:{side}" for side in (0, 2, 3)]
+    for node in cluster.nodes:
+        node.client.config_set("repl-diskless-sync-delay", 0)
     with start_replica(source.url, TABLES) as replica:
-        source.client.rename(f"account:{{{pair}}}:0", f"account:{{{pair}}}:2")
-        offset, resolve = source.client.info("replication")["master_repl_offset"], Follower.resolve
-        replica.reopen()
-        monkeypatch.setattr(Follower, "resolve", migrate_and_resolve)
-        replica.catch_up()
-        assert cluster.owners[pair] is target
-        assert len(replica.rows["accounts"]) == 2 * PAIR_COUNT
+        # Until a stream's database is known, each write causes a read, which advances that stream.
+        replica.read_until(
+            lambda: (
+                all(
+                    node.selected_database == 0
+                    for node in decode_record(replica.checkpoint.resume_token, ResumeToken).nodes
+                )
+                or not all(map(cluster.try_transfer, range(PAIR_COUNT)))
+            )
+        )
+        source.client.rename(*names[:2])
+        info, advance = source.client.info("replication"), Follower.advance
+        source.client.rename(*names[1:])
+        migrate(cluster, pair, target)
+        monkeypatch.setattr(Follower, "advance", advance_selected_stream)
+        for _ in range(3):
+            wait_until(lambda: replica.read_batch(0.1))
+            assert len(replica.rows["accounts"]) == 2 * PAIR_COUNT

@@ -2,7 +2,7 @@
 
 Each primary has its own stream and copies. A transaction stays within one slot, so any *cut*, which is one
 exact offset for each node, holds whole transactions. Only a migration involves two nodes: the target gains a
-key, and then the source deletes it. So a cut is used only if it passes two tests.
+key, and then the source deletes it. So a cut is used only if it passes three tests.
 
 1. No key is in transit. If a node has deleted a key, every stream is received up to its node's current
    head. That includes the key's arrival if the delete was a migration, and the target is then advanced past
@@ -10,6 +10,8 @@ key, and then the source deletes it. So a cut is used only if it passes two test
 2. Nodes that have the same key agree on its value. Otherwise the source is behind, and is advanced past its
    delete. If its stream has none, as after a MIGRATE that timed out, the key's *owner* is the node that
    serves its slot to clients. Only that value counts.
+3. No key arrives before the transactions that wrote it. After an arrival, the other nodes are advanced past
+   their commands on that key, or to their heads after an atomic migration.
 
 A key counts only while its node serves or imports its slot. Neither the abort of an import nor its resumption
 is logged, so each cut asks a node that has such keys. It refuses to read them in between, so it is scanned
@@ -325,7 +327,9 @@ class Cluster(ServerGroup):
             raise TransientError(f"{self._context.label}: the cluster's primaries are changing.")
 
     def _find_required_offsets(self) -> dict[_Node, int] | None:
-        """Return None if the cut passes both tests, or else the known offsets that a better one needs."""
+        """Return None if the cut passes the tests, or else the known offsets that a better one needs."""
+        if offsets := self._find_departure_offsets():
+            return offsets
         absent_keys, conflicting_keys, deleting_nodes = set(), set(), set()
         remaining_keys = set()  # Those that some node still has after a delete, a conflict or an abort.
         for node in self._live_nodes:
@@ -353,7 +357,6 @@ class Cluster(ServerGroup):
         orphaned_keys = {key for key, number in unserved_keys.items() if number == _NO_OWNER}
         outdated_keys = conflicting_keys | orphaned_keys
         self._receive_heads()
-        offsets = {}
         for node in self._live_nodes:
             stream = node.follower.stream
             for command, end_offset in stream.peek(stream.offset, stream.received_offset):
@@ -373,6 +376,26 @@ class Cluster(ServerGroup):
             if key in orphaned_keys or (key in self._committed_owners and key not in conflicting_keys)
         } | self._find_owners(conflicting_keys)
         return None if self._owners.keys() >= conflicting_keys else {}
+
+    def _find_departure_offsets(self) -> dict[_Node, int]:
+        """Return the offsets that test 3 requires for the arrivals since the last call."""
+        interpreters = {node: node.follower.interpreter for node in self._live_nodes}
+        importers = {
+            n: item for n, item in interpreters.items() if item.arrived_keys or item.has_ended_import
+        }
+        if importers:
+            self._receive_heads()
+        offsets: dict[_Node, int] = {}
+        for importer, interpreter in importers.items():
+            for node in interpreters.keys() - {importer}:
+                stream = node.follower.stream
+                for command, end_offset in stream.peek(
+                    offsets.get(node, stream.offset), stream.received_offset
+                ):
+                    if interpreter.has_ended_import or not interpreter.arrived_keys.isdisjoint(command):
+                        offsets[node] = end_offset
+            interpreter.arrived_keys, interpreter.has_ended_import = set(), False
+        return offsets
 
     def _find_aborted_imports(self) -> set[bytes]:
         """Return the keys that a node still has, although it neither serves nor imports their slot."""

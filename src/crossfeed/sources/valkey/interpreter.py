@@ -35,6 +35,8 @@ class Interpreter:
         selected_database: The stream's current database. While it is None, every write marks its keys.
         is_in_transaction: Whether the last command is between MULTI and EXEC.
         imports: The slots that a cluster node is importing atomically.
+        arrived_keys: The tables' keys that MIGRATE has brought. The caller clears it.
+        has_ended_import: Whether an atomic import has ended. The caller clears it.
     """
 
     def __init__(
@@ -47,6 +49,8 @@ class Interpreter:
         self.selected_database = selected_database
         self.is_in_transaction = False
         self.imports: ImportedRanges = {}
+        self.arrived_keys: set[bytes] = set()
+        self.has_ended_import = False
         self._tables = tables
         self._hash_tables = [table for table in tables if table.layout.is_hash]
         self._string_tables = [table for table in tables if not table.layout.is_hash]
@@ -108,6 +112,7 @@ class Interpreter:
             self._track_transaction,
             self._swap_databases,
             self._track_import,
+            self._import_key,
         ):
             return handler
         is_keyless = handler in (self._flush_database, self._scan_tables)
@@ -141,6 +146,7 @@ class Interpreter:
         is_migration_step = command[1:2] == [b"SYNCSLOTS"] and len(command) > 2
         if is_migration_step:
             self.imports = update_imports(self.imports, command)
+        self.has_ended_import |= is_import_end(command)
         if is_import_end(command) or not is_migration_step:  # Until now, reads did not see the slots' keys.
             self._scan_tables(command)
 
@@ -149,6 +155,8 @@ class Interpreter:
         key, replaces = command[1], b"REPLACE" in map(bytes.upper, command[4:])
         if not replaces and any(isinstance(t.get(key), bytes) for t in self._match_tables(self._tables, key)):
             self._scan_tables(command)
+        if any(table.match(key) for table in self._tables):
+            self.arrived_keys.add(key)
         self._mark_arguments(command)
 
     def _flush_database(self, command: Command) -> None:
