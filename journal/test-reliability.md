@@ -26,3 +26,9 @@ A query thread with a low priority can stall its process, because it holds the G
 busy processes on one core, another thread's longest wait was 42 ms at niceness 0, 104 ms at 5, 259 ms at 10 and 859 ms
 at 15 (8 s each, one run, in a synthetic program). That may be why a read of `crossfeed.positions` took 1.5 s in those
 runs. It was not confirmed in a gateway.
+
+## Repeating the export test
+
+`test_export_stays_exact_with_the_sources_on_another_host` had failed once in CI, and the cause that was then fixed was inferred (TEST-5). At 9867891 it passed
+20 of 20 runs, one at a time, in 54 to 129 s each, at load averages of 20 to 228 on 32 cores. That does not prove the inferred cause: a failure in one run of
+ten would still pass 20 in a row 12% of the time.

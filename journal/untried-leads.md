@@ -14,7 +14,5 @@ From the independent testers and the developers. Each is a suspicion from readin
 - **PostgreSQL.** `pg_upgrade`. A new inheritance child under `CREATE INDEX` held other views for 10 s. Releasing the previous database
   may race with a URL edit that is quickly reverted. A cut of the active capture's link to its source cost 11.4 s.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
-- **Cluster.** `verify --repair` during an automatic rebuild that has already copied the damaged mirrors. An upgrade with separate `crossfeed node`
-  processes. The exporter under lost replies or wrong clocks.
-- **Fault tests.** The cluster fault tests never reach their first fault with about 0.6 cores each. The export test that once failed has not
-  been repeated many times.
+- **Cluster.** An upgrade with separate `crossfeed node` processes. The exporter under lost replies.
+- **Fault tests.** The cluster fault tests never reach their first fault with about 0.6 cores each.

@@ -10,7 +10,7 @@ from crossfeed.config.pipeline import Config
 from crossfeed.config.sources import TableConfig
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.concurrency import map_in_threads
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.model.names import match_name
 from crossfeed.model.plan import Mirror
 from crossfeed.model.predicates import unite_predicates
@@ -80,6 +80,8 @@ class SourceCatalog:
         self._config = config
         self._pipeline_id = pipeline_id
         self._descriptions: dict[tuple[str, tuple[str, ...]], TableDescription] = {}
+        self._table_errors: dict[tuple[str, tuple[str, ...]], TransientError] = {}
+        self._source_errors: dict[str, TransientError | None] = {}
 
     def create_source(self, shard_id: ShardId) -> Source:
         config = self._config.sources[shard_id.source]
@@ -97,7 +99,7 @@ class SourceCatalog:
             )
         key = (source_name, tuple(name_parts))
         if key not in self._descriptions:
-            shards = self._query_shards(source_name, lambda source: source.describe_table(name_parts))
+            shards = self._describe_shards(*key)
             schema = shards[0].schema
             if len(shards) > 1:
                 names = [schema.name]
@@ -138,6 +140,28 @@ class SourceCatalog:
             any(item.has_session_history for item in shards),
         )
         return AccessEstimate(row_count, profile)
+
+    def _describe_shards(self, source_name: str, name_parts: tuple[str, ...]) -> list[TableDescription]:
+        """A failure is cached too, or each view of an unreachable source would wait for its own timeout."""
+        if error := self._table_errors.get((source_name, name_parts)) or self._find_outage(source_name):
+            raise error
+        try:
+            return self._query_shards(source_name, lambda source: source.describe_table(name_parts))
+        except TransientError as error:
+            self._table_errors[source_name, name_parts] = error
+            raise
+
+    def _find_outage(self, source_name: str) -> TransientError | None:
+        """Once a table has failed, return the error of a request that needs no table."""
+        if source_name not in self._source_errors and any(
+            key[0] == source_name for key in self._table_errors
+        ):
+            try:
+                self._query_shards(source_name, lambda source: source.fetch_identity([]))
+                self._source_errors[source_name] = None
+            except TransientError as error:
+                self._source_errors[source_name] = error
+        return self._source_errors.get(source_name)
 
     def _query_shards(self, source_name: str, query: Callable[[Source], ResultT]) -> list[ResultT]:
         shards = range(len(self._config.sources[source_name].urls))
