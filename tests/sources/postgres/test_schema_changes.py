@@ -185,7 +185,14 @@ def test_log_of_the_other_tables_continues_through_ddl(database, replica, statem
 
 @pytest.mark.parametrize(
     "statement",
-    [REWRITE_COLUMN, f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}", RENAME_ENUM_VALUE],
+    [
+        REWRITE_COLUMN,
+        f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}",
+        RENAME_ENUM_VALUE,
+        "ALTER TABLE orders RENAME TO old; CREATE TABLE orders (LIKE old INCLUDING ALL)",
+        "CREATE SCHEMA archive; ALTER TABLE orders SET SCHEMA archive",
+        "ALTER SCHEMA public RENAME TO archive",
+    ],
 )
 def test_no_checkpoint_passes_ddl_whose_commit_is_not_yet_visible(database, replica, statement):
     with database.hold_commit_invisible(statement):

@@ -108,6 +108,9 @@ WITH RECURSIVE roots AS (
             ) ORDER BY indexrelid), '[]') FROM pg_index WHERE indrelid = c.oid
                 AND (indisprimary OR indisreplident) AND indimmediate AND indisvalid)
         ) ORDER BY c.oid <> root, c.oid) FROM tree JOIN pg_class c USING (oid) WHERE root = roots.oid),
+        'name_xmaxes', (SELECT ARRAY[t.xmax::text::int8, n.xmax::text::int8] FROM pg_class c
+            JOIN pg_type t ON t.oid = reltype JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE c.oid = roots.oid),
         'membership', (SELECT membership FROM memberships WHERE prrelid = roots.oid)
     ) ORDER BY name), '{}') FROM roots),
     'types', (SELECT coalesce(json_object_agg(oid, json_build_object(
@@ -243,11 +246,16 @@ class PublishedFilter(msgspec.Struct, frozen=True):
 
 
 class CatalogTable(msgspec.Struct, frozen=True):
-    """A table. `relations` are the table itself followed by its partitions or children at every level."""
+    """A table. `relations` are the table itself followed by its partitions or children at every level.
+
+    `name_xmaxes` are those of the rows of its row type and its schema, which any change of its name updates.
+    Its row in `pg_class` is also updated by harmless DDL.
+    """
 
     columns: dict[str, CatalogColumn]
     relations: tuple[CatalogRelation, ...]
     membership: Membership | None
+    name_xmaxes: tuple[int, ...] = ()
 
     @property
     def root(self) -> CatalogRelation:

@@ -324,6 +324,7 @@ class SchemaMonitor:
             yield column.xmax
             for member in iterate_members(column.type_oid, catalog.types):
                 yield from member.enum_xmaxes
+        yield from table.name_xmaxes
         yield from (relation.link_xmax for relation in table.relations)
         if table.membership:
             yield table.membership.xmax
