@@ -12,4 +12,8 @@ No complete fix exists: the server's `CheckCmdReplicaIdentity` fails the stateme
 capture cannot act before the DDL commits without an event trigger, which needs a superuser. So updates fail until capture
 notices, and for as long as it is stopped or does not own the publication.
 
-Cost: one more catalog query per session. Tests: `test_source_writes.py`, whose last test is expected to fail.
+A later tester of PostgreSQL found a trigger that removes nothing: a new partition of a table whose only key is
+`REPLICA IDENTITY USING INDEX`. It stays open. Refusing that table would stop pipelines that follow the released manual and
+set each partition's identity, and publishing partitions one by one would need ownership of each new one.
+
+Cost: one more catalog query per session. Tests: `test_source_writes.py`, whose last two tests are expected to fail.

@@ -37,3 +37,15 @@ def test_update_succeeds_while_capture_is_stopped(orders):
     with orders.replicate("orders"):
         orders.execute("ALTER TABLE orders DROP CONSTRAINT orders_pkey")
     assert orders.execute(UPDATE).rowcount == 100
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="a new partition inherits no replica identity")
+def test_update_of_a_new_partition_succeeds_without_a_primary_key(database):
+    database.execute("""
+        CREATE TABLE orders (id int NOT NULL UNIQUE, amount int) PARTITION BY LIST (id);
+        ALTER TABLE orders REPLICA IDENTITY USING INDEX orders_id_key""")
+    with database.replicate("orders"):
+        database.execute(
+            "CREATE TABLE orders_0 PARTITION OF orders DEFAULT; INSERT INTO orders VALUES (1, 1)"
+        )
+    assert database.execute(UPDATE).rowcount == 1
