@@ -9,10 +9,17 @@ with a partitioned table, or one whose `relhassubclass` is set, must reach the l
 Rejected, by reading the server's source: the counter of deleted `pg_inherits` rows would avoid most of these delays, but
 a backend may report it 10 s late, and a crash resets it.
 
-What remains: a join and a departure within one batch of a running capture, with a position between the two; and an only
-child of an ordinary table, if `ANALYZE` clears the flag before capture returns. Closing the first needs positions at
-exactly the LSNs of readings, which the server does not give for a snapshot. Closing the second would make every backlog
-of every table one version. `test_only_child_that_left_before_an_analyze_is_noticed` is expected to fail.
+An ordinary table's only child seemed to leave no trace once `ANALYZE` had cleared the flag. But setting and clearing it are
+transactional updates, so the `xmin` of the table's row in `pg_class` changes. A session that finds another `xmin` than the
+stored one now skips to the head, as does any reading that finds the flag newly set. Within a session `xmin` is ignored: a
+table that is often truncated would keep a late log from every checkpoint. An earlier release stored no `xmin`, which counts
+as unchanged. Test: `test_only_child_that_left_before_an_analyze_is_noticed`.
+
+What remains: a join and a departure between two readings of a connected capture, with a position between the two. A dropped
+partition leaves no visible catalog row, and `pgoutput` sends nothing for DDL. Readings just before and after each position
+would only narrow the window. Closing it takes a lock on the parent from one reading to the next, which would block the
+application's `DETACH`. One case of `test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked` is expected
+to fail.
 
 Cost: such a shard's backlog is one version, and is read again if capture fails meanwhile. With a late log, its position
 stands still for the length of the delay after each reconnection.

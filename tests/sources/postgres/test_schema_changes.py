@@ -299,9 +299,40 @@ def test_no_checkpoint_lacks_a_partition_that_joined_and_left_during_an_outage(
     assert_no_checkpoint_between(database, replica, join, leave)
 
 
-@pytest.mark.xfail(strict=True, reason="the catalog has no trace of the child")
 def test_only_child_that_left_before_an_analyze_is_noticed(database, replica):
     assert_no_checkpoint_between(database, replica, ADD_CHILD, "DROP TABLE child; ANALYZE plain")
+
+
+@pytest.mark.parametrize(
+    ("join", "leave"),
+    [
+        (ADD_CHILD.replace("plain", "orders"), "DROP TABLE child"),
+        pytest.param(
+            f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}",
+            "DROP TABLE spare",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the catalog has no trace of it"
+            ),
+        ),
+    ],
+)
+def test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked(
+    database, replica, monkeypatch, join, leave
+):
+    def read_part_and_leave(duration):
+        monkeypatch.undo()
+        part = wait_until(lambda: (item := log.read_part(duration)) and item.lsn >= joined_lsn and item)
+        database.execute(leave)
+        left_lsns.append(replica.session.fetch_head()[1])
+        return part
+
+    replica.catch_up()
+    database.execute(join)
+    log, left_lsns, (_, joined_lsn) = replica.session._log, [], replica.session.fetch_head()
+    monkeypatch.setattr(log, "read_part", read_part_and_leave)
+    replica.session._monitor._read_at = float("inf")  # A slow run must not count as a pause.
+    replica.read_until(lambda: left_lsns)
+    assert replica.checkpoint.position.offset >= left_lsns[0]
 
 
 @pytest.mark.xfail(strict=True, raises=DataError, reason="the partition may have been unlogged meanwhile")

@@ -87,7 +87,7 @@ WITH RECURSIVE roots AS (
             'persistence', relpersistence, 'replica_identity', relreplident,
             'file_node', relfilenode::int8, 'toast_oid', reltoastrelid::int8,
             'link_xmin', tree.xmin::text::int8, 'link_xmax', tree.xmax::text::int8,
-            'has_subclass', relhassubclass,
+            'has_subclass', relhassubclass, 'xmin', c.xmin::text::int8,
             'has_virtual_column', EXISTS (
                 SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped),
             'parent_oid', tree.parent::int8, 'bound', coalesce(pg_get_expr(relpartbound, 0), ''),
@@ -188,7 +188,8 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     `bound` is a partition's `FOR VALUES` clause or `DEFAULT`. `partition_key` has a partitioned table's key
     columns, with an empty name for an expression, or for a column with its own operator class or collation.
     `membership` is the relation's own. The tables of an inheritance tree are published one by one.
-    `has_subclass` stays set after the last child has left, until the table is analyzed.
+    `has_subclass` stays set after the last child has left, until the table is analyzed. Setting and clearing
+    it both change `xmin`, which is 0 if an earlier release stored the row.
     """
 
     oid: int
@@ -207,6 +208,7 @@ class CatalogRelation(msgspec.Struct, frozen=True):
     membership: Membership | None = None
     has_subclass: bool = False
     has_virtual_column: bool = False
+    xmin: int = 0
 
     @property
     def is_publishable(self) -> bool:

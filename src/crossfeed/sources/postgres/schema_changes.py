@@ -369,6 +369,8 @@ class SchemaMonitor:
                 continue
             column_names = self._list_monitored_columns(table)
             self._accept_partitions(connection, table.name, old, new)
+            if self._may_have_missed_child(old.tables[table.name].root, new.tables[table.name].root):
+                self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
             for cause in _find_table_gaps(old.tables[table.name], new.tables[table.name], column_names):
                 self.min_checkpoint_lsn = fetch_head_lsn(connection)
                 self.add_gap(table.name, cause)
@@ -379,6 +381,17 @@ class SchemaMonitor:
             if any(old_columns[name].xmin != new_columns[name].xmin for name in column_names):
                 self.schema.altered_until[table.name] = fetch_head_lsn(connection)
         self.schema.catalog = new
+
+    def _may_have_missed_child(self, old: CatalogRelation, new: CatalogRelation) -> bool:
+        """Return whether an ordinary table's first child may have joined and left between two readings.
+
+        TRUNCATE changes `xmin` too, and could keep a late log from every checkpoint. So `xmin` counts only at
+        the start of a session.
+        """
+        is_first_reading = self._read_at == float("-inf")
+        return new.kind == "r" and (
+            new.has_subclass > old.has_subclass or (is_first_reading and old.xmin not in (0, new.xmin))
+        )
 
     def _accept_partitions(self, connection: Connection, name: str, old: Catalog, new: Catalog) -> None:
         schema, kept_oids = self.schema, _find_kept_oids(old.tables[name], new.tables[name])
