@@ -98,5 +98,7 @@ def test_backfill_of_a_locked_table_without_a_key_blocks_no_other_backfill(tmp_p
                 pipeline.wait_for(lambda: pipeline.list_builds("events_notes"))
                 locker.execute("BEGIN; LOCK events")
             pipeline.wait_for(lambda: pipeline.query("SELECT note FROM orders_notes") == [(None,)])
-            locker.execute("COMMIT")
-            pipeline.wait_for(lambda: pipeline.query("SELECT note FROM events_notes") == [("a",)])
+            pipeline.wait_for(lambda: locker.execute("SELECT 1 FROM pg_locks WHERE NOT granted").fetchall())
+            locker.execute("INSERT INTO events VALUES (1, 'a'); COMMIT")
+            pipeline.wait_for(lambda: pipeline.query("SELECT note FROM events_notes") == [("a",)] * 2)
+            assert "lock timeout" not in pipeline.log_path.read_text(), "the retry has ended the session"

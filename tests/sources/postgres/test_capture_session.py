@@ -6,17 +6,20 @@ import threading
 import pyarrow as pa
 import pytest
 
+from crossfeed.cluster.capture.backfill import store_differences
 from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.lookups import LookupService
 from crossfeed.cluster.capture.session import CaptureSession
+from crossfeed.cluster.capture.shared_mirrors import SharedMirrors
 from crossfeed.cluster.messages import LookUpRows
-from crossfeed.model.errors import TransientError
+from crossfeed.model.changes import build_deletes
+from crossfeed.model.errors import TableLockedError, TransientError
 from crossfeed.model.positions import Position
 from crossfeed.storage.encoding import compress_table, decompress_table
 from crossfeed.storage.metadata_store import SqliteMetadataStore
 from crossfeed.storage.object_store import LocalObjectStore
 from crossfeed.storage.owned_record import OwnedRecord
-from crossfeed.storage.records import CaptureRecord, Catalog, ShardId, ViewSnapshot
+from crossfeed.storage.records import Backfill, CaptureRecord, Catalog, ShardId, ViewSnapshot
 from crossfeed.storage.segments import Stream, read_changes, read_segment
 from tests.waiting import wait_until
 
@@ -106,3 +109,21 @@ def test_failed_lookups_leave_the_session_running_and_a_reply_has_its_own_cost(o
     assert replies[1].query_count == 3 and 0 < replies[1].source_byte_count < 1000
     [total] = [total for total in capture.totals.get_counters().egress if total.cause == "lookup"]
     assert total.forwarded_byte_count == sum(len(reply.rows) for reply in replies)
+
+
+def test_repair_of_a_locked_table_stores_no_object_that_would_prevent_a_retry(orders, tmp_path, monkeypatch):
+    capture = Capture(orders, tmp_path)
+    keys = pa.table({"id": [1]})
+    monkeypatch.setattr(SharedMirrors, "delete_other_keys", lambda _: [build_deletes(keys, capture.table)])
+    with orders.replicate("orders") as replica, orders.connect() as migration:
+        backfill = Backfill(
+            table=capture.table,
+            builds=(),
+            start=replica.checkpoint,
+            start_sequence=0,
+            stream=Stream("scan"),
+            repair_number=1,
+        )
+        migration.execute("BEGIN; LOCK orders")
+        with pytest.raises(TableLockedError):
+            next(store_differences(orders.source, replica.session, capture.store, backfill, capture.views))

@@ -93,7 +93,9 @@ def store_differences(
     parts: Iterator[tuple[Changes, LogOffset]]
     if table.primary_key:
         deletes = ((changes, backfill.start.position.log_offset) for changes in mirrors.delete_other_keys())
-        parts = chain(deletes, diff_table(source, session, table, backfill.start, mirrors.read_agreed_rows))
+        differences = diff_table(source, session, table, backfill.start, mirrors.read_agreed_rows)
+        # The source is read before any object is stored, so that this session can retry a locked table.
+        parts = chain(deletes, [next(differences)], differences)
     else:
         parts = diff_keyless_table(
             session, table, backfill.start, mirrors.read_agreed_rows if builds else None

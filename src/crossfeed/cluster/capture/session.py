@@ -301,8 +301,7 @@ class CaptureSession:
                 if self._stored_objects:  # They are lost if the session ends before the log reaches them.
                     continue
                 for backfill, error in locked:
-                    # Only a new session can continue a stream, or take a keyless table's snapshot again.
-                    if backfill.stream.prefix in self._written_prefixes or not backfill.table.primary_key:
+                    if backfill.stream.prefix in self._written_prefixes:  # Only a new session can resume it.
                         raise error
                 locked = self._run_unlocked_backfills([backfill for backfill, _ in locked])
 
