@@ -316,3 +316,15 @@ def test_write_to_an_unread_published_table_waits_for_no_lock(database, members)
         database.execute("INSERT INTO audit.plain VALUES (1); INSERT INTO audit.parts VALUES (1)")
         assert_orders_go_on(database, replica, [])
         assert not replica.table_gaps
+
+
+def test_new_child_under_an_index_build_defers_only_its_table(database):
+    database.execute("CREATE TABLE history_0 (PRIMARY KEY (id)) INHERITS (history)")
+    with replicate(database, "orders", "history") as replica:
+        database.execute("CREATE TABLE history_1 (PRIMARY KEY (id)) INHERITS (history)")
+        with database.connect() as migration:
+            migration.execute("BEGIN; CREATE INDEX ON history_1 (rate)")
+            assert_orders_go_on(database, replica, ["history"])
+        replica.read_until(lambda: not replica.table_errors)
+        database.execute("INSERT INTO history_1 VALUES (1, 1)")
+        database.assert_replicated(replica)

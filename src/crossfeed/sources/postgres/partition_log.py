@@ -29,6 +29,7 @@ import numpy as np
 import psycopg
 
 from crossfeed.model.changes import Changes, RangeDelete
+from crossfeed.model.errors import TableRedefinedError
 from crossfeed.sources.postgres.backfill import copy_rows
 from crossfeed.sources.postgres.blocked_tables import BlockedTables
 from crossfeed.sources.postgres.connection import LONG_TIMEOUT_SECONDS, Connection, ConnectionPool
@@ -192,7 +193,13 @@ class PartitionLog:
             with self._pool.acquire() as connection:
                 check_prerequisites(connection, monitor.schema.catalog, tables)
                 if statement := build_publication_statement(connection, monitor.schema.catalog, tables):
-                    connection.query(statement)
+                    try:
+                        connection.query(f"SET LOCAL lock_timeout = '500ms'; {statement}")
+                    except psycopg.errors.LockNotAvailable:
+                        # The next session waits for the lock, and can defer the table.
+                        raise TableRedefinedError(
+                            f"{connection.context.label}: a new inheritance child is locked"
+                        ) from None
                 for name in {item.table_name for item in children}:
                     oids = [item.oid for item in children if item.table_name == name]
                     self._blocked.wait_for_child_writers(connection, name, oids)
