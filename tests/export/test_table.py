@@ -117,6 +117,19 @@ def test_emptied_table_keeps_no_rows_on_disk_and_keeps_other_files(storage, expo
         assert read_rows(export).shape == (0, 3)
 
 
+def test_files_are_collected_after_a_clock_that_was_ahead_is_corrected(storage, export):
+    view, now = RandomView(storage), 86_400.0
+    exporter = TableExporter(storage, "view", export, 1, clock=lambda: now)
+    view.commit_changes(insert_count=50)
+    exporter.export_latest_version()
+    view.commit_changes(delete_count=50)
+    for index in range(3):
+        assert get_size(export, "*.parquet")
+        now = 300.0 * index
+        exporter.export_latest_version()
+    assert not get_size(export, "*.parquet")
+
+
 def test_edited_view_replaces_rows_and_schema_in_one_commit(storage, export):
     old, exporter = RandomView(storage), TableExporter(storage, "view", export, 1)
     for _ in range(2):

@@ -171,9 +171,11 @@ class TableLog:
 
     def collect_garbage(self) -> None:
         """Delete the versions before the newest checkpoint that is older than `retention_seconds`."""
-        expired = [
-            item for item in self._checkpoints if self._clock() - item.created_at >= self._retention_seconds
+        now = self._clock()  # A later `created_at` is from a clock that was ahead, and would not expire.
+        self._checkpoints = [
+            replace(item, created_at=min(item.created_at, now)) for item in self._checkpoints
         ]
+        expired = [item for item in self._checkpoints if now - item.created_at >= self._retention_seconds]
         if not expired or (oldest := expired[-1]).number <= self._collected_number:
             return
         names = sorted(name.removeprefix("./") for name in self.store.list_names(""))
