@@ -7,6 +7,7 @@ up. It copies segments as they are registered, and reports a gap if it was too l
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from crossfeed.storage.records import CaptureRecord, Cursor, ShardId
 from crossfeed.storage.segments import read_changes, read_segment
 
 _POLL_INTERVAL = 0.1
+_THREAD_COUNT = 16
 
 
 class IncompleteLogError(TransientError):
@@ -105,11 +107,9 @@ class LogCopy:
                 self._copy_new_segments()
 
     def _copy_new_segments(self) -> None:
-        record = self._fetch_record()
-        log = record.log
-        # A released segment can be read until it is collected, if the record still has its writer.
-        first_sequence = max(self._next_sequence or log.first_sequence, min(log.writers, default=(0, 0))[0])
-        for sequence in range(first_sequence, log.next_sequence):
+        def copy_segment(sequence: int) -> None:
+            if self._is_closed.is_set():
+                return
             name = log.get_name(sequence)
             try:
                 self._objects.put(name, self._storage.objects.get(name))
@@ -117,6 +117,13 @@ class LogCopy:
             except ObjectNotFoundError:
                 if sequence >= self._fetch_record().log.first_sequence:
                     raise
-            self._next_sequence = sequence + 1
+
+        record = self._fetch_record()
+        log = record.log
+        # A released segment can be read until it is collected, if the record still has its writer.
+        first_sequence = max(self._next_sequence or log.first_sequence, min(log.writers, default=(0, 0))[0])
+        sequences = [item for item in range(first_sequence, log.next_sequence) if item not in self._names]
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            list(executor.map(copy_segment, sequences))
         self._next_sequence = log.next_sequence
         self._position = record.checkpoint.position if record.checkpoint else None
