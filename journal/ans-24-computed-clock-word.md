@@ -21,7 +21,8 @@ every query of a view, so it was not built.
 
 **Cost and limits:** Without a view, four regular expressions for each value, and one or two more analyses, which are cached. A cast
 that is grouped by in another spelling, such as `d::date` and `CAST(d AS date)`, is refused. Functions that call an input function
-themselves, such as `json_to_record`, are not covered.
+themselves, such as `json_to_record`, have no cast to rewrite. They are refused if a literal or a parameter has the word. If the word is
+also computed, it still has the statement's time: `test_word_computed_in_a_document_has_the_time_of_the_transaction` is expected to fail.
 
 **Test:** `test_word_computed_without_a_view_has_the_time_of_the_transaction`,
 `test_computed_cast_that_postgres_merges_with_another_spelling_is_refused`

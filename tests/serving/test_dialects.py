@@ -175,6 +175,22 @@ def test_computed_cast_that_postgres_merges_or_moves_is_accepted(connection, tem
     assert str(fetch_value(connection, sql)) == "2024-01-31"
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        """json_to_record('{"day": "WORD"}') r(day date)""",
+        """json_populate_record(NULL::freight, '{"day": "WORD"}')""",
+        """json_value('"WORD"', '$' RETURNING date) day""",
+        """json_table('{"day": "WORD"}', '$' COLUMNS (day date))""",
+    ],
+)
+def test_word_in_a_document_that_is_read_as_a_date_is_refused(connection, source):
+    sql = f"SELECT day FROM {source}"
+    assert str(fetch_value(connection, sql.replace("WORD", "2024-01-31"))) == "2024-01-31"
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="today"):
+        connection.execute(sql.replace("WORD", "today"))
+
+
 def test_computed_cast_that_postgres_merges_with_another_spelling_is_refused(connection):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="spelling"):
         connection.execute("SELECT w::timestamptz FROM reverse('won') w GROUP BY CAST(w AS timestamptz)")

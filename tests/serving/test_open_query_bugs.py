@@ -31,3 +31,10 @@ def test_group_that_having_removes_causes_no_error_in_duckdbs_dialect(tmp_path):
 def test_negative_zero_keeps_its_sign(connection, output):
     sql = f"SELECT {output} FROM (SELECT tier, -(order_id * 0::float8) AS zero FROM freight) zeros"
     assert "-0" in str(connection.execute(sql).fetchone())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the function reads the word without a cast")
+def test_word_computed_in_a_document_has_the_time_of_the_transaction(connection):
+    with connection.transaction():
+        sql = "SELECT at = now() FROM json_to_record(json_build_object('at', 'no' || 'w')) r(at timestamptz)"
+        assert connection.execute(sql).fetchone() == (True,)

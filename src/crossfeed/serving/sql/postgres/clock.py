@@ -127,8 +127,24 @@ def refuse_computed_words(analysis: Analysis, tokens: Sequence[Token], parameter
     """Raise SqlError if a `CLOCK_WORD` that remains in a string may be cast to a date or a time."""
     texts = [token.text for token in tokens if token.kind is TokenKind.STRING]
     texts += [value.decode(errors="replace") for value in parameters.values if value]
-    if any(map(CLOCK_WORD.search, texts)) and any(node["node"] != "CONST" for node in _list_inputs(analysis)):
+    if any(map(CLOCK_WORD.search, texts)) and (
+        any(node["node"] != "CONST" for node in _list_inputs(analysis))
+        or any(_reads_time_from_document(analysis, node) for node in list_nodes(analysis))
+    ):
         raise SqlError(SqlState.FEATURE_NOT_SUPPORTED, COMPUTED_WORD_MESSAGE)
+
+
+def _reads_time_from_document(analysis: Analysis, node: RawNode) -> bool:
+    """Return whether `node` may read a field of JSON or XML as a type that `accepts_clock_words`."""
+    if node["node"] == "FUNCEXPR":
+        return "_populate_record" in analysis.catalog.get_function(int(node["funcid"])).name
+    if node["node"] == "JSONRETURNING":
+        oids = [node["typid"]]
+    elif node["node"] in ("RANGETBLFUNCTION", "TABLEFUNC"):
+        oids = node.get("funccoltypes", node.get("coltypes", ()))[1:]  # The first item is the list's type.
+    else:
+        return False
+    return any(accepts_clock_words(analysis.catalog.get_type(int(oid))) for oid in oids)
 
 
 def _list_inputs(analysis: Analysis) -> list[RawNode]:
