@@ -163,7 +163,7 @@ def _find_difference(expected, actual, is_ordered):
         exact_values = [repr(value) for value, tolerance in pairs if not tolerance]
         floats = [value for value, tolerance in pairs if tolerance]
         return exact_values, [
-            (str(text), 0) if text in (None, "NaN") else ("", float(text)) for text in floats
+            (str(text), 0) if text in (None, "NaN") else ("", float(text), text) for text in floats
         ]
 
     row_lists = [

@@ -205,3 +205,15 @@ def test_zero_keeps_its_sign_in_extrema_and_distinct_on(reference, any_gateway):
         ),
     ]
     check_equal_answers(reference, any_gateway, queries)
+
+
+def test_clock_word_that_is_also_used_as_text_stays_text(reference, unsharded_gateway):
+    source = "FROM (SELECT id, d, CASE id % 3 WHEN 1 THEN 'today' ELSE 'later' END AS label FROM typed) s"
+    queries = [
+        f"SELECT id, d <= 'today', label = 'today' {source} ORDER BY (label) = 'today' DESC, id",
+        f"SELECT id, label = 'today', d = 'today' {source} ORDER BY (d) = 'TODAY', id",
+        f"SELECT label = 'today', d < 'today' {source} GROUP BY d < 'today', label = 'today'",
+    ]
+    check_equal_answers(reference, unsharded_gateway, queries)
+    with unsharded_gateway.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute(f"SELECT id {source} WHERE 'today' IN (label, d)")

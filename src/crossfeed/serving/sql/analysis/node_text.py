@@ -39,9 +39,13 @@ def find_table_oids(text: str) -> frozenset[int]:
     return frozenset(map(int, re.findall(r":rtekind\s0\s:relid\s(\d+)", text)))
 
 
+def remove_locations(text: str) -> str:
+    return _LOCATION.sub("", text)
+
+
 def are_trees_equal(first_text: str, second_text: str) -> bool:
     """Return whether two trees differ only in their offsets into the query's text."""
-    return _LOCATION.sub("", first_text).split() == _LOCATION.sub("", second_text).split()
+    return remove_locations(first_text).split() == remove_locations(second_text).split()
 
 
 def decode_name(token: str) -> str:

@@ -5,13 +5,14 @@ would the words such as `today` that the input functions of dates and times acce
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from typing import Any
 
 from crossfeed.model.types import quote_literal
 from crossfeed.serving.errors import SqlError, SqlState, limit_nesting
 from crossfeed.serving.sql.analysis.catalog import RunQuery
 from crossfeed.serving.sql.analysis.datums import find_string_literal
-from crossfeed.serving.sql.analysis.node_text import RawNode, parse_node_text
+from crossfeed.serving.sql.analysis.node_text import RawNode, parse_node_text, remove_locations
 from crossfeed.serving.sql.commands import Parameters
 from crossfeed.serving.sql.lexer import Token, TokenKind, join_tokens
 from crossfeed.serving.sql.postgres.analyzer import Analysis
@@ -60,10 +61,11 @@ class ClockWordReplacer:
         self._run_query = run_query
         self._get_transaction_time = get_transaction_time
 
-    def replace_in_literals(self, analysis: Analysis, includes_text: bool) -> str:
+    def replace_in_literals(self, analysis: Analysis, includes_text: bool, includes_merged: bool) -> str:
         """Return the query's text, with the values in the literals that are read as dates or times.
 
         `includes_text` adds those of type text, which PostgreSQL casts when it runs the query.
+        `includes_merged` adds those that `find_merged_literals` guesses.
         """
 
         def replace_literal(literal: str, pg_type: PgType) -> str:
@@ -71,7 +73,7 @@ class ClockWordReplacer:
 
         if not CLOCK_WORD.search(analysis.sql):
             return analysis.sql
-        return _replace_literals(analysis, replace_literal)
+        return _replace_literals(analysis, replace_literal, includes_merged)
 
     def replace_in_parameters(self, parameters: Parameters, types: Sequence[PgType]) -> Parameters:
         values = list(parameters.values)
@@ -95,6 +97,20 @@ class ClockWordReplacer:
         return CLOCK_WORD.sub(lambda match: values[match[0].lower()] or "", text)
 
 
+def differ_only_in_times(first: Analysis, second: Analysis) -> bool:
+    """Return whether two trees are equal but for the constants that are read as dates or times."""
+
+    def mask_times(analysis: Analysis) -> RawNode:
+        nodes = list_nodes(replace(analysis, tree_text=remove_locations(analysis.tree_text)))
+        for node in nodes:
+            if is_time_input(analysis, node):
+                node.get("arg", node).pop("constvalue", None)
+        return nodes[0]
+
+    with limit_nesting():
+        return mask_times(first) == mask_times(second)
+
+
 def normalize_time_literals(analysis: Analysis, run_query: RunQuery) -> str:
     """Return the query's text, with dates and times that mean the same under every TimeZone and DateStyle."""
 
@@ -104,17 +120,19 @@ def normalize_time_literals(analysis: Analysis, run_query: RunQuery) -> str:
         [(text,)] = run_query(f"SELECT CAST({literal} AS {get_cast_name(pg_type)})")
         return quote_literal(text or "")
 
-    return _replace_literals(analysis, normalize_literal)
+    return _replace_literals(analysis, normalize_literal, includes_merged=True)
 
 
-def _replace_literals(analysis: Analysis, replace_literal: Callable[[str, PgType], str]) -> str:
+def _replace_literals(
+    analysis: Analysis, replace_literal: Callable[[str, PgType], str], includes_merged: bool
+) -> str:
     text = analysis.sql.encode()
     type_oids = {
         int(node["location"]): int(node["consttype"])
         for node in _list_inputs(analysis)
         if node["node"] == "CONST"
     }
-    merged = find_merged_literals(analysis) if type_oids else {}
+    merged = find_merged_literals(analysis) if type_oids and includes_merged else {}
     type_oids |= {offset: type_oids[kept] for offset, kept in merged.items() if kept in type_oids}
     for offset in sorted(type_oids, reverse=True):
         if literal := find_string_literal(text, offset):
@@ -141,7 +159,7 @@ def _reads_time_from_document(analysis: Analysis, node: RawNode) -> bool:
     if node["node"] == "JSONRETURNING":
         oids = [node["typid"]]
     elif node["node"] in ("RANGETBLFUNCTION", "TABLEFUNC"):
-        oids = node.get("funccoltypes", node.get("coltypes", ()))[1:]  # The first item is the list's type.
+        oids = (node.get("coltypes") or node["funccoltypes"])[1:]  # The first item is the list's type.
     else:
         return False
     return any(accepts_clock_words(analysis.catalog.get_type(int(oid))) for oid in oids)

@@ -19,6 +19,7 @@ from crossfeed.serving.sql.lexer import tokenize_sql
 from crossfeed.serving.sql.postgres.analyzer import Analysis, Analyzer, Caller
 from crossfeed.serving.sql.postgres.clock import (
     ClockWordReplacer,
+    differ_only_in_times,
     normalize_time_literals,
     refuse_computed_words,
     replace_clock_functions,
@@ -201,12 +202,24 @@ class FrontEnd:
         type_oids: tuple[int, ...],
         includes_text: bool,
     ) -> Analysis:
-        """A word that PostgreSQL has merged with another spelling appears once that one is replaced."""
+        """A merged sort key gets a node once its copy is replaced. A merged group key must be guessed."""
         replacer = ClockWordReplacer(partial(self._fetch_rows, caller), self.begin_transaction)
-        while True:
-            analysis = self._analyzer.analyze_query(caller, relations, sql, type_oids)
-            if (sql := replacer.replace_in_literals(analysis, includes_text)) == analysis.sql:
+        original = self._analyzer.analyze_query(caller, relations, sql, type_oids)
+        for includes_merged in (False, True):
+            analysis: Analysis | None = original
+            while analysis:
+                if (
+                    sql := replacer.replace_in_literals(analysis, includes_text, includes_merged)
+                ) == analysis.sql:
+                    break
+                analysis = self._try_analysis(caller, relations, sql, type_oids)
+            if analysis and (analysis is original or differ_only_in_times(analysis, original)):
                 return analysis
+        raise SqlError(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "this use of a literal such as 'now' or 'today' is not supported",
+            "use now() or current_date",
+        )
 
     def _try_analysis(
         self, caller: Caller, relations: Sequence[Relation], sql: str, type_oids: tuple[int, ...]
