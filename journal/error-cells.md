@@ -23,3 +23,6 @@ Three cases blocked more than they must (see `stop-34-unneeded-errors.md` for th
 
 `tests/engine/test_error_cells.py` checks the other direction on random views: a version that is not blocked equals
 the result for the correct values.
+
+A lead suspected that `TRY` over a fact and a dimension is costly when it is checked row by row. In one process, an update of a dimension
+row with 200,000 facts under `TRY(sqrt(o.v * d.v))` took 13 to 24 ms of CPU, whether no row failed or all did, and 16 to 27 ms without `TRY`.

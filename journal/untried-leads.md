@@ -2,9 +2,6 @@
 
 From the independent testers and the developers. Each is a suspicion from reading the code or a single observation, and has no test.
 
-- **Views.** `verify` cannot finish a view with an unused scalar subquery that returns several rows. `--repair` may never settle where tied rows
-  have a failing expression. The cost of checking `TRY` over a fact and a dimension row by row is unmeasured. `_VariableWidthStore` counts
-  a failed insert's bytes as live.
 - **Queries.** `generate_series(min(id), max(id))` in a select list is
   limited to 100,000 values, although it has one input row. A large series under `LIMIT` is sorted first. `stddev` of very large integers
   overflows. `txid_current()` is denied in DuckDB's dialect.

@@ -140,3 +140,15 @@ def test_retries_on_a_full_disk_use_no_more_slots():
         with limit_file_size(3 << 20), pytest.raises(TransientError):
             table.insert(rows[1:], 1)
     assert table.insert(rows[1:], 1).max() == 99_999
+
+
+def test_values_of_failed_inserts_count_as_garbage():
+    rows = create_rows(np.arange(100_000), padding=100)
+    table, control = create_table(rows[:1]), create_table(rows[:1])
+    with limit_file_size(3 << 20), pytest.raises(TransientError):
+        table.insert(rows[1:], 1)
+    live_sizes = []
+    for item in (table, control):
+        item.insert(rows[1:2], 1)
+        live_sizes.append([getattr(column, "_live_size", None) for column in item._columns.values()])
+    assert any(live_sizes[1]) and live_sizes[0] == live_sizes[1]

@@ -93,6 +93,9 @@ class ColumnStore(ABC):
     def release(self, slots: Indexes) -> None:  # noqa: B027
         """Note that the values in `slots` are garbage."""
 
+    def cancel_insert(self) -> None:  # noqa: B027
+        """Note that the values encoded since the last `collect_garbage` are garbage."""
+
     def collect_garbage(self, states: NDArray[np.uint8]) -> None:  # noqa: B027
         """Do work in proportion to what was encoded since the last call. Slots in state 0 are free."""
 
@@ -220,6 +223,9 @@ class _VariableWidthStore(ColumnStore):
         if self._live_size:
             sizes = self._records.read(self.fields[:1], slots)
             self._live_size -= int((sizes[sizes > _MAX_INLINE_SIZE] + _CHECKSUM_SIZE).sum())
+
+    def cancel_insert(self) -> None:
+        self._recently_added_size = 0
 
     def collect_garbage(self, states: NDArray[np.uint8]) -> None:
         added_size, self._recently_added_size = self._recently_added_size, 0

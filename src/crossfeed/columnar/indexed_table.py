@@ -97,6 +97,14 @@ class IndexedTable:
     def insert_arrays(self, arrays: dict[str, pa.Array], state: int) -> Indexes:
         """Like `insert`, for the result of `select_arrays` on one row or more."""
         self._collect_garbage()
+        try:
+            return self._store_arrays(arrays, state)
+        except Exception:
+            for column in self._columns.values():
+                column.cancel_insert()
+            raise
+
+    def _store_arrays(self, arrays: dict[str, pa.Array], state: int) -> Indexes:
         slots = self._find_free_slots(len(next(iter(arrays.values()))))
         for name, zone_map in self.zone_maps.items():
             zone_map.add_values(slots, arrays[name], len(self.states))
