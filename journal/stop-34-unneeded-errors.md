@@ -17,13 +17,27 @@ so a stage copies them before anything else reads them.
 
 Cost: that stage stores the groups a second time, and a step takes time for every error that exists.
 
+## Three more cases with subqueries: fixed
+
+The independent tester of views showed these on a running pipeline.
+
+- A correlated `ORDER BY ... LIMIT 1` blocked at an error in any group. Such a row now ranks first with unknown existence, and the
+  aggregate above marks its group. That would be wrong with `OFFSET`, which drops the row, and for `IN`, which groups by its value too.
+  Those still block.
+- `CASE WHEN e.is_order THEN (SELECT ... WHERE o.id = e.ref::INT) END` cast every row. A key that parses text is now guarded by the
+  infallible conditions of its branch.
+- `WHERE (SELECT ...) AND e.ref::INT > 0` evaluated the cast first. The subquery's conjunct now has a copy in `TRY`, which drops such rows.
+  Restoring the written order was rejected: a later conjunct would no longer protect the subquery, as it does in released views.
+
 ## Open
 
 - `WHERE a.x < b.y AND CAST(a.s AS INTEGER) = b.k`. The failed key has no matches, so only a scan of all of `b`, in all
   partitions and again at each change of `b`, could show that the first condition excludes the row. That is the cross
   join that views refuse. Not attempted beyond this analysis.
 - A `GROUP BY` subquery whose group a later join or filter drops. The mechanism above would do, but would store every
-  aggregate twice. A correlated `ORDER BY ... LIMIT` likewise blocks at an error in any group's sort key.
+  aggregate twice.
+- `EXISTS (... WHERE e.order_id = o.id AND e.ref::INT = o.amount)`, and the same with `IN`. The cast is one of two group keys, so
+  deferring its error takes a second aggregate and join on the other key alone. Not attempted.
 
-Tests: the cases of `tests/engine/test_error_cells.py`, and those of `test_expression_failures.py`, where each open
-case is expected to fail.
+Tests: the cases of `tests/engine/test_error_cells.py`, and those of `test_expression_failures.py` and `test_subquery_errors.py`,
+where each open case is expected to fail.

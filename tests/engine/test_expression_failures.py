@@ -209,9 +209,6 @@ def test_row_with_an_unknown_partition_key_is_deleted_from_its_partition(templat
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a ranking blocks on an error in any group, also one with no outer row"
-)
 def test_error_in_the_sort_key_of_an_unused_correlated_limit_does_not_block():
     tables = LiteralTables(
         o=("id BIGINT", 10**6, "VALUES (1)"),

@@ -114,11 +114,18 @@ def sample_recorded_errors(relation: Relation) -> ErrorSample:
     return _sample_causes(relation, relation.list_error_slots())
 
 
+def find_deciding_errors(
+    relation: Relation, layout: RelationLayout, names: Iterable[str], slots: Indexes
+) -> Mask:
+    """Return which `slots` of a stage's output have unknown existence, or an error in one of `names`."""
+    masks = [find_error_cells(relation, layout, name, slots) for name in names]
+    return np.logical_or.reduce([_has_error_bit(relation, EXISTENCE_BIT, slots), *masks])
+
+
 def sample_deciding_errors(relation: Relation, layout: RelationLayout, names: Iterable[str]) -> ErrorSample:
-    """Return the rows of a stage's output whose existence is unknown, or one of whose columns `names` is."""
+    """Return the errors that `find_deciding_errors` finds after the step."""
     if len(slots := relation.list_error_slots()):
-        masks = [find_error_cells(relation, layout, name, slots) for name in names]
-        slots = slots[np.logical_or.reduce([_has_error_bit(relation, EXISTENCE_BIT, slots), *masks])]
+        slots = slots[find_deciding_errors(relation, layout, names, slots)]
     return _sample_causes(relation, slots)
 
 

@@ -59,11 +59,15 @@ class TopRows(BaseOperation, frozen=True):
 
     `order` has the name and the SQL direction of each sort key. Row ids break the remaining ties. If it
     `has_tie_breaker`, the last key is not the view's own, so any value of it is right, even an error.
+
+    If it `defers_errors`, a row of a known group does not block the view if its existence or its order is
+    unknown. It ranks first, with unknown existence, so the reader must make the whole group depend on it.
     """
 
     order: tuple[tuple[str, str], ...]
     limit: int
     has_tie_breaker: bool = False
+    defers_errors: bool = False
 
 
 class UnionAll(BaseOperation, frozen=True):

@@ -14,11 +14,16 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from crossfeed.columnar.arrays import Indexes, find_members, get_validity, get_values, normalize_key
+from crossfeed.columnar.arrays import Indexes, Mask, find_members, get_validity, get_values, normalize_key
 from crossfeed.columnar.hashing import assign_group_ids_by_hash
 from crossfeed.columnar.indexed_table import ANY_STATE, NO_SLOTS, IndexedTable
-from crossfeed.engine.error_causes import sample_deciding_errors
-from crossfeed.engine.layout import GROUP_HASH_COLUMN
+from crossfeed.engine.error_causes import (
+    EXISTENCE_BIT,
+    find_deciding_errors,
+    sample_cell_errors,
+    sample_deciding_errors,
+)
+from crossfeed.engine.layout import ERROR_MASK_COLUMN, GROUP_HASH_COLUMN
 from crossfeed.engine.operators.base import LocalOperator, RangeState
 from crossfeed.engine.relation import AFTER_STEP, UNCHANGED
 from crossfeed.engine.sorted_runs import SortedRuns
@@ -68,6 +73,7 @@ class TopRowsOperator(LocalOperator):
         self._rank_name = state.layouts[operation.name].stored_names[operation.columns[-1].name]
         types = {column.name: column.type for column in operation.columns}
         self._order_names = [name for name, _ in operation.order]
+        self._deciding_names = self._order_names[:-1] if operation.has_tie_breaker else self._order_names
         self._order_types = [types[name] for name in self._order_names]
         self._directions = [
             "ASC",
@@ -97,6 +103,9 @@ class TopRowsOperator(LocalOperator):
         prefixes = [self._read_hashes(slots[is_cached]), slots[is_cached], capacities[is_cached]]
         self._prefixes.insert(pa.table(prefixes, schema=_PREFIX_SCHEMA), 1)
         rows = self._input.read_rows(self._input.schema.names, slots[is_kept])
+        if (is_deferred := self._find_deferred_errors(slots[is_kept])).any():
+            masks = pc.bit_wise_or(rows[ERROR_MASK_COLUMN], is_deferred * EXISTENCE_BIT)
+            rows = rows.set_column(rows.column_names.index(ERROR_MASK_COLUMN), ERROR_MASK_COLUMN, masks)
         _, old_slots = self.relation.probe(_HASH_INDEX, [hashes], UNCHANGED)
         old_keys = self.relation.read_rows(self.relation.key_names, old_slots)
         return self.relation.cancel_updates(
@@ -106,9 +115,15 @@ class TopRowsOperator(LocalOperator):
     def sample_errors(self) -> ErrorSample:
         if not self._operation.reports_errors:
             return ErrorSample()
-        order_names = self._order_names[:-1] if self._operation.has_tie_breaker else self._order_names
-        names = [*self._operation.partition_by, *order_names]
+        if self._operation.defers_errors:
+            return sample_cell_errors(self._input, self._input_layout, self._operation.partition_by)
+        names = [*self._operation.partition_by, *self._deciding_names]
         return sample_deciding_errors(self._input, self._input_layout, names)
+
+    def _find_deferred_errors(self, slots: Indexes) -> Mask:
+        if not (self._operation.defers_errors and self._input.has_errors(slots)):
+            return np.zeros(len(slots), np.bool_)
+        return find_deciding_errors(self._input, self._input_layout, self._deciding_names, slots)
 
     def _rank_prefixes(self, changed: Indexes, changed_hashes: np.ndarray, hashes: pa.Array) -> _Ranking:
         """Remove the prefixes of `hashes` from the cache. Return those that the changes leave long enough."""
@@ -165,7 +180,8 @@ class TopRowsOperator(LocalOperator):
         arrays, key_count = self._input.read_columns(stored_names, slots), len(self._operation.partition_by)
         group_ids, _ = assign_group_ids_by_hash(arrays[:key_count])
         keys = map(self._evaluator.compute_sort_keys, arrays[key_count : len(names)], self._order_types)
-        order = _sort_columns([pa.array(group_ids), *keys, *arrays[len(names) :]], self._directions)
+        first_keys = 2 * group_ids - self._find_deferred_errors(slots)
+        order = _sort_columns([pa.array(first_keys), *keys, *arrays[len(names) :]], self._directions)
         return order, group_ids[order]
 
     def _read_hashes(self, slots: Indexes) -> np.ndarray:

@@ -12,6 +12,7 @@ from crossfeed.planner.clauses.grouping import Grouping, is_aggregate, is_scalar
 from crossfeed.planner.clauses.state import Bound, Query, QueryState, iterate_expression, transform_expression
 from crossfeed.planner.clauses.ties import TIE_BREAKER_FIELD, bind_tie_breaker, create_digests
 from crossfeed.planner.expressions import normalize_call
+from crossfeed.planner.join_keys import may_parse_text
 from crossfeed.planner.logical import Block
 from crossfeed.planner.restrictions import UNNEST_FUNCTIONS
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar, guard_scalar
@@ -75,6 +76,13 @@ def _remove_distinct(select: Node) -> Node:
     return select | {"modifiers": [] if is_plain else select["modifiers"]}
 
 
+def _has_only_subqueries(node: Node) -> bool:
+    """Return whether `node` has a subquery, and no window or `unnest`, which all rows take part in."""
+    names = {part.get("function_name", "").lower() for part in iterate_expression(node)}
+    classes = {part["class"] for part in iterate_expression(node)}
+    return "SUBQUERY" in classes and "WINDOW" not in classes and names.isdisjoint(UNNEST_FUNCTIONS)
+
+
 class SelectBinder:
     """`subquery_stubs` has the stub of each subquery in an expression, by the `id` of its query node."""
 
@@ -86,6 +94,7 @@ class SelectBinder:
         self._correlation: subqueries.KeyPairs = ()
         self._references: dict[str, Node] = {}
         self._group_keys: list[Bound] | None = None
+        self._branch_conditions: list[Scalar] = []  # True wherever the `CASE` branch being bound is taken.
 
     def bind_clauses(self, select: Node, enclosing: EnclosingQuery | None) -> Query:
         """Return the query without the names of its outputs, its stub, or the syntax of its `FROM`."""
@@ -187,11 +196,16 @@ class SelectBinder:
         conjuncts = split_conjuncts(clause)
         conjuncts += [common for node in conjuncts for common in self._list_common_equalities(node)]
         syntax, self._domain = [], self._state.block
-        for node in sorted(conjuncts, key=lambda node: not is_scalar(node)):
+        last_parser_index = -1
+        for index, node in sorted(enumerate(conjuncts), key=lambda item: not is_scalar(item[1])):
             lowered = self._lower_subquery(node, is_condition=True) if node["class"] == "SUBQUERY" else node
             predicate, conjunct = self._state.bind_predicate(transform_expression(lowered, self._lower_node))
             self._state.block = self._state.block.add_steps(predicate)
-            self._domain = self._state.block if is_scalar(node) else self._domain
+            if is_scalar(node):
+                self._domain = self._state.block
+                last_parser_index = index if may_parse_text(predicate.condition) else last_parser_index
+            elif index < last_parser_index:
+                self._state.block = subqueries.add_infallible_copy(self._state.block, predicate)
             syntax.append(conjunct)
         return join_conjuncts(syntax)
 
@@ -212,6 +226,8 @@ class SelectBinder:
     def _lower_node(self, node: Node) -> Node | None:
         if node["class"] == "SUBQUERY":
             return self._lower_subquery(node, is_condition=False)
+        if node["class"] == "CASE" and _has_only_subqueries(node):
+            return self._lower_case(node)
         is_window = node["class"] == "WINDOW"
         if not is_window and node.get("function_name", "").lower() not in UNNEST_FUNCTIONS:
             return None
@@ -221,6 +237,29 @@ class SelectBinder:
             bound = self._bind_row_number(node) if is_window else bind_unnest(self._state, node)[0]
             self._references[sql] = self._state.create_reference(bound)
         return self._references[sql]
+
+    def _lower_case(self, node: Node) -> Node:
+        enclosing, checks = self._branch_conditions, []
+        for check in node["case_checks"]:
+            test, earlier = (
+                transform_expression(check["when_expr"], self._lower_node),
+                self._branch_conditions,
+            )
+            conditions = []
+            with suppress(ConfigError):  # It uses the parameter of a lambda.
+                value = self._state.bind_predicate(test, is_condition=False)[0].condition
+                if not value.is_fallible and self._state.block.variables.issuperset(value.variables):
+                    conditions.append(value)
+            self._branch_conditions = earlier + conditions
+            checks.append(
+                {"when_expr": test, "then_expr": transform_expression(check["then_expr"], self._lower_node)}
+            )
+            self._branch_conditions = earlier + [
+                compose_scalar("BOOLEAN", "(", item, " IS NOT TRUE)") for item in conditions
+            ]
+        default = transform_expression(node["else_expr"], self._lower_node)
+        self._branch_conditions = enclosing
+        return node | {"case_checks": checks, "else_expr": default}
 
     def _bind_row_number(self, node: Node) -> Bound:
         state = self._state
@@ -273,7 +312,7 @@ class SelectBinder:
                 and all(item["class"] == "STAR" for item in select["select_list"])
             ):
                 select["select_list"] = [state.build_syntax("true")]
-        query = self._bind_subquery(select)
+        query = subqueries.guard_correlation(self._bind_subquery(select), self._branch_conditions)
         self.subquery_stubs[id(node["subquery"]["node"])] = query.stub
         if kind == "ANY":
             value = subqueries.bind_membership(state, operands, query, is_condition)

@@ -11,6 +11,9 @@ values of the enclosing query's columns that it reads, and those values are the 
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
+import msgspec
+
+from crossfeed.model.operations import TopRows
 from crossfeed.planner.clauses.derived import (
     TRUE,
     Call,
@@ -20,7 +23,7 @@ from crossfeed.planner.clauses.derived import (
 )
 from crossfeed.planner.clauses.state import Bound, Query, QueryState
 from crossfeed.planner.join_keys import may_parse_text
-from crossfeed.planner.logical import Block, Predicate
+from crossfeed.planner.logical import Applied, Block, Predicate
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar, conjoin_scalars, guard_scalar
 from crossfeed.planner.source_types.terms import format_parameters
 from crossfeed.planner.syntax import Node, build_refusal
@@ -68,6 +71,23 @@ def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
     return Block((*block.scans, domain), block.steps), tuple((key, key) for key in keys)
 
 
+def guard_correlation(query: Query, conditions: Sequence[Scalar]) -> Query:
+    """Return `query` for a reader that needs it only where `conditions` hold. No other row parses its key."""
+    guard = conjoin_scalars(conditions)
+    pairs = ((guard_scalar(guard, a) if may_parse_text(a) else a, b) for a, b in query.correlation)
+    return replace(query, correlation=tuple(pairs))
+
+
+def add_infallible_copy(block: Block, predicate: Predicate) -> Block:
+    """Let `predicate` protect earlier fallible steps, by a copy that keeps the rows on which it fails."""
+    condition = predicate.condition
+    if not (condition.is_fallible and block.variables.issuperset(condition.variables)):
+        return block
+    copy = compose_scalar("BOOLEAN", "coalesce(TRY(", condition, " IS TRUE), true)")
+    # With an empty scope, no filter waits for it. It drops the rows that carry their errors instead.
+    return block.add_steps(Predicate(replace(copy, is_fallible=False), frozenset()))
+
+
 def bind_exists(state: QueryState, query: Query) -> Scalar:
     return TRUE if query.is_single_row else _join_groups(state, query.block, query.correlation, {})
 
@@ -80,9 +100,8 @@ def bind_scalar_subquery(state: QueryState, query: Query) -> Scalar:
         state.block = build_left_join(state.block, query.block, query.correlation)
         return value
     count, first = Variable("count", "BIGINT"), create_variable(value, "value")
-    _join_groups(
-        state, query.block, query.correlation, {Call("count"): count, Call("value", (value,)): first}
-    )
+    calls = {Call("count"): count, Call("value", (value,)): first}
+    _join_groups(state, _defer_ranking_errors(query), query.correlation, calls)
     row_count = Scalar.from_variable(count)
     failure = compose_scalar(
         "BOOLEAN", "CAST('a scalar subquery returned ' || ", row_count, " || ' rows' AS BOOLEAN)"
@@ -133,6 +152,17 @@ def rewrite_membership(state: QueryState, operands: Sequence[Bound], query: Quer
         rights.append(equality["right"])
     row = state.build_syntax(f"({format_parameters(len(lefts))})", *lefts)
     return row, query.syntax | {"select_list": rights}
+
+
+def _defer_ranking_errors(query: Query) -> Block:
+    """Return the block of `query`. If it is a correlated `LIMIT 1`, each group's row carries its errors."""
+    match query.block:
+        case Block([Applied(operation=TopRows() as operation) as rows], [Predicate(condition)]):
+            sql = condition.format_sql(lambda variable: "x" if variable is rows.indicator else "y")
+            if query.correlation and sql == "(x BETWEEN 1 AND 1)":
+                rows = replace(rows, operation=msgspec.structs.replace(operation, defers_errors=True))
+                return Block((rows,), query.block.steps)
+    return query.block
 
 
 def _join_groups(state: QueryState, block: Block, pairs: KeyPairs, calls: Mapping[Call, Variable]) -> Scalar:
