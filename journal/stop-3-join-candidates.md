@@ -18,6 +18,10 @@ Failed: batching the probe of the left side, which found the left tuples again f
 Cost: an index on the lineage for each conditional join before the last key input, and the early conjuncts are
 evaluated twice for the tuples that remain. Time is still that of all key matches of one join.
 
+A calendar joined on a cast waited for the validity periods that were written before it, so their product was stored. It now runs
+first if it is joined on its primary key. That is safe, because an error in a left key travels with its row until a later step
+drops it. An error in a right key blocks at once, so such a join keeps its written place.
+
 Tests: `tests/engine/test_join_memory.py`. `tests/engine/test_join_enumeration.py` has all chains of three joins with
 and without conditions. Random chains alone missed the repeated row on the second release's code, and two of the
 enumerated ones show it.

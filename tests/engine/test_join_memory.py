@@ -111,18 +111,44 @@ def test_table_with_a_computed_key_is_joined_before_the_periods_that_need_it(
     assert count_view_rows(cluster) == tables.compute_expected_rows(sql)
 
 
-@pytest.mark.xfail(strict=True, reason="a fallible key waits for the joins that are written before it")
-def test_periods_do_not_multiply_if_the_table_with_a_computed_key_is_written_last(match_counts):
+@pytest.mark.parametrize(
+    "key",
+    [
+        "d.id",
+        pytest.param(
+            "d.id + 0",
+            marks=pytest.mark.xfail(strict=True, reason="a fallible right key keeps its written place"),
+        ),
+    ],
+)
+def test_periods_do_not_multiply_if_the_table_with_a_computed_key_is_written_last(key, match_counts):
     tables = LiteralTables(
         o=("id BIGINT; code BIGINT; text VARCHAR", 10**6, f"SELECT range, 1, range FROM range({ROW_COUNT})"),
         d=("id BIGINT; day BIGINT", ROW_COUNT, f"SELECT range, range FROM range({ROW_COUNT})"),
         x=(*PERIODS, PERIOD_ROWS),
         y=(*PERIODS, PERIOD_ROWS),
     )
-    tables.load_view("""SELECT o.id FROM db.o JOIN db.x USING (code) JOIN db.y USING (code)
-        JOIN db.d ON d.id = o.text::BIGINT
+    tables.load_view(f"""SELECT o.id FROM db.o JOIN db.x USING (code) JOIN db.y USING (code)
+        JOIN db.d ON {key} = o.text::BIGINT
         WHERE d.day BETWEEN x.first_day AND x.last_day AND d.day BETWEEN y.first_day AND y.last_day""")
     assert sum(match_counts) < ROW_COUNT**3
+
+
+@pytest.mark.parametrize("calendar_join", ["JOIN", "LEFT JOIN"])
+@pytest.mark.parametrize("period_count", [100, 10**6, 10**8])
+@pytest.mark.parametrize(("row", "is_blocking"), [("2, 2", False), ("-2, 1", False), ("2, 1", True)])
+def test_earlier_steps_protect_the_key_of_a_table_that_is_joined_early(
+    calendar_join, period_count, row, is_blocking
+):
+    tables = LiteralTables(
+        o=("id BIGINT; code BIGINT; text VARCHAR", 10**6, f"VALUES (1, 1, '1'), ({row}, 'x')"),
+        d=("id BIGINT; day BIGINT", 1, "VALUES (1, 1)"),
+        x=(PERIODS[0], period_count, PERIOD_ROWS),
+    )
+    cluster = tables.load_view(f"""SELECT o.id FROM db.o JOIN db.x ON x.code = o.code AND o.id + 1 > x.v
+        {calendar_join} db.d ON d.id = o.text::BIGINT WHERE d.day BETWEEN x.first_day AND x.last_day""")
+    assert bool(cluster.errors.blocking.count) == is_blocking
+    assert is_blocking or count_view_rows(cluster) == {(1,): 1}
 
 
 TENANT_COLUMNS = "tenant BIGINT; id BIGINT; number BIGINT; ref BIGINT"

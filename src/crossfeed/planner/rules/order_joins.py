@@ -8,7 +8,7 @@ infallible one can, and in written order. It then sees no row that the written o
 A many-to-many join waits like a fallible step while a condition on its rows, such as a test for a validity
 period, needs a further table. Otherwise a stage would store the product that this condition reduces.
 
-There is one exception to the order of errors. A many-to-many join also probes by its fallible equalities that
+That table may then be joined out of order. A many-to-many join also probes by its fallible equalities that
 parse no text, such as `b.day = a.time::DATE`, because testing those on all pairs takes quadratic time.
 """
 
@@ -91,6 +91,8 @@ class _JoinOrderer:
             ]
             if ready := [c for c in candidates if not self._is_premature(c)]:
                 self._apply_join(min(self._drop_incomplete_joins(ready), key=self._rank_candidate))
+            elif candidates and (join := self._find_awaited_join()):
+                self._apply_join(join)
             elif not any(self._apply_fallible_step(step, candidates) for step in list(self._steps)):
                 break
         if self._steps or len(self._pipelines) > 1:
@@ -123,6 +125,28 @@ class _JoinOrderer:
             and not variables.issuperset(step.condition.variables)
             for step in self._steps
         )
+
+    def _find_awaited_join(self) -> _Candidate | None:
+        """Return a join to a primary key that a condition on several tables needs, if it can run early.
+
+        It can if only its left key is fallible. A row whose key fails is padded and carries its error, so a
+        step that was written to exclude it still does.
+        """
+        conditions = [s.condition for s in self._steps if isinstance(s, Predicate) and s.keys is None]
+        for step in self._steps:
+            join = min(
+                self._find_candidates(step, allow_fallible=True), key=self._rank_candidate, default=None
+            )
+            if join is None:
+                continue
+            keys, variables = [pair.right for pair in join.pairs], join.right.input_indexes.keys()
+            is_awaited = any(
+                variables & {*c.variables} and not join.right.can_evaluate(c) for c in conditions
+            )
+            is_safe = not any(scalar.is_fallible for scalar in (*keys, *join.conditions))
+            if is_awaited and is_safe and join.right.is_identified_by(keys):
+                return join
+        return None
 
     def _drop_incomplete_joins(self, joins: Sequence[_Candidate]) -> list[_Candidate]:
         """Drop the many-to-many `joins` that gain keys by waiting, as one on `tenant_id` alone does.
