@@ -1,5 +1,6 @@
 """Random updates, compared at every checkpoint with the server's own snapshot at that position."""
 
+import itertools
 import json
 import random
 import threading
@@ -163,3 +164,31 @@ def test_positions_are_exact_with_concurrent_writes_backfill_and_restarts(databa
     finally:
         is_stopped.set()
         thread.join()
+
+
+def test_update_inside_a_field_with_an_empty_or_dotted_name_changes_no_column(database):
+    def build_document(names, value):
+        for name in reversed(names):
+            value = {name: value, "padding": padding}
+        declared = {"1": 2, "b": {"1": 3}}
+        return {"1": 1, "b": 4} | value | {"a": declared | value.get("a", {})}
+
+    padding = "x" * 200
+    array, fields = [padding, 7, 8], {"padding": padding, "1": 7, "b": 7}
+    changes = [(array, [padding]), (array, [padding, 9, 8]), (fields, {"padding": padding})]
+    changes += [(fields, fields | {"1": 9, "b": 9}), (7, 9)]
+    names = ["", ".", "a.", ".a", "a.b", "a.1", "b.1"]
+    paths = [path for n in names for path in ([n], ["a", n], [n, "a"], [n, n], ["a", n, "b"], [n, "a", "b"])]
+    cases = {repr(case).replace(padding, "x"): case for case in itertools.product(paths, changes)}
+    database.shipments.insert_many(
+        {"_id": key} | build_document(path, old) for key, (path, (old, _)) in cases.items()
+    )
+    declared_paths = ["1", "a.1", "a.b.1", "b"]
+    columns = {f"c{index}": {"path": path, "type": "BIGINT"} for index, path in enumerate(declared_paths)}
+    with build_replica(get_url(database), columns) as replica:
+        replica.backfill()
+        for key, (path, (_, new)) in cases.items():
+            document = {"_id": key} | build_document(path, new)
+            database.shipments.update_one({"_id": key}, [{"$replaceWith": {"$literal": document}}])
+        replica.catch_up()
+        assert get_rows(replica) == dict.fromkeys(cases, (1, 2, 3, 4))

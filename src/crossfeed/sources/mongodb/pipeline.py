@@ -141,7 +141,7 @@ def _build_assignment(node: PathNode) -> Expression:
     """Return the node's new value: null if the update removes it, missing if it does not name it."""
     is_removed: Expression = {"$in": [node.path, _REMOVED]}
     parent_path, _, name = node.path.rpartition(".")
-    if is_array_index(name):
+    if parent_path and is_array_index(name):
         is_cut = [{"$eq": ["$$this.field", parent_path]}, {"$lte": ["$$this.newSize", float(name)]}]
         is_removed = {"$or": [is_removed, _build_any(_TRUNCATED, {"$and": is_cut})]}
     value = {"$getField": {"field": node.path, "input": _UPDATED}}
