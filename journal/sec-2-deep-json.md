@@ -15,3 +15,8 @@ experiment and is no proof, and a view's own SQL is not checked. One retry is pr
 two replicas.
 
 **Test:** tests/serving/test_nesting.py, `test_fragment_is_not_repeated_after_two_of_its_nodes_were_lost`
+
+**Later finds:** The independent tester of queries ended a gateway with wildcards in a subscript, `doc['a".*.*."a']`, which DuckDB puts into a
+path unescaped. The literals of subscripts and the names of fields are now counted too. A computed subscript is not refused, since the guard
+cannot tell JSON from a list. The same tester found that `t.doc.json_type()` ended its session: the guard took each qualifier for an argument.
+A receiver now counts once, and a schema not at all.

@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+from crossfeed.model.types import quote_identifier
 from crossfeed.serving.sql.nesting import MAX_DEPTH
 
 
@@ -12,6 +13,8 @@ def build_array_sql(depth):
 
 DEEP_ARRAY = build_array_sql(f"{MAX_DEPTH + 1} + order_id")
 DEEP_PATH = f"'$' || repeat('[*]', {MAX_DEPTH + 1})"
+DEEP_KEY = 'a"' + ".*" * (MAX_DEPTH + 1) + '."a'
+DEEP_NAME = quote_identifier(DEEP_KEY)
 
 
 @pytest.mark.parametrize(
@@ -35,6 +38,10 @@ DEEP_PATH = f"'$' || repeat('[*]', {MAX_DEPTH + 1})"
                 strict=True, reason="the guard does not know which columns DuckDB folds away"
             ),
         ),
+        (f"to_json(tier)['{DEEP_KEY}']", "54001"),
+        (f"(to_json(tier)).{DEEP_NAME}", "54001"),
+        (f"(SELECT doc.{DEEP_NAME} FROM (SELECT '1'::JSON AS doc))", "54001"),
+        (f"to_json(tier) AS doc, doc.json_extract({DEEP_PATH})", "0A000"),
         (f"{DEEP_PATH} AS path, (SELECT json_extract('1', path))", "0A000"),
         (f"{DEEP_PATH} AS path, json_extract('1', alias.path)", "0A000"),
         (f"{{'path': {DEEP_PATH}}} AS item, json_extract('1', item.path)", "0A000"),
@@ -91,6 +98,8 @@ def test_ordinary_json_is_accepted(duckdb_connection, condition):
             ),
         ),
         "SELECT value, chr(98) AS name FROM (SELECT doc->>name AS value FROM {events})",
+        "SELECT '7' FROM {events} WHERE e.doc.json_type() = 'OBJECT' AND e.doc.json_array_length('l') = 2",
+        "SELECT main.json_keys(json_object('7', 1))[abs(-1)]",
         "SELECT '7' FROM {events} WHERE doc.json_contains('7') AND e.doc.json_contains('7')",
     ],
 )

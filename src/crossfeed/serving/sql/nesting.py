@@ -72,7 +72,12 @@ def check_nesting(node: Node, aliases: Aliases, functions: FunctionClasses) -> N
         _refuse_variant(node["type_name"])
     elif node.get("syntax_type") == "SINGLE_ARROW":
         _check_path(node["expr"], aliases, functions)
-    elif name in _PATH_FUNCTIONS and len(arguments) + len(node["qualified_name"]["path"]) > 2:
+    elif node.get("type") in ("ARRAY_EXTRACT", "STRUCT_EXTRACT"):
+        # DuckDB puts the key of a JSON value into a path without escaping it.
+        _check_wildcards(map(_get_literal_text, _walk_expression(node["children"][1:], aliases, set())))
+    elif node.get("class") == "COLUMN_REF":
+        _check_wildcards(node["column_names"][1:])
+    elif name in _PATH_FUNCTIONS and len(arguments) + _has_receiver(node) > 1:
         _check_path(arguments[-1], aliases, functions)
     elif name in _STRUCTURE_FUNCTIONS and arguments:
         structure = _join_constants(_walk_expression(arguments[-1], aliases, set()))
@@ -80,6 +85,12 @@ def check_nesting(node: Node, aliases: Aliases, functions: FunctionClasses) -> N
             raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, _DEPTH_MESSAGE)
         for type_name in re.findall(r'"(\w+)[][\d]*"(?!\s*:)', structure):
             _refuse_variant(type_name)
+
+
+def _has_receiver(call: Node) -> bool:
+    """Return whether the qualifiers of `call` are its first argument, as in `table.column.json_type()`."""
+    qualifiers = list(map(fold_case, call["qualified_name"]["path"][:-1]))
+    return qualifiers not in ([], ["main"], ["system"], ["system", "main"])
 
 
 def _refuse_variant(type_name: str) -> None:
@@ -107,7 +118,10 @@ def _check_path(path: Node, aliases: Aliases, functions: FunctionClasses) -> Non
 
     nodes = _walk_expression(path, aliases, set())
     # DuckDB folds `typeof(column)` and `column || NULL`, so the literals of any path may become a constant.
-    texts = [_join_constants(nodes)] if is_constant(path) else map(_get_literal_text, nodes)
+    _check_wildcards([_join_constants(nodes)] if is_constant(path) else map(_get_literal_text, nodes))
+
+
+def _check_wildcards(texts: Iterable[str]) -> None:
     if sum(text.count("*") for text in texts) > MAX_DEPTH:
         raise SqlError(SqlState.STATEMENT_TOO_COMPLEX, _DEPTH_MESSAGE)
 
