@@ -8,8 +8,8 @@ waited, and no role had an error to report.
 **Fix:** The coordinator renews its lease twice a second, so it knows when the store takes no writes. After 5 s it reports that error for every view, over its
 connections to the gateways. An outage of etcd shows in the same way.
 
-`crossfeed status` reads a status that the coordinator must store, so it said only that none was active. Without a new status, it now writes the last one to
-the metadata file again, and shows the error. It compares values, not revisions, so that another `status` does not count as a coordinator. Asking the status
+`crossfeed status` reads a status that the coordinator must store, so it said only that none was active. Without a new status, it now writes and deletes a key in
+the metadata file, and shows the error. The first version wrote the last status again, and so did nothing if none had been stored yet. Asking the status
 page was rejected: after a stop, its port may be another program's. `--watch` of a stopped pipeline also polled without a delay, and now waits 1 s.
 
 **Limits:** The command does not try a write to etcd.

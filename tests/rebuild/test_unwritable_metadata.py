@@ -16,7 +16,7 @@ def refuse_writes(directory):
         connection.execute(
             "CREATE TRIGGER refusal BEFORE INSERT ON entries BEGIN SELECT raise(ABORT, 'disk is full'); END"
         )
-        yield
+        yield connection
         connection.execute("DROP TRIGGER refusal")
 
 
@@ -32,7 +32,8 @@ def test_view_is_stale_with_the_cause_until_writes_succeed(shop, tmp_path):
 def test_status_command_shows_the_cause(shop, tmp_path):
     with shop.pipeline as pipeline:
         shop.wait_until_exact()
-        with refuse_writes(tmp_path):
+        with refuse_writes(tmp_path) as connection:
             pipeline.wait_for_status("ids", "stale", "disk is full")
             for options in ([], ["--json"]):
                 assert "disk is full" in run_command("status", pipeline.config_path, *options).stdout
+                connection.execute("DELETE FROM entries WHERE key = 'status'")  # As before the first sample.

@@ -24,6 +24,7 @@ from crossfeed.storage.metadata_store import MetadataStore, SqliteMetadataStore
 from crossfeed.storage.pipeline_storage import PipelineStorage, open_existing_storage
 from crossfeed.storage.records import read_view_snapshot
 
+_PROBE_KEY = "write-probe"
 _UPDATE_TIMEOUT = 5.0
 _POLL_INTERVAL = 0.1
 _RECENT_EVENT_COUNT = 5
@@ -76,8 +77,7 @@ def fetch_status(storage: PipelineStorage) -> PipelineStatus:
         deadline -= max(time.time() - decode_status(first_entry.value).time - _UPDATE_TIMEOUT, 0)
     while time.monotonic() < deadline:
         time.sleep(_POLL_INTERVAL)
-        entry = storage.metadata.get(STATUS_KEY)
-        if entry and (first_entry is None or entry.value != first_entry.value):
+        if (entry := storage.metadata.get(STATUS_KEY)) and entry != first_entry:
             return decode_status(entry.value)
     snapshot, now = read_view_snapshot(storage.metadata), time.time()
     cause = _describe_missing_status(storage.metadata)
@@ -90,10 +90,11 @@ def fetch_status(storage: PipelineStorage) -> PipelineStatus:
 
 
 def _describe_missing_status(metadata: MetadataStore) -> str:
-    """A coordinator cannot store why its writes fail, so write the last status again to get that error."""
+    """A coordinator cannot store why its writes fail, so try a write to get that error."""
     try:
-        if isinstance(metadata, SqliteMetadataStore) and (entry := metadata.get(STATUS_KEY)):
-            metadata.compare_and_swap(STATUS_KEY, entry.revision, entry.value)
+        if isinstance(metadata, SqliteMetadataStore):
+            metadata.commit_transaction({}, {_PROBE_KEY: b""})
+            metadata.delete(_PROBE_KEY)
     except TransientError as error:
         return f"{NO_COORDINATOR_MESSAGE}, or it cannot store its status: {error.message}"
     return NO_COORDINATOR_MESSAGE
