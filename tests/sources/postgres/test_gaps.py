@@ -278,3 +278,17 @@ def test_published_commit_survives_a_failover_to_a_late_standby(primary, standby
         primary.assert_replicated(replica)
     with standby.replicate("orders") as repaired:
         assert repaired.rows == replica.rows
+
+
+def test_partition_that_was_attached_before_a_crash_is_read(tmp_path):
+    with PostgresServer(tmp_path / "server") as server, Database(server.url) as database:
+        database.execute("CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY LIST (id)")
+        with database.replicate("parts") as replica:
+            database.execute("""
+                CREATE TABLE new (LIKE parts INCLUDING ALL); INSERT INTO new VALUES (1);
+                ALTER TABLE parts ATTACH PARTITION new FOR VALUES IN (1)""")
+            server.discard()
+            server.start()
+            replica.reopen()
+            replica.catch_up()
+            assert list(replica.rows["parts"]) == [(1,)]

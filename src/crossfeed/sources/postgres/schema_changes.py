@@ -58,13 +58,15 @@ _UNFINISHED_QUERY = (
 )
 # ATTACH PARTITION updates every user column's row. So a table was created as a partition if one of those
 # rows is from the same command as the row of the system column ctid. An open or aborted update, which
-# sets xmax, overwrites cmin. The slot's catalog_xmin keeps VACUUM from clearing that xmax.
+# sets xmax, overwrites cmin. The slot's catalog_xmin keeps VACUUM from clearing that xmax. WAL
+# replay resets cmin, so the transaction must be newer than the session, which a crash or a failover ends.
 # pg_relation_size would wait for a lock.
 _NEW_PARTITION_QUERY = """
 SELECT EXISTS (
     SELECT FROM pg_attribute u JOIN pg_attribute s USING (attrelid)
     WHERE attrelid = %(oid)s AND u.attnum > 0 AND NOT u.attisdropped AND s.attname = 'ctid'
-      AND u.xmin = s.xmin AND u.cmin = s.cmin AND u.xmax = 0 AND s.xmax = 0),
+      AND u.xmin = s.xmin AND u.cmin = s.cmin AND u.xmax = 0 AND s.xmax = 0
+      AND age(s.xmin) <= age(%(first_xid)s::text::xid8::xid)),
     CASE WHEN %(oid)s::oid IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock') THEN false
         ELSE coalesce(pg_relation_size(%(oid)s::oid), 0) = 0 END,
     EXISTS (SELECT FROM pg_class WHERE oid = %(oid)s AND reltuples < 0)
@@ -148,6 +150,7 @@ class SchemaMonitor:
         self._label = connection.context.label
         self._tables = tables
         self._reading = fetch_catalog(connection, [table.name for table in tables])
+        self._first_xid = self._reading.snapshot.xmax
         self._forget_retyped_columns()
         for name, cause in self._find_redefinitions().items():
             self.add_gap(name, cause)
@@ -411,7 +414,10 @@ class SchemaMonitor:
             ]
             self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
             return
-        states = [connection.query(_NEW_PARTITION_QUERY, {"oid": relation.oid})[0] for relation in added]
+        states = [
+            connection.query(_NEW_PARTITION_QUERY, {"oid": relation.oid, "first_xid": self._first_xid})[0]
+            for relation in added
+        ]
         lsn, is_logged = fetch_head_lsn(connection), not removed
         # The log may have changes to these from before they were last added.
         known_oids = self._removed_oids.union(item.oid for t in old.tables.values() for item in t.relations)
