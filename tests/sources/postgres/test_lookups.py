@@ -246,6 +246,23 @@ def test_partition_and_enum_value_added_after_the_position_have_no_effect(databa
         assert replica.assert_lookup(replica.tables["parts"], ALL_IDS) == 1
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE new PARTITION OF parts FOR VALUES FROM (20) TO (30)",
+        "ALTER TABLE other ADD CHECK (id > 30)",
+        "ALTER TABLE parts DETACH PARTITION low;"
+        "ALTER TABLE parts ATTACH PARTITION low FOR VALUES FROM (5) TO (10)",
+    ],
+)
+def test_bounds_and_constraints_after_the_position_hide_no_rows(database, statement):
+    create_parts(database)
+    database.execute("CREATE TABLE other PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (21)")
+    with retain_history(database, "parts", limits=ONE_SNAPSHOT) as replica:
+        database.execute(f"DELETE FROM parts; {statement}")
+        assert replica.assert_lookup(replica.tables["parts"], {"id": [1, 21]}) == 2
+
+
 def test_pages_follow_the_collation_and_include_keys_that_the_snapshot_lacks(database):
     database.execute('CREATE TABLE words (word text COLLATE "en-x-icu", rank int, PRIMARY KEY (word, rank))')
     insert = "INSERT INTO words SELECT word, %s FROM unnest('{a,B,é,Z,f,_,E,c}'::text[]) AS word"

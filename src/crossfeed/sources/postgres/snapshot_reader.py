@@ -36,6 +36,12 @@ SELECT oid::int8, {condition} AND relfilenode = coalesce(pg_relation_filenode(oi
     AND (oid = {oid} OR oid IN (SELECT relid FROM pg_partition_tree({oid}::oid)))
 FROM pg_class WHERE oid = ANY(ARRAY(SELECT oid FROM tree))
 """
+# The server prunes by the present bounds, which the snapshot's rows need not satisfy.
+_PRUNING_QUERY = """
+SELECT set_config('enable_partition_pruning', 'off', true) FROM pg_partition_tree({oid}::oid)
+WHERE level > 0
+    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relid AND inhparent = parentrelid AND xmax = 0)
+"""
 _ENUM_CONDITION = """(
 SELECT labels IS NOT DISTINCT FROM (
     SELECT array_agg(label) FROM unnest(enum_range(NULL::{name})::text[]) AS label WHERE label = ANY(labels))
@@ -128,12 +134,13 @@ class SnapshotReader:
             "a lookup, which can be repeated once the log has passed that change"
         )
         try:
-            *_, described, relations = self._connection.fetch_results(
+            *_, described, _, relations = self._connection.fetch_results(
                 "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
                 f"SET TRANSACTION SNAPSHOT '{snapshot_name}'; "
                 f"SET LOCAL statement_timeout = '{_TIMEOUT_SECONDS}s'; "
                 f"SET LOCAL idle_in_transaction_session_timeout = '{_TIMEOUT_SECONDS}s'; "
-                f"{self._selection} LIMIT 0; "
+                "SET LOCAL constraint_exclusion = off; "  # A CHECK can be newer than the snapshot.
+                f"{self._selection} LIMIT 0; {_PRUNING_QUERY.format(oid=table.root.oid)}; "
                 f"{_RELATIONS_QUERY.format(oid=table.root.oid, condition=condition)}"
             )
         except psycopg.Error as error:
