@@ -307,6 +307,8 @@ def test_only_child_that_left_before_an_analyze_is_noticed(database, replica):
     ("join", "leave"),
     [
         (ADD_CHILD.replace("plain", "orders"), "DROP TABLE child"),
+        ("ALTER TABLE orders RENAME TO staging", "ALTER TABLE staging RENAME TO orders"),
+        ("ALTER SCHEMA public RENAME TO staging", "ALTER SCHEMA staging RENAME TO public"),
         pytest.param(
             f"INSERT INTO spare VALUES (25); {ATTACH_PARTITION}",
             "DROP TABLE spare",

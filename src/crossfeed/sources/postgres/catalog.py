@@ -34,11 +34,14 @@ _CASE_MAPPINGS: dict[str, CaseMapping] = {"\u03a3": "ascii", "\u03c3": "simple",
 _CATALOG_QUERY = """
 WITH RECURSIVE roots AS (
     SELECT requested.name, c.oid,
+        ARRAY[t.xmin, n.xmin]::text[]::int8[] AS name_xmins,
+        ARRAY[t.xmax, n.xmax]::text[]::int8[] AS name_xmaxes,
         relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) AS has_children
     FROM unnest(%(names)s::text[], %(schemas)s::name[], %(tables)s::name[])
         AS requested(name, nspname, relname)
     JOIN pg_namespace n USING (nspname)
     JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = requested.relname
+    JOIN pg_type t ON t.oid = c.reltype
 ), tree AS (
     SELECT oid AS root, oid, '0'::xid AS xmin, '0'::xid AS xmax, 0::oid AS parent FROM roots
     UNION ALL
@@ -108,9 +111,7 @@ WITH RECURSIVE roots AS (
             ) ORDER BY indexrelid), '[]') FROM pg_index WHERE indrelid = c.oid
                 AND (indisprimary OR indisreplident) AND indimmediate AND indisvalid)
         ) ORDER BY c.oid <> root, c.oid) FROM tree JOIN pg_class c USING (oid) WHERE root = roots.oid),
-        'name_xmaxes', (SELECT ARRAY[t.xmax::text::int8, n.xmax::text::int8] FROM pg_class c
-            JOIN pg_type t ON t.oid = reltype JOIN pg_namespace n ON n.oid = relnamespace
-            WHERE c.oid = roots.oid),
+        'name_xmaxes', name_xmaxes, 'name_xmins', name_xmins,
         'membership', (SELECT membership FROM memberships WHERE prrelid = roots.oid)
     ) ORDER BY name), '{}') FROM roots),
     'types', (SELECT coalesce(json_object_agg(oid, json_build_object(
@@ -250,13 +251,14 @@ class PublishedFilter(msgspec.Struct, frozen=True):
 class CatalogTable(msgspec.Struct, frozen=True):
     """A table. `relations` are the table itself followed by its partitions or children at every level.
 
-    `name_xmaxes` are those of the rows of its row type and its schema, which any change of its name updates.
-    Its row in `pg_class` is also updated by harmless DDL.
+    `name_xmins` and `name_xmaxes` are from the rows of its row type and its schema, one of which any change
+    of its name updates. Its row in `pg_class` is also updated by harmless DDL.
     """
 
     columns: dict[str, CatalogColumn]
     relations: tuple[CatalogRelation, ...]
     membership: Membership | None
+    name_xmins: tuple[int, ...] = ()
     name_xmaxes: tuple[int, ...] = ()
 
     @property

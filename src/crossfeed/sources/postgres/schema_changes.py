@@ -372,7 +372,9 @@ class SchemaMonitor:
                 continue
             column_names = self._list_monitored_columns(table)
             self._accept_partitions(connection, table.name, old, new)
-            if self._may_have_missed_child(old.tables[table.name].root, new.tables[table.name].root):
+            old_table, new_table = old.tables[table.name], new.tables[table.name]
+            may_have_lost_name = old_table.name_xmins not in ((), new_table.name_xmins)
+            if may_have_lost_name or self._may_have_missed_child(old_table.root, new_table.root):
                 self.min_checkpoint_lsn, self.has_unlogged_changes = fetch_head_lsn(connection), True
             for cause in _find_table_gaps(old.tables[table.name], new.tables[table.name], column_names):
                 self.min_checkpoint_lsn = fetch_head_lsn(connection)
