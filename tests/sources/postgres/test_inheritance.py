@@ -88,3 +88,14 @@ def test_published_grandchild_joins_without_a_new_relation_message(family):
         ]:
             family.execute(statement)
             family.assert_replicated(replica)
+
+
+def test_former_child_leaves_the_publication_unless_it_is_captured(family):
+    family.execute("CREATE TABLE kept (PRIMARY KEY (id)) INHERITS (orders)")
+    family.execute("CREATE TABLE captured (PRIMARY KEY (id)) INHERITS (orders)")
+    with family.replicate("orders", "captured") as replica:
+        family.execute("ALTER TABLE old NO INHERIT orders; ALTER TABLE captured NO INHERIT orders")
+        replica.catch_up()
+        family.execute("ALTER TABLE old DROP CONSTRAINT old_pkey; INSERT INTO captured VALUES (1)")
+        assert family.execute("UPDATE old SET amount = 0").rowcount == 50
+        family.assert_replicated(replica)

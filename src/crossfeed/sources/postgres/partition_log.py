@@ -38,7 +38,11 @@ from crossfeed.sources.postgres.kernels import Integers
 from crossfeed.sources.postgres.names import quote_table_name
 from crossfeed.sources.postgres.predicates import format_predicate
 from crossfeed.sources.postgres.prerequisites import check_prerequisites
-from crossfeed.sources.postgres.publication import build_publication_statement
+from crossfeed.sources.postgres.publication import (
+    build_publication_statement,
+    list_other_tables,
+    remove_table,
+)
 from crossfeed.sources.postgres.schema_changes import Attachment, SchemaMonitor
 from crossfeed.sources.postgres.table_log import IndexedMessages
 from crossfeed.sources.postgres.transactions import (
@@ -161,6 +165,7 @@ class PartitionLog:
         self, lsn: int, invisible_xids: list[int]
     ) -> Generator[dict[str, Changes], None, None]:
         monitor, range_deletes = self._monitor, dict[str, list[RangeDelete]]()
+        self._unpublish_former_children()
         while monitor.removals:
             removal = monitor.removals.pop()
             if removal.is_empty and removal.table_name not in self.backfilling_tables:
@@ -186,6 +191,16 @@ class PartitionLog:
                         connection.query("ROLLBACK")
                         monitor.add_gap(attachment.table_name, f"partition {attachment.name} was attached")
             monitor.attachments.remove(attachment)
+
+    def _unpublish_former_children(self) -> None:
+        """Nothing monitors their replica identity any more. A locked one is left to the next session."""
+        monitor, catalog = self._monitor, self._monitor.schema.catalog
+        if oids := {item.oid for item in monitor.removals if catalog.tables[item.table_name].children}:
+            with self._pool.acquire() as connection:
+                for name in (name for oid, name in list_other_tables(connection, catalog) if oid in oids):
+                    with contextlib.suppress(psycopg.ProgrammingError):  # It was just dropped or renamed.
+                        remove_table(connection, name)
+                monitor.min_checkpoint_lsn = fetch_head_lsn(connection)
 
     def _publish_children(self) -> None:
         monitor, tables = self._monitor, [decoder.table for decoder in self._decoders.values()]

@@ -108,6 +108,7 @@ class Removal(msgspec.Struct, frozen=True):
 
     table_name: str
     name: str
+    oid: int
     predicate: Predicate | None
     is_empty: bool
 
@@ -406,7 +407,9 @@ class SchemaMonitor:
             return
         for leaf in removed:
             predicate = build_key_predicate(old, name, leaf.oid, schema.added_until)
-            self.removals.append(Removal(name, leaf.name, predicate, leaf.oid in schema.empty_partitions))
+            self.removals.append(
+                Removal(name, leaf.name, leaf.oid, predicate, leaf.oid in schema.empty_partitions)
+            )
             schema.empty_partitions.discard(leaf.oid)
             self._removed_oids.add(leaf.oid)
             self.attachments = [a for a in self.attachments if (a.table_name, a.oid) != (name, leaf.oid)]
