@@ -219,3 +219,13 @@ def test_only_a_domain_over_an_enum_needs_usage_of_the_enum_schema(database):
         database.assert_replicated(replica)
     with pytest.raises(ConfigError, match="GRANT USAGE ON SCHEMA common"):
         source.check_prerequisites([database.describe("areas")])
+
+
+def test_new_log_updates_an_owned_publication_from_before_pg_upgrade(orders):
+    orders.require_version(18)
+    orders.execute("ALTER TABLE orders ADD cents int GENERATED ALWAYS AS (amount * 100) STORED")
+    orders.execute(f"CREATE PUBLICATION {orders.object_name} FOR TABLE orders")
+    orders.source.check_new_log([orders.describe("orders")])
+    with orders.replicate("orders") as replica:
+        orders.execute("UPDATE orders SET amount = 7")
+        orders.assert_replicated(replica)

@@ -135,7 +135,8 @@ WITH RECURSIVE roots AS (
         'xmin', p.xmin::text::int8, 'xmax', p.xmax::text::int8, 'is_owned', pg_has_role(pubowner, 'USAGE'),
         'comment', coalesce(obj_description(p.oid, 'pg_publication'), ''),
         'has_required_options', pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
-            AND NOT puballtables AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's'
+            AND NOT puballtables
+            AND (coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's' OR pg_has_role(pubowner, 'USAGE'))
     ) FROM pg_publication p WHERE pubname = %(publication)s)
 )::text AS text)
 SELECT pg_current_snapshot()::text, CASE WHEN sha256(convert_to(text, 'UTF8')) <> %(digest)s THEN text END
@@ -229,6 +230,8 @@ class CatalogRelation(msgspec.Struct, frozen=True):
 
 
 class CatalogPublication(msgspec.Struct, frozen=True):
+    """If it `is_owned`, `has_required_options` omits the one that `publish_generated_columns` sets."""
+
     xmin: int
     xmax: int
     is_owned: bool

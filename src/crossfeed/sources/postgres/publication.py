@@ -54,6 +54,17 @@ def build_publication_statement(
     return statement
 
 
+def publish_generated_columns(connection: Connection) -> None:
+    """Set the option that an owned publication lacks after `pg_upgrade`. Call only before a new log."""
+    name = get_object_name(connection.context)
+    if connection.info.server_version >= GENERATED_COLUMNS_VERSION and connection.query(
+        "SELECT 1 FROM pg_publication "
+        "WHERE pubname = %s AND pubgencols <> 's' AND pg_has_role(pubowner, 'USAGE')",
+        [name],
+    ):
+        connection.query(f"ALTER PUBLICATION {name} SET (publish_generated_columns = stored)")
+
+
 def add_table(connection: Connection, catalog: Catalog, table: TableSchema) -> bool:
     """Publish `table`, and create the publication if it is missing. Return false after a lock timeout."""
     if build_publication_statement(connection, catalog, [table]):

@@ -37,7 +37,7 @@ from crossfeed.sources.postgres.moved_rows import Key, MovedRows
 from crossfeed.sources.postgres.opaque_values import print_values
 from crossfeed.sources.postgres.partition_log import PartitionLog, discard_empty_partitions
 from crossfeed.sources.postgres.pgoutput import BEGIN, INSERT, RELATION, LogPart, Messages
-from crossfeed.sources.postgres.publication import remove_unpublishable_tables
+from crossfeed.sources.postgres.publication import publish_generated_columns, remove_unpublishable_tables
 from crossfeed.sources.postgres.replication import connect_replication
 from crossfeed.sources.postgres.restores import Marker, check_restore, emit_marker
 from crossfeed.sources.postgres.schema_changes import CapturedSchema, SchemaMonitor
@@ -259,6 +259,7 @@ class PostgresSession(SourceSession):
 
     def _create_slot(self, connection: Connection, state: SessionState) -> Connection:
         """Start at the log's head. Return the replication connection."""
+        publish_generated_columns(connection)
         self._monitor = SchemaMonitor(connection, self._request.tables, state.schema)
         self._deferred.check_prerequisites(connection, state.schema.catalog)
         replication = self._resources.enter_context(closing(connect_replication(self._pool)))
