@@ -3,6 +3,7 @@
 import itertools
 import random
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -264,3 +265,26 @@ def test_aborted_ddl_does_not_hide_the_rows_of_an_attached_partition(parts, stat
         parts.execute(f"BEGIN; {statement}; ROLLBACK")
         parts.execute("VACUUM FREEZE pg_attribute")
         parts.assert_replicated(replica)
+
+
+def test_read_that_awaits_the_position_of_a_drop_is_short(parts, monkeypatch):
+    monkeypatch.setattr("crossfeed.sources.postgres.session._MARKER_TIMEOUT_SECONDS", 1000)
+    with parts.replicate("parts") as replica:
+        parts.execute("DROP TABLE low")
+        wait_until(lambda: not replica.read_batch())
+        monkeypatch.setattr(log := replica.session._log, "read_part", read_part := Mock(wraps=log.read_part))
+        wait_until(lambda: replica.read_batch(1))
+        assert max(call.args[0] for call in read_part.call_args_list) < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log does not say where DDL committed")
+def test_position_advances_although_each_batch_finds_a_dropped_partition(parts):
+    for key in range(30, 40):
+        parts.execute(f"CREATE TABLE part_{key} PARTITION OF parts FOR VALUES FROM ({key}) TO ({key + 1})")
+    with parts.replicate("parts") as replica:
+        parts.execute("DROP TABLE low")
+        head = replica.session.fetch_head()
+        for key in range(30, 40):
+            parts.execute(f"DROP TABLE part_{key}")
+            replica.read_batch()
+        assert replica.checkpoint.position.log_offset >= head

@@ -52,6 +52,7 @@ from crossfeed.sources.snapshot_history import LoggedChanges
 
 _FORMAT_VERSION = 1
 _STATE_VERSION = 2  # Version 1 can list partitions with rows as empty.
+_MARKER_READ_SECONDS, _MARKER_TIMEOUT_SECONDS = 0.02, 0.5
 
 
 class ResumeToken(msgspec.Struct, frozen=True):
@@ -101,7 +102,7 @@ class PostgresSession(SourceSession):
         self._current_xid = 0
         self._invisible_xids: list[int] = []
         self._last_begin = b""
-        self._marker = Marker()
+        self._marker, self._marker_deadline = Marker(), 0.0
         self._marked_lsns: tuple[int, int] | None = (self._lsn, 0)
         self._stored_state = request.state[-1] if request.state else b""
         self._moved_rows: dict[str, MovedRows] = {}
@@ -127,7 +128,7 @@ class PostgresSession(SourceSession):
             if changes := self._partition_log.read_changes(self._lsn, self._invisible_xids):
                 self._checkpoint = None
                 return LogBatch(changes, None)
-            part, self._delayed_part = self._delayed_part or self._log.read_part(duration), None
+            part, self._delayed_part = self._delayed_part or self._read_part(duration), None
             is_current = self._checkpoint and not self._blocked.errors
             if part is None or (is_current and part.lsn == self._lsn and RELATION not in part.messages.kinds):
                 if not self._monitor.is_reading_due():
@@ -297,6 +298,13 @@ class PostgresSession(SourceSession):
         if min_lsns != self._marked_lsns:
             with self._pool.acquire_reserved() as connection:
                 self._marker, self._marked_lsns = emit_marker(connection), min_lsns
+            self._marker_deadline = time.monotonic() + _MARKER_TIMEOUT_SECONDS
+
+    def _read_part(self, duration: float) -> LogPart | None:
+        """End a part soon after a new marker, before further DDL can postpone the checkpoint again."""
+        if self._lsn < self._marker.end_lsn and time.monotonic() < self._marker_deadline:
+            duration = min(duration, _MARKER_READ_SECONDS)
+        return self._log.read_part(duration)
 
     def _publish_tables(self, connection: Connection) -> None:
         self._deferred.update_publication(connection, self._monitor.schema.catalog)
