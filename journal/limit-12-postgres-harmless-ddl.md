@@ -8,6 +8,9 @@ stay, because each leaves the same evidence as a change that loses rows:
   harmful twins. Skipping the comparison would turn a cost into wrong rows.
 - `ALTER COLUMN TYPE ... USING`, and any other change of that column followed by a rewrite, both leave a newer
   `pg_attribute` row and a new file.
+- A later tester of PostgreSQL found two more, each now with a test that is expected to fail. `REINDEX CONCURRENTLY` gives a
+  key without a constraint a new OID, as dropping and creating it does. Renumbering an enum gives its values a new `xmin`, as
+  renaming them and back does.
 
 An event trigger could tell them apart, but needs a superuser and runs in the application's DDL. The comparison reads the
 table in the server, and fetches only the rows that differ.

@@ -8,8 +8,7 @@ From the independent testers and the developers. Each is a suspicion from readin
   The type `clock_text` shows in `pg_type`. A query that loses two nodes of a shard fails, also in a rolling restart.
 - **Gateway.** `/health/fresh` may stay 200 if one backend of a gateway's PostgreSQL is paused. Zeroed pages
   and `pg_xact` of that PostgreSQL have no checksum. A view's own SQL has no guard against deep JSON.
-- **PostgreSQL.** `pg_upgrade`. A new inheritance child under `CREATE INDEX` held other views for 10 s. Releasing the previous database
-  may race with a URL edit that is quickly reverted. A cut of the active capture's link to its source cost 11.4 s.
+- **PostgreSQL.** A cut of the active capture's link to its source cost 11.4 s.
 - **MongoDB.** On 8.2, a shard that is both added and removed during one outage.
 - **Cluster.** An upgrade with separate `crossfeed node` processes. The exporter under lost replies.
 - **Fault tests.** The cluster fault tests never reach their first fault with about 0.6 cores each.

@@ -341,3 +341,22 @@ def test_no_checkpoint_lacks_a_relation_that_left_before_its_batch_was_checked(
 def test_rewrite_of_a_partition_for_an_unused_column_needs_no_repair(database, replica):
     database.execute("ALTER TABLE parts ADD COLUMN unused float DEFAULT random()")
     database.assert_replicated(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="each value may have been renamed and renamed back")
+def test_renumbering_of_enum_values_needs_no_repair(database, replica):
+    for index in range(30):
+        database.execute(f"ALTER TYPE mood ADD VALUE 'mood {index}' BEFORE 'glad'")
+    replica.tables["orders"] = database.describe("orders").select_columns(["mood"])
+    replica.reopen()
+    replica.catch_up()
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="the key may have had no index for a time")
+def test_concurrent_reindex_of_a_key_without_a_constraint_needs_no_repair(database):
+    database.execute("""
+        CREATE TABLE codes (id int NOT NULL); CREATE UNIQUE INDEX codes_key ON codes (id);
+        ALTER TABLE codes REPLICA IDENTITY USING INDEX codes_key""")
+    with database.replicate("codes") as replica:
+        database.execute("REINDEX TABLE CONCURRENTLY codes")
+        replica.catch_up()
