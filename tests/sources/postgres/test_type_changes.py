@@ -9,6 +9,7 @@ from crossfeed.cluster.catalog import _freeze_altered, plan_build
 from crossfeed.cluster.source_catalog import SourceCatalog, merge_tables
 from crossfeed.config.pipeline import Config
 from crossfeed.migration.plans import _add_error_columns
+from crossfeed.model.errors import ConfigError
 from crossfeed.model.schema import Column
 
 PIPELINE_ID = "0123456789ab"
@@ -25,11 +26,11 @@ def schemas(database):
     return database
 
 
-def plan_builds(database, *queries):
+def plan_builds(database, *queries, other_urls=()):
     config = Config.model_validate(
         {
             "storage": {"url": "unused"},
-            "sources": {"erp": {"type": "postgres", "urls": [database.url]}},
+            "sources": {"erp": {"type": "postgres", "urls": [database.url, *other_urls]}},
             "views": {f"view_{index}": {"sql": query} for index, query in enumerate(queries)},
         }
     )
@@ -101,3 +102,10 @@ def test_bpchar_that_format_1_stored_without_its_padding_is_read_again(database)
     sources = SimpleNamespace(describe_table=lambda _, name_parts: database.source.describe_table(name_parts))
     build = replace(build, plan=replace(build.plan, mirrors=(_add_error_columns(build, stored, sources),)))
     assert _freeze_altered([build], database.source, True)[0].is_frozen
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigError, reason="all columns are compared between shards")
+def test_view_is_planned_while_an_unused_column_is_on_only_one_shard(schemas, create_database):
+    other = create_database("")
+    other.execute("CREATE SCHEMA eu; CREATE TABLE eu.orders (id int PRIMARY KEY)")
+    assert plan_builds(schemas, "SELECT id FROM erp.eu.orders", other_urls=[other.url])
