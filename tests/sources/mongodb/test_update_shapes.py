@@ -192,3 +192,27 @@ def test_update_inside_a_field_with_an_empty_or_dotted_name_changes_no_column(da
             database.shipments.update_one({"_id": key}, [{"$replaceWith": {"$literal": document}}])
         replica.catch_up()
         assert get_rows(replica) == dict.fromkeys(cases, (1, 2, 3, 4))
+
+
+@pytest.mark.parametrize(
+    "has_post_images",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the server's post-image keeps the old order"
+            ),
+        ),
+    ],
+)
+def test_json_column_has_the_field_order_of_a_pipeline_update(database, has_post_images):
+    database.command("collMod", "shipments", changeStreamPreAndPostImages={"enabled": has_post_images})
+    padding = {"padding": "x" * 200}
+    database.shipments.insert_one({"_id": 1, "meta": padding | {"a": 1, "b": 2}})
+    with build_replica(get_url(database), build_columns(["meta"])) as replica:
+        replica.backfill()
+        update = {"$replaceWith": {"$literal": {"_id": 1, "meta": padding | {"b": 2, "a": 1}}}}
+        database.shipments.update_one({}, [update])
+        replica.catch_up()
+        assert_exact(replica, database.shipments, ["meta"])
