@@ -11,6 +11,9 @@ elements keep it, `list_transform` has that of its lambda, and those that sort o
 `[x FOR x IN list IF ...]` failed the first version of the test, because DuckDB parses it into structs. An earlier release's plans
 that have a source type and a list are rebuilt.
 
+Two faults of the first version: `list_distinct` of 8,000 `citext` values took 8.5 s and 1 GB, because it computed the keys for each
+element (now 0.1 s), and an enum list stayed one beside a literal list with an unknown label.
+
 Cost: `list_sort` of a type with no known order, such as `inet`, is now refused, as `<` is.
 
 Open: the fields of a struct or a map, nested lists and rarer functions such as `list_reduce` still give text. A source type

@@ -59,3 +59,11 @@ def test_field_of_a_struct_keeps_the_source_type(database):
     plan = plan_query(database, "SELECT id FROM (SELECT id, {x: a} AS s FROM pairs) WHERE s.x = 'paid'")
     expected = database.execute("SELECT id FROM pairs WHERE a = 'paid'")
     assert Counter(compute_rows(plan, source_rows)) == Counter(expected)
+
+
+def test_list_with_a_literal_that_is_no_label_is_text(database):
+    load_pairs(database, "stage", VALUES["stage"])
+    source_rows = read_table(database.source, database.describe("pairs")).to_pylist()
+    for value in ["list || ['unknown']", "coalesce(list, ['unknown'])", "array_append(list, 'unknown')"]:
+        plan = plan_query(database, f"SELECT max(x) FROM pairs, unnest({value}) t(x)")
+        assert compute_rows(plan, source_rows) == [("unknown",)], value

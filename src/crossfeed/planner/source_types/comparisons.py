@@ -12,7 +12,7 @@ from crossfeed.model.errors import ConfigError
 from crossfeed.model.types import SourceType, quote_literal
 from crossfeed.planner.source_types.numerics import NUMERIC, convert_numerics, convert_to_text
 from crossfeed.planner.source_types.padding import PADDED_CHAR, add_padding, resolve_char_type, strip_padding
-from crossfeed.planner.source_types.terms import Term, TermBuilder
+from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operands
 from crossfeed.planner.syntax import build_refusal
 
 # DuckDB's sort keys agree with ICU's for these locales.
@@ -72,7 +72,7 @@ def convert_to_common_type(
         return list(operands), None
     if source_type.kind == "enum" and not all(
         term.source_type == source_type
-        or (term.is_literal and term.literal_text in (None, *source_type.labels))
+        or (term.is_literal and _list_literal_texts(term) <= {None, *source_type.labels})
         for term in operands
     ):
         return list(operands), None
@@ -81,6 +81,10 @@ def convert_to_common_type(
             return convert_numerics(builder, operands, "CAST($1 AS DOUBLE)"), None
         return texts, NUMERIC
     return list(operands), source_type
+
+
+def _list_literal_texts(term: Term) -> set[str | None]:
+    return {Term(node).literal_text for node in (term.node, *list_operands(term.node))}
 
 
 def build_keys(builder: TermBuilder, operands: Sequence[Term], is_ordered: bool) -> list[Term]:

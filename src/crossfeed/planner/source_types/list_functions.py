@@ -86,7 +86,11 @@ def _rewrite_deduplication(builder: TermBuilder, name: str, node: Node, operands
     result = Term(replace_operands(node, keys))
     if name == "unique":
         return result
-    template = f"list_transform($1, lambda {_KEY}: list_position($2, {_KEY}))"
+    if keys == operands:
+        return replace(result, source_type=operands[0].source_type, is_list=True)
+    # The outer lambda computes the keys once, and not for each element.
+    positions = f"list_transform($1, lambda {_KEY}: list_position({_KEY}s, {_KEY}))"
+    template = f"list_transform([$2], lambda {_KEY}s: {positions})[1]"
     return _select_elements(builder, operands[0], builder.build_term(template, result, keys[0]))
 
 
