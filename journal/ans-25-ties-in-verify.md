@@ -30,7 +30,8 @@ and a hidden hash column through every subquery, union and full join, which is e
 Cost: `verify` also reads the stored rankings, and joins twice if such a view differs.
 
 Open: the hashes still differ if the winner itself has an error in an unneeded column, and a union or a correlated aggregate has
-stored that as NULL where DuckDB computes a value. That has an expected-failure test. By reasoning, not by a test: the same holds for a
-failure that an outer query's `coalesce` reads, and `verify` cannot tell a loser from a winner that differs only by a true NULL.
+stored that as NULL where DuckDB computes a value. Nor can `verify` tell a loser with an error from a winner that is equal but for
+a true NULL there, which 2 of 209 random rankings showed. Both have expected-failure tests. By reasoning alone, a winner's failure that
+an outer query's `coalesce` reads is a third case.
 
 Test: `tests/engine/test_ties.py`.

@@ -120,3 +120,10 @@ def test_verification_accepts_a_winner_with_an_error_that_a_union_has_stored(tmp
     sql = f"SELECT id, {GUARDED} FROM ({branch} UNION ALL {branch}) {FIRST}"
     _, verify_view = load_view_with_errors(sql, 1, tmp_path)
     verify_view()
+
+
+@pytest.mark.xfail(strict=True, reason="verify reads the loser's error as NULL, and finds two winners")
+def test_verification_tells_a_loser_with_an_error_from_an_equal_winner_with_null(tmp_path):
+    rows = "SELECT id, v FROM db.t UNION ALL SELECT id, NULL FROM db.t"
+    _, verify_view = load_view_with_errors(f"FROM ({rows}) ORDER BY id < 0 LIMIT 20", 1, tmp_path)
+    verify_view()
