@@ -12,6 +12,9 @@ Through `mongos`, the identifier is the `clusterId` of `config.version`. Reading
 The shards' names would change with each added shard, and the UUID of `config.system.sessions` whenever that collection is recreated.
 Test: `test_database_id_names_the_cluster`.
 
+The tester of that fix changed to a user without the privilege, and capture refused the same cluster for good, because the empty identifier counted as another.
+An unreadable `clusterId` now matches that of any cluster. Test: `test_documented_privileges_suffice`.
+
 No fix is possible for the rest, because the same observation must start a repair:
 
 | Store | Looks like |

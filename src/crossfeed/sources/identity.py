@@ -14,10 +14,18 @@ class SourceIdentity:
         locations: Where its tables are stored. Shards with a common location have the same rows. Shards that
             were cloned from one server have none in common. A restart may change them.
         database_id: Stays the same through a restart. Empty if the store has no such identifier.
+        database_id_prefix: Its known start, if it is empty only because the user may not read it.
     """
 
     locations: frozenset[str]
     database_id: str = ""
+    database_id_prefix: str = ""
+
+    def matches_database_id(self, stored_id: str) -> bool:
+        """Return whether this may be the database that had `stored_id`, which is empty if unknown."""
+        if stored_id and self.database_id_prefix:
+            return stored_id.startswith(self.database_id_prefix)
+        return stored_id in ("", self.database_id)
 
 
 def check_distinct_shards(source_name: str, locations_by_shard: Mapping[int, Set[str]]) -> None:

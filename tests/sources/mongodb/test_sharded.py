@@ -393,6 +393,10 @@ def test_documented_privileges_suffice(tmp_path):
             assert_replicated(client.db, replica)
             with Client(replica.source.context) as capture_client:
                 assert len(wait_until(lambda: fetch_primary_ids(capture_client))) == 1
+            stored_id = build_source(build_url("root")).fetch_identity([]).database_id
+            identity = replica.source.fetch_identity([])
+            assert stored_id and identity.matches_database_id(stored_id)
+            assert not identity.matches_database_id("database db of replica set rs0")
 
 
 def test_lookup_before_a_dropped_database_is_not_empty(database):

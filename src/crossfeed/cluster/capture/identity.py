@@ -42,7 +42,7 @@ def verify_identity(
         raise LogGapError(f"the previous URL of {context.label} now belongs to another shard")
     is_same_type = stored.source_type == context.config.type
     identity = source.fetch_identity(table_names, stored.checkpoint if is_same_type else None)
-    if stored.url_digest == _digest_url(context.url) and stored.database_id not in ("", identity.database_id):
+    if stored.url_digest == _digest_url(context.url) and not identity.matches_database_id(stored.database_id):
         raise TransientError(
             f"{context.label}: the URL leads to {identity.database_id or 'a cluster'}, but the views hold "
             f"the rows of {stored.database_id}",

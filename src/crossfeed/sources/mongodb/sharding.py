@@ -59,13 +59,13 @@ def fetch_shard_keys(client: Client, names: Collection[str]) -> dict[str, ShardK
     return keys
 
 
-def fetch_database_id(client: Client) -> str:
-    """Return the `SourceIdentity.database_id`, which is empty unless the user may read `config.version`."""
+def fetch_cluster_id(client: Client) -> str:
+    """Return the `clusterId`, which is empty unless the user may read `config.version`."""
     try:
         entries = client.read_documents({"find": "version"}, "config")
     except ConfigError:
         return ""
-    return f"database {client.database_name} of cluster {entries[0]['clusterId']}" if entries else ""
+    return str(entries[0]["clusterId"]) if entries else ""
 
 
 def fetch_primary_ids(client: Client) -> list[str]:

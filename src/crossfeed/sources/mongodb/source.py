@@ -42,7 +42,7 @@ from crossfeed.sources.mongodb.lookups import look_up_rows, read_page
 from crossfeed.sources.mongodb.profile import fetch_history_seconds, profile_collection
 from crossfeed.sources.mongodb.raw_bson import compile_kernels
 from crossfeed.sources.mongodb.sharding import (
-    fetch_database_id,
+    fetch_cluster_id,
     fetch_shard_keys,
     list_committing_transactions,
 )
@@ -75,7 +75,10 @@ class MongoSource(Source[MongoConfig]):
             if client.is_sharded:
                 uuids = filter(None, map(_get_uuid, client.list_collections(table_names).values()))
                 locations = frozenset(f"collection {uuid.hex()}" for uuid in uuids)
-                return SourceIdentity(locations, fetch_database_id(client))
+                prefix = f"database {client.database_name} of cluster "
+                if cluster_id := fetch_cluster_id(client):
+                    return SourceIdentity(locations, prefix + cluster_id)
+                return SourceIdentity(locations, database_id_prefix=prefix)
             database_id = f"database {client.database_name} of replica set {client.hello['setName']}"
             process_id = client.hello["topologyVersion"]["processId"]
         return SourceIdentity(frozenset([f"{database_id}, on process {process_id}"]), database_id)
