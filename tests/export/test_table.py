@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from types import SimpleNamespace
 
 import pyarrow.parquet as pq
 import pytest
@@ -117,7 +118,8 @@ def test_emptied_table_keeps_no_rows_on_disk_and_keeps_other_files(storage, expo
         assert read_rows(export).shape == (0, 3)
 
 
-def test_files_are_collected_after_a_clock_that_was_ahead_is_corrected(storage, export):
+def test_files_are_collected_after_a_clock_that_was_ahead_is_corrected(storage, export, monkeypatch):
+    monkeypatch.setattr("crossfeed.export.table_log.time", SimpleNamespace(monotonic=lambda: now % 86_400))
     view, now = RandomView(storage), 86_400.0
     exporter = TableExporter(storage, "view", export, 1, clock=lambda: now)
     view.commit_changes(insert_count=50)
@@ -128,6 +130,18 @@ def test_files_are_collected_after_a_clock_that_was_ahead_is_corrected(storage, 
         now = 300.0 * index
         exporter.export_latest_version()
     assert not get_size(export, "*.parquet")
+
+
+def test_clock_that_is_briefly_behind_expires_no_version(storage, export):
+    view, now = RandomView(storage), 86_400.0
+    exporter = TableExporter(storage, "view", export, 1, clock=lambda: now)
+    for _ in range(12):
+        view.commit_changes(insert_count=1)
+        exporter.export_latest_version()
+    for offset in (-30_000, 30_000):
+        now += offset
+        exporter.export_latest_version()
+    assert read_with_deltalake(export, 0).num_rows == 1
 
 
 def test_edited_view_replaces_rows_and_schema_in_one_commit(storage, export):

@@ -91,6 +91,7 @@ class TableLog:
         self._retention_seconds = retention_seconds
         self._clock = clock
         self._checkpoints: list[_Checkpoint] = []
+        self._first_seen_at: dict[int, float] = {}  # Monotonic times, by checkpoint number.
         self._collected_number = 0
         self._unpublished_commit: bytes | None = None
         self._claim_location()
@@ -156,26 +157,20 @@ class TableLog:
         head, last = self._record.value.head, self._checkpoints[-1] if self._checkpoints else None
         assert head and self.head and self._unpublished_commit is None
         commit_count = head.table_version - last.number if last else _CHECKPOINT_INTERVAL
-        is_last_expired = last and self._clock() - last.created_at >= self._retention_seconds
+        is_last_expired = last and self._has_expired(last)
         if commit_count >= (1 if is_last_expired else _CHECKPOINT_INTERVAL):
             checkpoint, pointer = encode_checkpoint(self.head, self._read_tombstones(last))
             self._location.publish(get_checkpoint_name(head.table_version), checkpoint, self.create_file_id())
             self._location.publish(LAST_CHECKPOINT_NAME, pointer, self.create_file_id())
             kept = self._checkpoints
-            if (
-                len(kept) > 1
-                and kept[-1].created_at - kept[-2].created_at < self._retention_seconds / _COLLECTION_COUNT
-            ):
+            min_interval = self._retention_seconds / _COLLECTION_COUNT
+            if len(kept) > 1 and 0 <= kept[-1].created_at - kept[-2].created_at < min_interval:
                 kept.pop()
             kept.append(_Checkpoint(head.table_version, self._clock(), head.state_name))
 
     def collect_garbage(self) -> None:
         """Delete the versions before the newest checkpoint that is older than `retention_seconds`."""
-        now = self._clock()  # A later `created_at` is from a clock that was ahead, and would not expire.
-        self._checkpoints = [
-            replace(item, created_at=min(item.created_at, now)) for item in self._checkpoints
-        ]
-        expired = [item for item in self._checkpoints if now - item.created_at >= self._retention_seconds]
+        expired = list(filter(self._has_expired, self._checkpoints))
         if not expired or (oldest := expired[-1]).number <= self._collected_number:
             return
         names = sorted(name.removeprefix("./") for name in self.store.list_names(""))
@@ -195,6 +190,13 @@ class TableLog:
     @property
     def _next_number(self) -> int:
         return self.head.number + 1 if self.head else 0
+
+    def _has_expired(self, checkpoint: _Checkpoint) -> bool:
+        """If `created_at` is in the future, either clock may be wrong, so the monotonic one gives the age."""
+        age, now = self._clock() - checkpoint.created_at, time.monotonic()
+        if age < 0:
+            self._first_seen_at.setdefault(checkpoint.number, now)
+        return max(age, now - self._first_seen_at.get(checkpoint.number, now)) >= self._retention_seconds
 
     def _claim_location(self) -> None:
         table_id = next(filter(self._location.is_owned_by, self._record.value.list_table_ids()), None)
