@@ -11,6 +11,11 @@ slower shard. A slot's name has the shard's index, and a capture that starts has
 **Fix:** The record has a digest of the last session's URL. If another shard of the file has that URL, capture reports a gap before it gives up its
 locations, which hold the other shard back until then. All pending repairs of a view are one version. The same URL releases the old slot.
 
-**Limits:** A URL that is also respelled is not recognized. Its rows then move between shards, for which `guarantees.md` promises no alignment.
+The tester of this fix also respelled the URLs, and got the duplicates again. An edited URL of a sharded source is now a gap too if it has none of the
+previous locations, unless the database has the same identifier.
+
+**Cost:** Pointing one of several Valkey shards to its promoted replica, or a Delta Lake shard to a moved directory, causes a repair.
+
+**Limits:** The old slots stay if a stopped pipeline's URLs are both swapped and respelled.
 
 **Tests:** `test_no_version_has_one_database_twice_after_urls_are_swapped`, `test_slots_are_released_after_urls_are_swapped_while_stopped`

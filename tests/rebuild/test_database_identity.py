@@ -2,6 +2,8 @@
 
 from contextlib import ExitStack
 
+import pytest
+
 from crossfeed.testbed.servers import PostgresServer
 from tests.rebuild.support import ObservedPipeline
 from tests.sources.postgres.database import Database
@@ -55,7 +57,8 @@ def test_url_that_is_edited_to_another_shards_database_captures_nothing(tmp_path
             assert pipeline.query("SELECT id FROM items ORDER BY id") == [(0,), (1,)]
 
 
-def test_no_version_has_one_database_twice_after_urls_are_swapped(tmp_path):
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_no_version_has_one_database_twice_after_urls_are_swapped(tmp_path, host):
     def has_new_generations():
         generations = pipeline.read_generations("items", "shop")
         assert pipeline.query(count_sql) == expected_counts
@@ -69,6 +72,7 @@ def test_no_version_has_one_database_twice_after_urls_are_swapped(tmp_path):
         path = write_config(tmp_path, "valkey", [small.url, large.url], tables)
         with ObservedPipeline(path, worker_count=1) as pipeline:
             pipeline.wait_for(lambda: pipeline.query(count_sql) == expected_counts)
-            write_config(tmp_path, "valkey", [large.url, small.url], tables)
+            urls = [server.url.replace("127.0.0.1", host) for server in (large, small)]
+            write_config(tmp_path, "valkey", urls, tables)
             assert pipeline.reload()
             wait_until(has_new_generations)

@@ -6,7 +6,7 @@ operator has asked for it, by editing the URL.
 Each capture stores its locations before it reads those of the other shards. Of two captures of the same
 rows, at least the later one therefore sees the other, and captures nothing.
 
-A capture whose URL has moved to another shard abandons its log before it replaces its locations. Its views
+A capture whose database may now be another's abandons its log before it replaces its locations. Its views
 then wait for its repair, and cannot publish the other shard's copy of the rows beside its own.
 """
 
@@ -50,6 +50,10 @@ def verify_identity(
             "URL, for example by adding a parameter with its default value, and reload the configuration.",
         )
     if len(context.config.urls) > 1:
+        is_same_database = identity.database_id and identity.database_id == stored.database_id
+        has_moved = stored.locations and stored.locations.isdisjoint(identity.locations)
+        if has_moved and not is_same_database and is_url_edited(context.url, stored):
+            raise LogGapError(f"the edited URL of {context.label} leads to another database")
         if stored.locations != identity.locations:
             record.write(replace(stored, locations=identity.locations))
         _check_other_shards(source, identity.locations, metadata)
