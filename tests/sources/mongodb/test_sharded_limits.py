@@ -216,6 +216,24 @@ def test_removal_of_a_shard_is_a_gap(tmp_path):
                 catch_up_with_retries(running)
 
 
+def test_changes_on_a_config_server_that_becomes_a_shard_are_captured(tmp_path):
+    with ShardedMongoCluster(tmp_path, 2) as cluster, pymongo.MongoClient(cluster.url) as client:
+        shipments = create_shipments(client, "embedded")
+        url = get_url(shipments.database)
+        with build_replica(url) as stopped, build_replica(url) as running:
+            stopped.backfill()
+            running.backfill()
+            stopped.session.close()
+            client.admin.command("transitionFromDedicatedConfigServer")
+            client.admin.command("moveChunk", shipments.full_name, find={"_id": 0}, to="config")
+            stopped.reopen()
+            for key in (1, 2):
+                shipments.insert_many([{"_id": key}, {"_id": -key}])
+                for replica in (stopped, running):
+                    catch_up_with_retries(replica)
+                    assert len(get_rows(replica)) == 2 * key
+
+
 def test_lookup_in_a_collection_that_moved_with_its_database_starts_a_repair(client):
     client.admin.command("enableSharding", "moved", primaryShard="shard0")
     client.moved.shipments.insert_one({"_id": 1})

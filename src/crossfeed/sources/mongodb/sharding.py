@@ -17,7 +17,7 @@ import time
 from collections import deque
 from collections.abc import Collection
 
-from crossfeed.model.errors import ConfigError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.sources.mongodb.client import Client, to_timestamp
 from crossfeed.sources.mongodb.layout import ShardKey
 
@@ -87,10 +87,14 @@ def list_committing_transactions(client: Client) -> set[bytes]:
 
 
 class CommitBarrier:
-    """Finds the commit times up to which the change stream has delivered every event."""
+    """Finds the commit times up to which the change stream has delivered every event.
+
+    Construct it before the stream is opened.
+    """
 
     def __init__(self, client: Client) -> None:
         self._client = client
+        self._shard_names = frozenset(client.shard_names)
         self._head = 0
         self._sampled_at = 0.0
         self._candidates: list[tuple[int, set[bytes]]] = []  # T, and the transactions that it waits for.
@@ -109,6 +113,11 @@ class CommitBarrier:
     def _sample_cluster(self) -> None:
         previous_head, self._head = self._head, self._client.fetch_head()
         self._client.check_shard_names()
+        # An open stream omits the changes on a config server that has become a shard. A new one has them.
+        if added_names := self._client.shard_names - self._shard_names:
+            raise TransientError(
+                f"{self._client.label}: shard {min(added_names)!r} was added, so the stream is reopened"
+            )
         if ready_times := [candidate for candidate, awaited in self._candidates if not awaited]:
             self._proofs.append((ready_times[-1], self._head))
         committing = list_committing_transactions(self._client)
