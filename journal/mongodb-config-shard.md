@@ -6,7 +6,7 @@
 heartbeat's reply, but checked only for removed ones.
 
 **Fix:** A name that the session did not start with ends it, and the next stream starts at the checkpoint. A position needs a later heartbeat, so none passes
-a change on the new shard. That assumes that the router knows the shard by that heartbeat. A stale second router was not tested.
+a change on the new shard. That assumes that the router knows the shard by that heartbeat. It does in the test, where another router adds the shard.
 
 **Cost:** One reconnection for each added shard. A view that has already lost changes needs `verify --repair`.
 

@@ -12,6 +12,7 @@ import pytest
 from crossfeed.model.errors import LogGapError, TransientError
 from crossfeed.sources.mongodb import event_window
 from crossfeed.testbed.servers import MongoServer, ShardedMongoCluster
+from crossfeed.testbed.servers.mongo_cluster import MongosServer
 from tests.background import run_repeatedly
 from tests.sources.mongodb.helpers import build_replica, get_rows, get_url
 from tests.sources.mongodb.test_recovery import assert_gap_on_resume, catch_up_with_retries
@@ -217,9 +218,13 @@ def test_removal_of_a_shard_is_a_gap(tmp_path):
 
 
 def test_changes_on_a_config_server_that_becomes_a_shard_are_captured(tmp_path):
-    with ShardedMongoCluster(tmp_path, 2) as cluster, pymongo.MongoClient(cluster.url) as client:
+    with (
+        ShardedMongoCluster(tmp_path, 2) as cluster,
+        MongosServer(tmp_path / "other-router", cluster.config_server) as other_router,
+        pymongo.MongoClient(other_router.url) as client,
+    ):
         shipments = create_shipments(client, "embedded")
-        url = get_url(shipments.database)
+        url = get_url(shipments.database).replace(f":{other_router.port}", f":{cluster.router.port}")
         with build_replica(url) as stopped, build_replica(url) as running:
             stopped.backfill()
             running.backfill()
