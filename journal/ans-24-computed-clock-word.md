@@ -26,3 +26,6 @@ also computed, it still has the statement's time: `test_word_computed_in_a_docum
 
 **Test:** `test_word_computed_without_a_view_has_the_time_of_the_transaction`,
 `test_computed_cast_that_postgres_merges_with_another_spelling_is_refused`
+
+**Open:** The independent tester of queries found that a word written with an escape, `E'n\x6fw'`, is not replaced
+(`test_word_written_with_an_escape_has_the_time_of_the_transaction`), and that `'10:00 today'` fails with 0A000.

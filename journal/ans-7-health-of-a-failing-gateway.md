@@ -17,3 +17,7 @@ since only the coordinator's view of the nodes counted. It now marks its views s
 that a query waits. A gateway whose PostgreSQL was paused stayed `fresh` too, and now reports the state of that process. A probe query was
 rejected, because it would block a thread and could restart a server that is being stopped. So a single paused backend is not noticed.
 Tests: `test_view_is_stale_while_no_listed_node_of_a_shard_replies`, `test_status_follows_changes_an_outage_and_a_stop`.
+
+**A server that cannot restart:** The independent tester of queries removed its programs and killed it. Every query failed, and `/health/fresh`
+succeeded. A failed start is now reported, and the gateway retries every 5 s, so the report also begins and ends without a query.
+Test: `test_server_that_cannot_restart_has_a_problem_until_it_can`.

@@ -1,6 +1,8 @@
 """A gateway that cannot answer does not call its views fresh."""
 
 import asyncio
+import os
+import signal
 from contextlib import suppress
 
 from crossfeed.cluster.network import Network
@@ -8,6 +10,7 @@ from crossfeed.config.pipeline import ClusterConfig
 from crossfeed.model.addresses import Address
 from crossfeed.serving.sharding import client as client_module
 from crossfeed.serving.sharding.served_views import ServedViews
+from crossfeed.serving.sql.postgres.server import PostgresServer
 from crossfeed.storage.records import read_view_snapshot
 from crossfeed.storage.serving_records import DIRECTORY_KEY, QueryNodeEntry, QueryShard, ServingDirectory
 from tests.serving.gateway import store_record
@@ -43,3 +46,22 @@ def test_view_is_stale_while_no_listed_node_of_a_shard_replies(gateway, tmp_path
             await services
 
     asyncio.run(check_statuses())
+
+
+def test_server_that_cannot_restart_has_a_problem_until_it_can(tmp_path):
+    def restart_and_find_problem():
+        server.restart_if_ended()
+        return server.find_problem()
+
+    server = PostgresServer(tmp_path / "postgres")
+    try:
+        server.ensure_running()
+        assert restart_and_find_problem() is None
+        server.program_directory = tmp_path / "removed"
+        os.kill(int((server.directory / "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
+        wait_until(restart_and_find_problem)
+        assert "cannot start" in server.find_problem()
+        server.program_directory = None
+        assert restart_and_find_problem() is None
+    finally:
+        server.stop()

@@ -38,3 +38,9 @@ def test_word_computed_in_a_document_has_the_time_of_the_transaction(connection)
     with connection.transaction():
         sql = "SELECT at = now() FROM json_to_record(json_build_object('at', 'no' || 'w')) r(at timestamptz)"
         assert connection.execute(sql).fetchone() == (True,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="words are searched in the query's raw text")
+def test_word_written_with_an_escape_has_the_time_of_the_transaction(connection):
+    with connection.transaction():
+        assert connection.execute(r"SELECT E'n\x6fw'::timestamptz = now()").fetchone() == (True,)

@@ -27,6 +27,7 @@ from crossfeed.storage.file_lock import acquire_file_lock
 from crossfeed.storage.records import read_view_snapshot
 
 _PIN_CHECK_INTERVAL = 1.0
+_RESTART_CHECK_INTERVAL = 5.0
 _STATUS_REPORT_INTERVAL = 0.25
 
 
@@ -136,10 +137,17 @@ def _serve_views(
         while True:
             views = context.database.get_latest_views()
             error = get_metadata_error()
-            if context.analyzers.has_paused_server():
-                error = TransientError("its PostgreSQL server is paused")
+            for server in context.analyzers.list_servers():
+                if problem := server.find_problem():
+                    error = TransientError(f"its PostgreSQL server {problem}")
             link.notify(build_served_report(node.listen_address, views, error))
             await asyncio.sleep(_STATUS_REPORT_INTERVAL * node.config.polling_scale)
+
+    async def restart_servers() -> None:
+        while True:
+            await asyncio.sleep(_RESTART_CHECK_INTERVAL)
+            for server in context.analyzers.list_servers():
+                await asyncio.to_thread(server.restart_if_ended)
 
     async def accept_clients() -> None:
         try:
@@ -152,5 +160,10 @@ def _serve_views(
         read_head=lambda shard_id: link.request(ReadHead(shard_id), HeadRead), get_time=node.clock.get_time
     )
     return asyncio.gather(
-        link.run(), link.synchronize_clock(), report_pins(), report_served_views(), accept_clients()
+        link.run(),
+        link.synchronize_clock(),
+        report_pins(),
+        report_served_views(),
+        restart_servers(),
+        accept_clients(),
     )

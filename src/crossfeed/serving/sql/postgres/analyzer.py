@@ -28,7 +28,7 @@ from crossfeed.serving.sql.analysis.node_text import find_table_oids
 from crossfeed.serving.sql.commands import build_read_only_error
 from crossfeed.serving.sql.postgres.connection import Connection, ConnectionLostError
 from crossfeed.serving.sql.postgres.relations import Definition, Relation, build_definitions
-from crossfeed.serving.sql.postgres.server import PostgresServer
+from crossfeed.serving.sql.postgres.server import PostgresServer, translate_server_errors
 from crossfeed.serving.sql.sized_cache import SizedCache
 from crossfeed.serving.wire.pg_types import PgType, ResultColumn
 from crossfeed.serving.wire.startup import DEFAULT_USER_NAME
@@ -167,7 +167,7 @@ class Analyzer:
         return self._declaration is declaration and self.server.start_count == declaration.start_count
 
     def _declare_relations(self, relations: Sequence[Relation]) -> _Declaration:
-        with self._lock:
+        with self._lock, translate_server_errors():
             start_count, previous = self.server.ensure_running(), self._declaration
             if previous and previous.start_count != start_count:
                 previous = None
@@ -202,8 +202,8 @@ class Analyzers:
         """Raises ConfigError if this machine has no usable PostgreSQL."""
         self._server.ensure_running()
 
-    def has_paused_server(self) -> bool:
-        return any(analyzer.server.is_paused() for analyzer in list(self._analyzers.values()))
+    def list_servers(self) -> list[PostgresServer]:
+        return [analyzer.server for analyzer in list(self._analyzers.values())]
 
     def stop_servers(self) -> None:
         for analyzer in self._analyzers.values():
@@ -211,7 +211,8 @@ class Analyzers:
 
     @property
     def version(self) -> str:
-        return self._server.version
+        with translate_server_errors():
+            return self._server.version
 
     def get_analyzer(self, view_names: frozenset[str] | None) -> Analyzer:
         with self._lock:

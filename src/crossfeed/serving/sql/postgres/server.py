@@ -81,6 +81,7 @@ class PostgresServer:
         self._lock = threading.RLock()
         self._process: subprocess.Popen[bytes] | None = None
         self.start_count = 0
+        self._start_error: str | None = None
         self._directory_descriptor = -1
         self._next_file_check_at = 0.0
         self._data_directory = directory
@@ -91,12 +92,20 @@ class PostgresServer:
     def version(self) -> str:
         return read_version(locate_programs(self.program_directory))
 
-    def is_paused(self) -> bool:
-        """Return whether a signal has stopped the server. It takes no lock, so it never blocks."""
+    def find_problem(self) -> str | None:
+        """Return why the server cannot answer. It takes no lock, so it never blocks."""
         with suppress(psutil.Error):
-            if (process := self._process) and process.returncode is None:
-                return psutil.Process(process.pid).status() == psutil.STATUS_STOPPED
-        return False
+            process = self._process
+            if process and psutil.Process(process.pid).status() == psutil.STATUS_STOPPED:
+                return "is paused"
+        return self._start_error and f"cannot start: {self._start_error}"
+
+    def restart_if_ended(self) -> None:
+        """Keep `find_problem` current while no query uses the server."""
+        process = self._process
+        if self._start_error or (process and process.poll() is not None):
+            with suppress(ConfigError, LocalDiskError, OSError):
+                self.ensure_running()
 
     def ensure_running(self) -> int:
         """Return how many times the server has started. Raises ConfigError or LocalDiskError."""
@@ -107,7 +116,12 @@ class PostgresServer:
             if self._process and time.monotonic() >= self._next_file_check_at:
                 self._check_files()
             if self._process is None:
-                self._start_process()
+                try:
+                    self._start_process()
+                except (ConfigError, LocalDiskError, OSError) as error:
+                    self._start_error = str(error)
+                    raise
+                self._start_error = None
             return self.start_count
 
     def stop(self) -> None:
@@ -175,7 +189,7 @@ class PostgresServer:
     @contextmanager
     def _use_server(self) -> Iterator[int]:
         """Yield the result of `ensure_running`, and stop that server if the body finds its files unusable."""
-        with _translate_server_errors():
+        with translate_server_errors():
             start_count = self.ensure_running()
             try:
                 yield start_count
@@ -285,7 +299,7 @@ class PostgresServer:
 
 
 @contextmanager
-def _translate_server_errors() -> Iterator[None]:
+def translate_server_errors() -> Iterator[None]:
     try:
         yield
     except psycopg.OperationalError as error:
