@@ -19,6 +19,9 @@ The converted query is analyzed again. It is used only if it has as many casts a
 query fails with 0A000. Declaring casts from text in `pg_cast` would need no rewrite, but changes how `date(x)` resolves and the tree of
 every query of a view, so it was not built.
 
+The independent tester of queries found that this refused a sort key in another spelling, and a group key beside another table's column of
+the same name. A sort key that gets a node after the first conversion is now converted too, and copies are first matched with their table.
+
 **Cost and limits:** Without a view, four regular expressions for each value, and one or two more analyses, which are cached. A cast
 that is grouped by in another spelling, such as `d::date` and `CAST(d AS date)`, is refused. Functions that call an input function
 themselves, such as `json_to_record`, have no cast to rewrite. They are refused if a literal or a parameter has the word. If the word is

@@ -44,3 +44,10 @@ def test_word_computed_in_a_document_has_the_time_of_the_transaction(connection)
 def test_word_written_with_an_escape_has_the_time_of_the_transaction(connection):
     with connection.transaction():
         assert connection.execute(r"SELECT E'n\x6fw'::timestamptz = now()").fetchone() == (True,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first FETCH encodes the later rows too")
+def test_half_read_cursor_follows_a_new_time_zone(connection):
+    connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT timestamptz 'epoch' FROM freight; FETCH c")
+    connection.execute("SET TimeZone = 'Asia/Tokyo'")
+    assert connection.execute("FETCH c").pgresult.get_value(0, 0) == b"1970-01-01 09:00:00+09"

@@ -21,7 +21,26 @@ def convert_computed_texts(analysis: Analysis, try_analysis: Callable[[str], Ana
     """Return the query with `_CONVERSION` applied to the operand of each such cast, or raise SqlError."""
     if not (casts := _list_computed_casts(analysis)):
         return analysis
-    editor = _CastEditor(analysis.sql)
+    for sql in _list_conversions(analysis):
+        converted = try_analysis(sql)
+        if converted and _list_unconverted_casts(converted):  # A sort key is no longer merged.
+            converted = try_analysis(next(_list_conversions(converted)))
+        if (
+            converted
+            and not _list_unconverted_casts(converted)
+            and len(_list_computed_casts(converted)) == len(casts)
+        ):
+            return converted
+    raise SqlError(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "this spelling of a cast from computed text to a date or a time is not supported",
+        "write each copy of the cast alike, or group and sort by the output's position",
+    )
+
+
+def _list_conversions(analysis: Analysis) -> Iterator[str]:
+    """Yield the query with the casts of its tree converted, and then also with guesses of their copies."""
+    editor, casts = _CastEditor(analysis.sql), _list_unconverted_casts(analysis)
     operands = {editor.find_operand(int(node["location"])) for node in casts}
     for array in list_nodes(analysis):
         if array["node"] == "ARRAYEXPR":  # The casts of its elements have no location.
@@ -29,22 +48,23 @@ def convert_computed_texts(analysis: Analysis, try_analysis: Callable[[str], Ana
             operands |= {
                 span
                 for node, span in elements
-                if node.get("location") == "-1" and _is_computed_cast(analysis, node)
+                if node.get("location") == "-1" and _needs_conversion(analysis, node)
             }
     located = {operand for operand in operands if operand}
-    for spans in (located, located | editor.find_copies(located)):
-        if converted := try_analysis(editor.convert_operands(spans)):
-            names = [
-                converted.catalog.get_function(int(oid)).name if (oid := node["arg"].get("funcid")) else None
-                for node in _list_computed_casts(converted)
-            ]
-            if names == ["get_clock_text"] * len(casts):
-                return converted
-    raise SqlError(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "this spelling of a cast from computed text to a date or a time is not supported",
-        "write each copy of the cast alike, or group and sort by the output's position",
-    )
+    yield editor.convert_operands(located)
+    for compares_table in (True, False):
+        yield editor.convert_operands(located | editor.find_copies(located, compares_table))
+
+
+def _list_unconverted_casts(analysis: Analysis) -> list[RawNode]:
+    return [node for node in list_nodes(analysis) if _needs_conversion(analysis, node)]
+
+
+def _needs_conversion(analysis: Analysis, node: RawNode) -> bool:
+    if not _is_computed_cast(analysis, node):
+        return False
+    oid = node["arg"].get("funcid")
+    return not oid or analysis.catalog.get_function(int(oid)).name != "get_clock_text"
 
 
 def _list_computed_casts(analysis: Analysis) -> list[RawNode]:
@@ -88,14 +108,15 @@ class _CastEditor:
             return []
         return list(self._split_brackets(index + (self._keywords[index] == "array"), ","))
 
-    def find_copies(self, operands: Collection[range]) -> set[range]:
+    def find_copies(self, operands: Collection[range], compares_table: bool) -> set[range]:
         """Return the ranges that equal one of `operands`, and are cast in the same way."""
         copies = set[range]()
         for operand in operands:
             if operand in copies:
                 continue
             if self._keywords[operand.stop] == "::":
-                start, stop = operand.start, operand.stop + 2
+                has_table = compares_table and self._keywords[operand.start - 1] == "."
+                start, stop = operand.start - 2 * has_table, operand.stop + 2
             else:
                 start, stop = operand.start - 2, operand.stop + 1 + (self._keywords[operand.stop] == "as")
             pattern = self._keywords[start:stop]
