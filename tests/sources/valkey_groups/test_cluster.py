@@ -8,7 +8,7 @@ import pytest
 import valkey
 from valkey.crc import key_slot
 
-from crossfeed.model.errors import TransientError
+from crossfeed.model.errors import ConfigError, TransientError
 from crossfeed.sources.valkey.follower import Follower
 from crossfeed.sources.valkey.state import ResumeToken, decode_record
 from crossfeed.testbed.proxy import Proxy
@@ -591,3 +591,36 @@ def test_key_that_is_renamed_before_its_slot_moves_has_one_row(
         for _ in range(3):
             wait_until(lambda: replica.read_batch(0.1))
             assert len(replica.rows["accounts"]) == 2 * PAIR_COUNT
+
+
+@pytest.fixture(params=[0, 1], ids=["to_higher_slots", "to_lower_slots"])
+def migrating_pair(request, cluster):
+    """A pair with one account on each node. Its count is on both, and is 7 only where clients read it."""
+    source, target = cluster.nodes[request.param], cluster.nodes[1 - request.param]
+    pair = next(pair for pair, owner in cluster.owners.items() if owner is source)
+    slot, (account, _, count) = key_slot(b"%d" % pair), list_keys(pair)
+    run_commands(target.client, f"CLUSTER SETSLOT {slot} IMPORTING {source.node_id}")
+    run_commands(source.client, f"CLUSTER SETSLOT {slot} MIGRATING {target.node_id}")
+    run_commands(source.client, f"MIGRATE 127.0.0.1 {target.port} {account} 0 60000")
+    run_commands(source.client, f"MIGRATE 127.0.0.1 {target.port} {count} 0 60000 COPY")
+    source.client.set(count, 7)
+    return pair
+
+
+def test_prerequisites_are_met_during_a_migration(cluster, migrating_pair):
+    source = build_source(cluster.nodes[0].url, TABLES)
+    source.check_prerequisites([source.describe_table([name]).schema for name in TABLES])
+    hash_table = {key: value for key, value in TABLES["counts"].items() if key != "value_column"}
+    source = build_source(cluster.nodes[0].url, {"counts": hash_table})
+    with pytest.raises(ConfigError, match="have type string"):
+        source.check_prerequisites([source.describe_table(["counts"]).schema])
+
+
+def test_table_reader_gives_each_key_as_clients_read_it_during_a_migration(cluster, migrating_pair):
+    def read_values(table_name, column_name):
+        with source.open_table_reader(source.describe_table([table_name]).schema) as reader:
+            rows = [row for batch in reader for row in batch.to_pylist()]
+        return sorted(row[column_name] for row in rows if row["pair"] == migrating_pair)
+
+    source = build_source(cluster.nodes[0].url, TABLES)
+    assert (read_values("counts", "count"), read_values("accounts", "side")) == ([7], [0, 1])

@@ -95,6 +95,15 @@ class Client:
     def fetch_info(self, section: str) -> dict[str, str]:
         return _parse_info(self.execute("INFO", section))
 
+    def fetch_types(self, keys: Sequence[bytes]) -> list[bytes]:
+        """Return the type of each of `keys` for which the server does not redirect clients."""
+        requests = [("TYPE", key) for key in keys]
+        with self._lock:
+            self._finish_prefetch()
+            replies = self.connection.execute_pipeline(requests)
+        self._check_replies(requests, replies, ("MOVED ", "ASK "))
+        return [reply for reply in replies if isinstance(reply, bytes)]
+
     def declares_keys(self, command_name: bytes) -> bool:
         """Return whether every hash or string that the command changes is known to be among its arguments."""
         (description,) = self.execute("COMMAND", "INFO", command_name)
@@ -191,9 +200,14 @@ class Client:
         self._check_replies([*requests, _REPLICATION_INFO_REQUEST], results)
         return results[:-1], _parse_info(results[-1]), _parse_info(later_info)
 
-    def _check_replies(self, requests: Sequence[Request], replies: Sequence[Any]) -> None:
+    def _check_replies(
+        self,
+        requests: Sequence[Request],
+        replies: Sequence[Any],
+        ignored_prefixes: tuple[str, ...] = ("WRONGTYPE",),
+    ) -> None:
         for request, error in _list_errors(requests, replies):
-            if not error.startswith("WRONGTYPE"):
+            if not error.startswith(ignored_prefixes):
                 raise self.connection.translate_error_reply(request[0], error)
 
     def _finish_prefetch(self) -> list[Any]:

@@ -18,10 +18,11 @@ from crossfeed.sources.valkey.client import Client
 from crossfeed.sources.valkey.packed_values import pack_fields, unpack_columns
 from crossfeed.sources.valkey.replication_info import WriteQuorum
 from crossfeed.sources.valkey.session import ValkeySession
+from crossfeed.sources.valkey.slot_imports import compute_slot, expand_ranges
 from crossfeed.sources.valkey.state import ResumeToken, decode_record
 from crossfeed.sources.valkey.stream import HANDSHAKE_REQUEST
 from crossfeed.sources.valkey.table_layout import TableLayout
-from crossfeed.sources.valkey.topology import connect_to_primaries
+from crossfeed.sources.valkey.topology import connect_to_primaries, fetch_slot_claim
 
 _SAMPLE_KEY_COUNT = 1000
 
@@ -77,7 +78,7 @@ class ValkeySource(Source[ValkeyConfig]):
     def open_table_reader(self, table: TableSchema) -> Iterator[Iterator[pa.Table]]:
         layout = TableLayout(self.context, table.name, table.columns)
         with connect_to_primaries(self.context) as clients:
-            yield (rows for client in clients for rows in _scan_rows(client, layout))
+            yield (rows for client in clients for rows in _scan_rows(client, layout, clients))
 
     def create_head_check(self, table: TableSchema, position: Position) -> Callable[[Position], bool]:
         with connect_to_primaries(self.context) as clients:
@@ -111,14 +112,29 @@ class ValkeySource(Source[ValkeyConfig]):
         )
 
 
-def _scan_rows(client: Client, layout: TableLayout) -> Iterator[pa.Table]:
-    """Yield every row that exists throughout the scan at least once."""
+def _scan_rows(client: Client, layout: TableLayout, primaries: Sequence[Client]) -> Iterator[pa.Table]:
+    """Yield every row that exists throughout the scan at least once.
+
+    A key that `client`'s node is importing is no row while the slot's owner among `primaries` has it too.
+    """
+    imported_slots = (
+        expand_ranges(fetch_slot_claim(client).imported_ranges) if client.is_cluster_node else set()
+    )
+    slots_by_owner = {
+        other: imported_slots & expand_ranges(fetch_slot_claim(other).ranges)
+        for other in primaries
+        if imported_slots and other is not client
+    }
     cursor: bytes | None = b"0"
     while cursor:
         page, _ = client.read_scan_page(layout, cursor)
         cursor, values = page.next_cursor, page.values
         for keys in page.split_unread_keys():
             values |= client.read_keys({layout: keys}, checks_existence=True).values[layout]
+        for owner, slots in slots_by_owner.items():
+            if imported_keys := [key for key in values if slots and compute_slot(key) in slots]:
+                owned = owner.read_keys({layout: imported_keys}, checks_existence=True).values[layout]
+                values = {key: value for key, value in values.items() if owned.get(key) is None}
         if rows := {key: value for key, value in values.items() if isinstance(value, bytes)}:
             yield layout.build_rows(list(rows), list(rows.values()))
 
@@ -142,7 +158,7 @@ def _check_table(client: Client, layout: TableLayout, sample: Sequence[bytes]) -
     if layout.is_hash and not client.is_cluster_node:
         client.execute("HGET", example_key, "")
     client.read_scan_page(layout, b"0")
-    type_counts = Counter(client.execute_pipeline([("TYPE", key) for key in sample]))
+    type_counts = Counter(client.fetch_types(sample))
     del type_counts[b"none"]
     expected_type = b"hash" if layout.is_hash else b"string"
     if type_counts and expected_type not in type_counts:
