@@ -15,3 +15,14 @@ Cost: an overflow or an error cell in such a key blocks the view even if the oth
 whose side is computed is no longer looked up. Stored plans are unchanged.
 
 Test: `test_computed_equality_is_part_of_the_key` in `tests/engine/test_join_memory.py`.
+
+## Regression: ordinary failures blocked views
+
+The independent tester of this fix showed that `o.region = b.region AND o.period = make_date(b.year, b.month, 1)` now blocked at a month
+of 13 in a row with no match, or one that an earlier join excludes. Text is not the only input that fails on ordinary values.
+
+The test is now a list of what is allowed (`_classify_key` in `planner/join_keys.py`): sums, differences, substrings, parts of dates and
+casts to wide types. All else is tested on the matched pairs, as in the last release. Undoing the whole fix was rejected: rates by
+currency and day stall on plain data, while what remains takes an overflow or an error cell in the computed key.
+
+Test: `tests/engine/test_unmatched_row_errors.py`, where the overflow is expected to fail. So are narrowing casts in the test above.

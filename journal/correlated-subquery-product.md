@@ -12,3 +12,14 @@ Open: `r.valid_from <= o.created_at ORDER BY r.valid_from DESC LIMIT 1` stores e
 ranking. Avoiding that takes an as-of join with an ordered index, which is a new operator, and was not attempted.
 
 Test: `test_correlated_subquery_stores_no_product` in `tests/engine/test_join_memory.py`, where the open case is expected to fail.
+
+## Two regressions
+
+The independent tester of this fix showed that the join to the outer values had two more effects. It gave the select list and the order
+the outer column, so `sum(i.price * o.rate) ... AND o.rate > 0` was now refused, also at an upgrade. And it dropped rows with no match
+before their errors could block the view.
+
+The guard now applies only to `EXISTS` and to aggregates of the subquery's own columns, and only if neither it nor a key can fail. Those
+defer all other errors to the outer row. Every other subquery is planned as in the last release, and can store the product again.
+
+Test: `tests/engine/test_unmatched_row_errors.py`. The products that came back are expected failures of the test above.

@@ -11,3 +11,13 @@ earlier join on a cycle has more keys. Plans without such a cycle are unchanged,
 Rejected: using the written order for every such cycle, which would spoil plans of comma joins that are good today.
 
 Test: `test_join_on_part_of_a_key_waits_for_the_table_with_the_rest` in `tests/engine/test_join_memory.py`.
+
+## Regression: a selective join waited for a product
+
+The independent tester of this fix joined payments to orders by `id`, where the primary key is `(id, day)`. That join waited for one
+to daily rates by currency alone, which stored 500 million rows. Gaining a primary key says nothing about the other join.
+
+A join now waits only for one that is on a primary key, or that has all its keys and more. If neither holds, the order is that of the
+last release. Telling such joins apart takes counts of distinct values, which the planner lacks, so one case above is expected to fail.
+
+Test: `test_join_on_part_of_a_key_does_not_wait_for_a_product`.

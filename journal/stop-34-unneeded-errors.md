@@ -38,6 +38,8 @@ The independent tester of views showed these on a running pipeline.
   aggregate twice.
 - `EXISTS (... WHERE e.order_id = o.id AND e.ref::INT = o.amount)`, and the same with `IN`. The cast is one of two group keys, so
   deferring its error takes a second aggregate and join on the other key alone. Not attempted.
+- A subquery in a branch that is not taken still computes its key for all rows under `coalesce`, after a test that can fail, as the
+  operand of `IN`, or beside a correlated inequality. `test_unmatched_row_errors.py` shows two of these.
 
 Tests: the cases of `tests/engine/test_error_cells.py`, and those of `test_expression_failures.py` and `test_subquery_errors.py`,
 where each open case is expected to fail.

@@ -32,6 +32,7 @@ class Scalar:
         conjuncts: Of a conjunction that `conjoin_scalars` has built, in the order of their evaluation.
         source_type: That of the value, or of a list's elements.
         is_varchar: Whether PostgreSQL would give it the type `varchar`.
+        fails_only_at_limits: Of a join key, whether only values near the limits of their types make it fail.
     """
 
     parts: tuple[str | Variable, ...]
@@ -41,6 +42,7 @@ class Scalar:
     conjuncts: tuple["Scalar", ...] = ()
     source_type: SourceType | None = None
     is_varchar: bool = field(default=False, compare=False)
+    fails_only_at_limits: bool = field(default=False, compare=False)
 
     @staticmethod
     def from_variable(variable: Variable) -> "Scalar":
@@ -55,6 +57,10 @@ class Scalar:
     def variable(self) -> Variable | None:
         """The variable, if the expression is nothing else."""
         return self.parts[0] if len(self.parts) == 1 and isinstance(self.parts[0], Variable) else None
+
+    @property
+    def may_fail_within_limits(self) -> bool:
+        return self.is_fallible and not self.fails_only_at_limits
 
     def substitute_variables(self, substitutes: Mapping[Variable, Variable]) -> "Scalar":
         parts = (part if isinstance(part, str) else substitutes.get(part, part) for part in self.parts)

@@ -4,8 +4,9 @@ A subquery is computed for all rows of the enclosing query at once, grouped by i
 is then a match among the distinct keys, and `NOT EXISTS` the lack of one.
 
 If all correlated conditions are equalities, they are the keys. A further condition on the outer row alone
-makes its key NULL unless it is true. Otherwise the subquery is joined to the *domain*, which is the distinct
-values of the enclosing query's columns that it reads, and those values are the keys.
+makes its key NULL unless it is true, if no more errors can block the view that way. Otherwise the subquery is
+joined to the *domain*, which is the distinct values of the enclosing query's columns that it reads, and those
+values are the keys.
 """
 
 from collections.abc import Mapping, Sequence
@@ -22,7 +23,6 @@ from crossfeed.planner.clauses.derived import (
     create_variable,
 )
 from crossfeed.planner.clauses.state import Bound, Query, QueryState
-from crossfeed.planner.join_keys import may_parse_text
 from crossfeed.planner.logical import Applied, Block, Predicate
 from crossfeed.planner.scalar import Scalar, Variable, compose_scalar, conjoin_scalars, guard_scalar
 from crossfeed.planner.source_types.terms import format_parameters
@@ -31,8 +31,12 @@ from crossfeed.planner.syntax import Node, build_refusal
 KeyPairs = tuple[tuple[Scalar, Scalar], ...]
 
 
-def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
-    """Return `block` without its references to `enclosing`, and its `Query.correlation`."""
+def decorrelate_block(block: Block, enclosing: Block, is_local_summary: bool) -> tuple[Block, KeyPairs]:
+    """Return `block` without its references to `enclosing`, and its `Query.correlation`.
+
+    A subquery `is_local_summary` if it only aggregates its own columns, or tests whether a row exists. Any
+    other may need the domain: for its columns, or to drop the rows with errors that no outer row needs.
+    """
     rest, correlated = _split_correlated(block)
     variables = block.variables
     pairs = tuple(
@@ -45,15 +49,16 @@ def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
     if len(pairs) == len(correlated):
         return rest, pairs
     conditions = (item.condition for item in correlated)
-    guards = [
-        item for item in conditions if variables.isdisjoint(item.variables) and not may_parse_text(item)
-    ]
-    if pairs and len(pairs) + len(guards) == len(correlated):
-        guard = conjoin_scalars(guards)
-        return rest, tuple(
-            (guard_scalar(guard, outer) if index == 0 or outer.is_fallible else outer, inner)
-            for index, (outer, inner) in enumerate(pairs)
-        )
+    guards = [item for item in conditions if variables.isdisjoint(item.variables) and not item.is_fallible]
+    if (
+        is_local_summary
+        and pairs
+        and len(pairs) + len(guards) == len(correlated)
+        and not any(key.is_fallible for pair in pairs for key in pair)
+        and all(variables.issuperset(item.condition.variables) for item in rest.list_predicates())
+    ):
+        (outer, inner), *others = pairs
+        return rest, ((guard_scalar(conjoin_scalars(guards), outer), inner), *others)
     read = (
         variable for item in correlated for variable in item.condition.variables if variable not in variables
     )
@@ -72,9 +77,9 @@ def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
 
 
 def guard_correlation(query: Query, conditions: Sequence[Scalar]) -> Query:
-    """Return `query` for a reader that needs it only where `conditions` hold. No other row parses its key."""
+    """Return `query` for a reader that needs it only where `conditions` hold. Its key is NULL elsewhere."""
     guard = conjoin_scalars(conditions)
-    pairs = ((guard_scalar(guard, a) if may_parse_text(a) else a, b) for a, b in query.correlation)
+    pairs = ((guard_scalar(guard, a) if a.may_fail_within_limits else a, b) for a, b in query.correlation)
     return replace(query, correlation=tuple(pairs))
 
 

@@ -9,14 +9,14 @@ A many-to-many join waits like a fallible step while a condition on its rows, su
 period, needs a further table. Otherwise a stage would store the product that this condition reduces.
 
 That table may then be joined out of order. A many-to-many join also probes by its fallible equalities that
-parse no text, such as `b.day = a.time::DATE`, because testing those on all pairs takes quadratic time.
+fail only at the limits of a type, such as `b.day = a.time::DATE`, because testing those on all pairs takes
+quadratic time.
 """
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import permutations
 
-from crossfeed.planner.join_keys import may_parse_text
 from crossfeed.planner.logical import (
     Block,
     Derived,
@@ -61,6 +61,12 @@ class _Candidate:
             self.right.is_identified_by([pair.right for pair in self.pairs])
             or self.left.is_identified_by([pair.left for pair in self.pairs])
         )
+
+    def extends_keys(self, other: "_Candidate") -> bool:
+        """Return whether this join has all the keys of one side of `other`, and further ones."""
+        keys = {key for pair in self.pairs for key in (pair.left, pair.right)}
+        sides = {pair.left for pair in other.pairs}, {pair.right for pair in other.pairs}
+        return len(self.pairs) > len(other.pairs) and any(side <= keys for side in sides)
 
 
 def order_joins(view: LogicalView) -> LogicalView:
@@ -152,7 +158,8 @@ class _JoinOrderer:
         """Drop the many-to-many `joins` that gain keys by waiting, as one on `tenant_id` alone does.
 
         Such a join is on a cycle. It waits for another join on a cycle if only itself would gain a primary
-        key, or else if the other is written first and has more keys.
+        key, or else if the other is written first and has more keys. It never waits for one that may have
+        more matches than itself.
         """
         edges = self._list_edges()
         links = {ends for _, ends in edges}
@@ -169,6 +176,8 @@ class _JoinOrderer:
                 )
 
         def must_wait(index: int, other: int) -> bool:
+            if joins[other].is_many_to_many and not joins[other].extends_keys(joins[index]):
+                return False
             if gains_primary_key[index] != gains_primary_key[other]:
                 return gains_primary_key[index]
             has_fewer_keys = len(joins[index].pairs) < len(joins[other].pairs)
@@ -254,7 +263,9 @@ class _JoinOrderer:
         predicates = [step for step in steps if isinstance(step, Predicate)]
         for predicate in predicates:
             pair = _orient_keys(predicate, join.left, join.right)
-            if not (pair and join.is_many_to_many) or any(map(may_parse_text, (pair.left, pair.right))):
+            if not (pair and join.is_many_to_many):
+                continue
+            if pair.left.may_fail_within_limits or pair.right.may_fail_within_limits:
                 continue
             if all(item.condition != pair.condition for item in join.pairs):
                 join = replace(
