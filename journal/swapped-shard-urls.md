@@ -14,8 +14,11 @@ locations, which hold the other shard back until then. All pending repairs of a 
 The tester of this fix also respelled the URLs, and got the duplicates again. An edited URL of a sharded source is now a gap too if it has none of the
 previous locations, unless the database has the same identifier.
 
+That tester also ran `drop` between the swap and the next start, which left both slots. It now uses the previous URL too
+(`test_drop_releases_shards_whose_urls_were_swapped_after_the_stop`).
+
 **Cost:** Pointing one of several Valkey shards to its promoted replica, or a Delta Lake shard to a moved directory, causes a repair.
 
-**Limits:** The old slots stay if a stopped pipeline's URLs are both swapped and respelled.
+**Limits:** The old slots stay if a stopped pipeline's URLs are swapped and also respelled, or if `drop` then lacks the metadata or abandons one of them.
 
 **Tests:** `test_no_version_has_one_database_twice_after_urls_are_swapped`, `test_slots_are_released_after_urls_are_swapped_while_stopped`

@@ -109,3 +109,12 @@ def test_abandoned_source_releases_its_reachable_shards(tmp_path, create_databas
     assert result.returncode == 0, result.stdout
     assert list_replication_objects(urls[1]) == []
     assert [f"Abandoned source 'east' shard {shard}" in result.stdout for shard in (0, 1)] == [True, False]
+
+
+def test_drop_releases_shards_whose_urls_were_swapped_after_the_stop(tmp_path, create_database):
+    urls, views = [create_database(), create_database()], {"east_orders": VIEWS["east_orders"]}
+    with Pipeline(write_config(tmp_path, {"east": '", "'.join(urls)}, views), worker_count=1) as pipeline:
+        fetch_view_rows(pipeline, "east_orders")
+    result = run_command("drop", write_config(tmp_path, {"east": '", "'.join(urls[::-1])}, views), "--yes")
+    assert result.returncode == 0, result.stdout
+    assert list(map(list_replication_objects, urls)) == [[], []]

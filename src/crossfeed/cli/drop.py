@@ -15,6 +15,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from crossfeed.cluster.capture.identity import create_previous_source
 from crossfeed.cluster.capture.retention import abandon_log
 from crossfeed.cluster.damaged_builds import DAMAGED_BUILDS_KEY
 from crossfeed.cluster.lease import LEASE_DURATION
@@ -203,7 +204,10 @@ def _release_shards(
             if _is_abandoned(config, sources, shard_id, abandoned_sources):
                 _print_abandoned_shard(storage.pipeline_id, shard_id)
             elif source and shard_id.shard < len(source.urls):
-                sources.create_source(shard_id).drop()
+                connector = sources.create_source(shard_id)
+                if record and (previous := create_previous_source(connector, record)):
+                    previous.drop()
+                connector.drop()
             elif record and record.checkpoint:
                 raise ConfigError(
                     f"source {shard_id.source!r} shard {shard_id.shard} was captured, but is no longer in "

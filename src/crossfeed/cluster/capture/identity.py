@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from crossfeed.model.errors import ConfigError, LogGapError, TransientError
 from crossfeed.sources.base import Source
 from crossfeed.sources.identity import check_distinct_shards
+from crossfeed.sources.registry import create_source
 from crossfeed.storage.metadata_store import MetadataStore
 from crossfeed.storage.owned_record import OwnedRecord
 from crossfeed.storage.records import CAPTURE_RECORD_PREFIX, CaptureRecord, ShardId
@@ -38,7 +39,7 @@ def verify_identity(
     standby, whose route may lead to the right one, gets its turn.
     """
     context, stored = source.context, record.value
-    if stored.checkpoint and find_previous_url(source, stored):
+    if stored.checkpoint and _find_previous_url(source, stored):
         raise LogGapError(f"the previous URL of {context.label} now belongs to another shard")
     is_same_type = stored.source_type == context.config.type
     identity = source.fetch_identity(table_names, stored.checkpoint if is_same_type else None)
@@ -72,7 +73,16 @@ def is_url_edited(url: str, record: CaptureRecord) -> bool:
     return record.checkpoint is not None and record.url_digest not in ("", _digest_url(url))
 
 
-def find_previous_url(source: Source, record: CaptureRecord) -> str | None:
+def create_previous_source(source: Source, record: CaptureRecord) -> Source | None:
+    """Return `source` with the URL of its last session, if that has moved to another shard."""
+    if (url := _find_previous_url(source, record)) is None:
+        return None
+    context = source.context
+    config = context.config.model_copy(update={"urls": [url] * len(context.config.urls)})
+    return create_source(context.source_name, context.shard, config, context.pipeline_id, context.meter)
+
+
+def _find_previous_url(source: Source, record: CaptureRecord) -> str | None:
     """Return the URL of the last session in `record`, if only other shards of `source` have it now."""
     urls_by_digest = {_digest_url(url): url for url in source.context.config.urls}
     del urls_by_digest[_digest_url(source.context.url)]

@@ -15,7 +15,7 @@ from crossfeed.cluster.capture.backfill import BackfillError
 from crossfeed.cluster.capture.counters import CaptureTotals
 from crossfeed.cluster.capture.heads import HeadService
 from crossfeed.cluster.capture.identity import (
-    find_previous_url,
+    create_previous_source,
     is_url_edited,
     store_database_id,
     verify_identity,
@@ -211,11 +211,8 @@ class _ActiveCapture:
         shard_counts = {len(source.urls) for source in sources if source}
         return len(shard_counts) > 1 and is_url_edited(url, self._record.value)
 
-    def _create_source(self, url: str | None = None) -> Source:
-        """`url` replaces the shard's configured one."""
+    def _create_source(self) -> Source:
         config = self._config.sources[self._shard_id.source]
-        if url:
-            config = config.model_copy(update={"urls": [url] * len(config.urls)})
         return create_source(*self._shard_id, config, self._node.storage.pipeline_id, self._totals.meter)
 
     def _find_conflict(self, config: Config, views: ViewSnapshot) -> ViewDefinition | None:
@@ -310,8 +307,7 @@ class _ActiveCapture:
                 _logger.error("%s may still hold this pipeline's replication slot: %s", previous_id, error)
 
         previous, previous_id = self._last_opened_source, self._record.value.database_id
-        if url := find_previous_url(self._source, self._record.value):
-            previous = self._create_source(url)
+        previous = create_previous_source(self._source, self._record.value) or previous
         if previous.context.url != self._source.context.url and previous_id not in ("", database_id):
             threading.Thread(target=drop_log, args=(previous,), daemon=True).start()
         self._last_opened_source = self._source
