@@ -16,8 +16,17 @@ element (now 0.1 s), and an enum list stayed one beside a literal list with an u
 
 Cost: `list_sort` of a type with no known order, such as `inet`, is now refused, as `<` is.
 
-Open: the fields of a struct or a map, nested lists and rarer functions such as `list_reduce` still give text. A source type
-describes one value or one level of elements, and unions, aggregates and `unnest` would all have to carry a tree of them. Refusing
-each field access was rejected, since it would stop views that only output the field.
+Test: `tests/sources/postgres/test_source_type_lists.py`.
 
-Tests: `tests/sources/postgres/test_source_type_lists.py`, where the struct is expected to fail.
+## Structs, maps and nested lists
+
+These still gave text after the first fix. Refusing each field access was rejected, since it would stop views that only output the field.
+So was a table from a struct's SQL type to its fields' source types: two structs of one SQL type can differ in those.
+
+Fix (`planner/source_types/nesting.py`): such a value's source type is now a tree. It is a subclass, so unions, aggregates and `unnest`
+carry it as they are. The older rules never see one, and a list comprehension needs no special case any more. A function with no rule
+gives the type `unknown`, which can be output, and compared only where text gives the same result, as for `=` of an enum.
+
+Cost: a comparison of whole structs that hold a `citext`, or an order of those that hold an enum, is now refused.
+
+Test: `tests/sources/postgres/test_source_type_nesting.py`.

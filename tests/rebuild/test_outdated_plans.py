@@ -100,7 +100,13 @@ def test_plan_that_may_have_misrouted_deletes_is_outdated(condition, is_outdated
 
 @pytest.mark.parametrize(
     ("value", "is_outdated"),
-    [("(tags || tags)[1]", True), ("(ARRAY[tag] || [tag])[1]", True), ("tag", False)],
+    [
+        ("(tags || tags)[1]", True),
+        ("(ARRAY[tag] || [tag])[1]", True),
+        ("{x: tag}.x", True),
+        ("row(tag)[1]", True),
+        ("tag", False),
+    ],
 )
 def test_plan_with_a_list_of_a_source_type_is_outdated(value, is_outdated):
     table = build_table("db.t", "id BIGINT; tag VARCHAR; tags VARCHAR[]")

@@ -15,6 +15,7 @@ from crossfeed.planner.dimensions import find_range_inputs
 from crossfeed.storage.records import ViewDefinition
 
 PLANNER_VERSION = 1
+_NESTING_PATTERN = re.compile(r'\[]|list_value|list_pack|array_value|struct_|\brow"?\(')
 _MAX_ID_FACTOR = 1 << 16  # Each nested union multiplied the row ids by its number of inputs.
 
 
@@ -32,8 +33,8 @@ def has_outdated_plan(definition: ViewDefinition) -> bool:
         or any(isinstance(item, Aggregate) for item in plan.stages)  # Names in HAVING, and outer columns.
         or any(join.condition for stage in plan.join_stages for join in stage.joins)  # Repeated rows.
         or _may_have_misrouted_deletes(plan)
-        # The elements of a computed list lost their source type.
-        or (any(item.source_type for item in columns) and bool(re.search(r"\[]|list_value", repr(plan))))
+        # The elements of a computed list and the fields of a struct lost their source type.
+        or (any(item.source_type for item in columns) and bool(_NESTING_PATTERN.search(repr(plan))))
         or bool(plan.binding and max(find_range_inputs(plan), default=0) >= plan.binding.fact_input_count)
     )
 

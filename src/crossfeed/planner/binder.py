@@ -23,6 +23,7 @@ from crossfeed.planner.sandbox import Sandbox, build_empty_query
 from crossfeed.planner.scalar import Scalar, Variable, cast_scalar
 from crossfeed.planner.scope import Scope, ScopeColumn
 from crossfeed.planner.source_types.comparisons import resolve_union_type
+from crossfeed.planner.source_types.nesting import NestedType, merge_types
 from crossfeed.planner.source_types.numerics import NUMERIC, STAND_IN_TYPE
 from crossfeed.planner.source_types.padding import PADDED_CHAR, add_padding, strip_padding
 from crossfeed.planner.source_types.rewriter import ExpressionRewriter
@@ -178,6 +179,8 @@ class Binder:
                     "Cast the column to one type, such as a DECIMAL, in every branch.",
                 )
             terms = [_get_output_term(b, index) for b in branches if b.outputs[index][1].type != NULL_TYPE]
+            if any(isinstance(item, NestedType) for item in source_types):
+                source_types = {merge_types([term.source_type for term in terms])}
             source_type = source_types.pop() if len(source_types) == 1 else resolve_union_type(terms)
             # PostgreSQL resolves a pair of branches at a time. Two literals give `text`, which then stays.
             starts_as_text = all(_get_output_term(branch, index).is_literal for branch in branches[:2])

@@ -9,10 +9,11 @@ from msgspec.structs import replace
 from crossfeed.model.operations import Aggregate, Operation, UnionAll
 from crossfeed.model.plan import Expression, InputColumn, Join, Mirror, Output, Plan, Stage
 from crossfeed.model.schema import Column, TableDescription
-from crossfeed.model.types import get_carried_type
+from crossfeed.model.types import SourceType, get_carried_type
 from crossfeed.planner.logical import Applied, Derived, Projection, Scan
 from crossfeed.planner.pipeline import Exchange, Pipeline, build_pipeline
 from crossfeed.planner.scalar import Scalar, Variable, conjoin_scalars
+from crossfeed.planner.source_types.nesting import NestedType
 from crossfeed.planner.syntax import build_refusal
 
 # The text form of these types cannot be cast back. It omits the type of the value, or in a list of JSON
@@ -30,6 +31,11 @@ def emit_plan(pipeline: Pipeline, outputs: Sequence[tuple[str, Scalar]]) -> Plan
         for schema in [table.schema.add_error_columns(table.fallible_columns)]
     )
     return Plan(mirrors, tuple(emitter.stages))
+
+
+def _get_stored_source_type(value: Scalar) -> SourceType | None:
+    is_stored = value.type == "VARCHAR" and not isinstance(value.source_type, NestedType)
+    return value.source_type if is_stored else None
 
 
 class _Emitter:
@@ -93,7 +99,7 @@ class _Emitter:
             filter=_build_expression(row_filter, columns) if row_filter else None,
             outputs=tuple(
                 Output(
-                    Column(n, value.type, value.source_type if value.type == "VARCHAR" else None),
+                    Column(n, value.type, _get_stored_source_type(value)),
                     _build_expression(value, columns),
                 )
                 for n, value in outputs

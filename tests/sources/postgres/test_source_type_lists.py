@@ -52,7 +52,6 @@ def test_concatenation_of_citext_and_text_is_text(database):
         assert Counter(compute_rows(plan_query(database, sql), source_rows)) == Counter(database.execute(sql))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fields of a struct have no source type")
 def test_field_of_a_struct_keeps_the_source_type(database):
     load_pairs(database, "citext", VALUES["citext"])
     source_rows = read_table(database.source, database.describe("pairs")).to_pylist()

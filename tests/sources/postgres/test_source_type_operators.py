@@ -61,7 +61,7 @@ def test_key_that_loses_the_source_type_is_refused(database, column_type):
     for sql in [
         "SELECT count(DISTINCT (a, b)) FROM pairs",
         "SELECT DISTINCT {x: a} FROM pairs",
-        "SELECT max(list_resize(list, 2)) FROM pairs",
+        "SELECT max(list_zip(list, list)) FROM pairs",
         "SELECT id FROM pairs QUALIFY row_number() OVER (ORDER BY (b, id)) = 1",
     ]:
         with pytest.raises(ConfigError, match="a struct or a computed list of a PostgreSQL type"):

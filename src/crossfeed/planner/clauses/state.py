@@ -13,7 +13,7 @@ from crossfeed.planner.logical import Block, Predicate
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, cast_scalar
 from crossfeed.planner.scope import Scope
-from crossfeed.planner.source_types import comparisons
+from crossfeed.planner.source_types import comparisons, nesting
 from crossfeed.planner.source_types.rewriter import ExpressionRewriter
 from crossfeed.planner.source_types.terms import Term, TermBuilder, list_operands, map_children
 from crossfeed.planner.syntax import Node, build_column_reference, build_refusal
@@ -129,14 +129,18 @@ class QueryState:
         if bound.value.source_type:
             self.rewriter.has_source_types = True
             term = self.rewriter.rewrite_expression(self.create_reference(bound), self.scope)
+            if isinstance(term.source_type, nesting.NestedType):
+                if bound.value.type != "VARCHAR":
+                    raise build_refusal(
+                        "grouping or sorting by a struct or a computed list of a PostgreSQL type "
+                        "such as citext",
+                        "Use its fields as separate keys.",
+                    )
+                nesting.check_comparison([term], is_ordered)
+                return bound
             [key] = comparisons.build_keys(TermBuilder(self.scope, self.sandbox), [term], is_ordered)
             return self._bind_term(key)
         sql_type = bound.value.type
-        if any(nested_type in sql_type for nested_type in self.rewriter.erased_nested_types):
-            raise build_refusal(
-                "grouping or sorting by a struct or a computed list of a PostgreSQL type such as citext",
-                "Use its fields as separate keys.",
-            )
         # A float within text has two forms of zero and of NaN.
         has_float_text = _FLOAT_PATTERN.search(sql_type) and "VARCHAR" in get_carried_type(sql_type)
         if is_ordered or not ("INTERVAL" in sql_type or has_float_text):

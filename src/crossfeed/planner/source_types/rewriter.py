@@ -4,6 +4,7 @@ The rewrite is bottom-up. Each operator either has a rule here, or sees its oper
 also what PostgreSQL's functions see of a `citext`. An expression with no such column is left as it is.
 """
 
+import functools
 import itertools
 from dataclasses import replace
 
@@ -12,7 +13,7 @@ from crossfeed.planner.expressions import normalize_call
 from crossfeed.planner.sandbox import Sandbox
 from crossfeed.planner.scalar import Scalar, Variable
 from crossfeed.planner.scope import Scope, ScopeColumn
-from crossfeed.planner.source_types import comparisons, json_numbers, list_functions, numerics
+from crossfeed.planner.source_types import comparisons, json_numbers, list_functions, nesting, numerics
 from crossfeed.planner.source_types.comparisons import BINARY_COLLATION, build_keys, convert_to_common_type
 from crossfeed.planner.source_types.padding import add_padding, resolve_char_type, strip_padding
 from crossfeed.planner.source_types.terms import (
@@ -40,7 +41,6 @@ _LIST_SEARCHES = {"contains", "&&", "@>", "<@"} | {
     for prefix in ("list", "array")
     for name in ("contains", "has", "has_any", "has_all", "position", "indexof")
 }
-_NESTING_FUNCTIONS = {"row", "struct_pack", "struct_insert", "struct_update"}
 _LIKE_OPERATORS = {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape"}
 _SEARCHES = {"strpos", "instr"}
 _CITEXT_TEMPLATES = {
@@ -59,7 +59,6 @@ class ExpressionRewriter:
     Attributes:
         has_source_types: Whether any expression so far has applied an operator to such a column.
         has_order_dependence: Whether DuckDB's own result for the SQL so far can depend on the order of rows.
-        erased_nested_types: The types of the structs and lists so far that hold such a column as plain text.
         has_ties: Whether rows may tie in the order of a `row_number()` so far.
         unread_variables: Those that need a column which no mirror has. None if the mirrors are not known yet.
         digests: The variable that stands for a long value in a tie breaker after an `unnest`.
@@ -72,7 +71,6 @@ class ExpressionRewriter:
         self._sandbox = sandbox
         self.has_source_types = False
         self.has_order_dependence = False
-        self.erased_nested_types: set[str] = set()
 
     def rewrite_expression(self, node: Node, scope: Scope, is_condition: bool = False) -> Term:
         """`is_condition` allows NULL in place of false. A name that `USING` merges gets its table's name."""
@@ -91,12 +89,12 @@ class ExpressionRewriter:
                 operands.append(self._rewrite_lambda(child, name, operands[:1], builder))
             else:
                 operands.append(self.rewrite_expression(child, scope))
-        unfiltered = list_functions.remove_comprehension_filter(builder, node)
-        if unfiltered and (source_type := self.rewrite_expression(unfiltered, scope).source_type):
-            return Term(replace_operands(node, operands), source_type, is_list=True)
         if not any(term.source_type or term.reads_json for term in operands):
             return Term(replace_operands(node, operands), is_varchar=_returns_varchar(name, operands))
         self.has_source_types = True
+        _check_nested_operands(node, operands)
+        nested_type = nesting.infer_source_type(builder, node, operands)
+        operands = list(map(nesting.erase_nested_type, operands))
         if name == "ARRAY_CONSTRUCTOR":
             node = builder.build_term(f"[{format_parameters(len(operands))}]", *operands).node
         if name in json_numbers.CONSTRUCTORS:
@@ -115,11 +113,8 @@ class ExpressionRewriter:
             or json_numbers.rewrite_json_function(builder, node, operands)
             or _rewrite_operator(builder, node, operands)
         )
-        typed = [term for term in operands if term.kind not in ("", "numeric")]
-        if not result.source_type and any(term.is_list or name in _NESTING_FUNCTIONS for term in typed):
-            sql_type = builder.find_type(result)
-            if "VARCHAR" in sql_type and sql_type != "VARCHAR":
-                self.erased_nested_types.add(sql_type)
+        if nested_type and not result.source_type:
+            result = nesting.assign_source_type(result, nested_type, builder.find_type(result))
         reads_json = any(term.reads_json for term in operands)
         return replace(result, reads_json=reads_json, is_varchar=_returns_varchar(name, operands))
 
@@ -133,13 +128,17 @@ class ExpressionRewriter:
             extraction = builder.build_term(f"($1).{quote_identifier(names[-1])}", document)
             return self.rewrite_expression(extraction.node, builder.scope)
         node = node | {"column_names": builder.scope.qualify_merged_name(names)}
-        return Term(
+        term = Term(
             node,
             value.source_type,
             is_list=value.type.endswith("[]"),
             is_varchar=value.is_varchar,
             reads_json=any("JSON" in variable.type for variable in value.variables),
         )
+        if not isinstance(value.source_type, nesting.NestedType):
+            return term
+        source_type = functools.reduce(nesting.find_member_type, field_names, term.source_type)
+        return nesting.assign_source_type(term, source_type, builder.find_type(term))
 
     def _rewrite_lambda(
         self, node: Node, function_name: str, lists: list[Term], builder: TermBuilder
@@ -154,17 +153,31 @@ class ExpressionRewriter:
         scope = Scope(tuple(ScopeColumn((), *item) for item in values.items()), builder.scope)
         body = strip_padding(builder, self.rewrite_expression(node["expr"], scope))
         [body] = numerics.convert_numerics(builder, [body], numerics.TO_DECIMAL)
-        is_element = list_functions.is_transform(function_name) and not body.is_list
-        source_type = body.source_type if is_element else None
-        return Term(node | {"expr": body.node}, source_type, reads_json=body.reads_json)
+        term = Term(node | {"expr": body.node}, reads_json=body.reads_json)
+        if body.source_type and (
+            list_functions.is_transform(function_name) or function_name.endswith("reduce")
+        ):
+            return nesting.assign_source_type(term, body.source_type, "VARCHAR" + "[][]" * body.is_list)
+        return term
 
     def _build_row_keys(self, rows: list[Node], builder: TermBuilder, is_ordered: bool) -> list[Term]:
         fields = [
             [self.rewrite_expression(item, builder.scope) for item in list_operands(row)] for row in rows
         ]
         self.has_source_types |= any(term.source_type for row in fields for term in row)
+        nesting.check_comparison(itertools.chain(*fields), is_ordered)
+        fields = [list(map(nesting.erase_nested_type, row)) for row in fields]
         keys = [build_keys(builder, column, is_ordered) for column in zip(*fields, strict=True)]
         return [Term(replace_operands(row, [key[index] for key in keys])) for index, row in enumerate(rows)]
+
+
+def _check_nested_operands(node: Node, operands: list[Term]) -> None:
+    name, list_name = get_operator_name(node), list_functions.get_function_name(node, operands)
+    is_search = name in {*_LIST_SEARCHES, *_COLLATED_SEARCHES} or name.startswith("regexp_")
+    if is_search or name in (*_EQUALITIES, "nullif") or list_name in list_functions.DEDUPLICATIONS:
+        nesting.check_comparison(operands, is_ordered=False)
+    elif name.startswith("COMPARE_") or list_name in (*list_functions.ORDERINGS, "greatest", "least"):
+        nesting.check_comparison(operands, is_ordered=True)
 
 
 def _returns_varchar(name: str, operands: list[Term]) -> bool:
