@@ -15,10 +15,12 @@ The tester of this fix also respelled the URLs, and got the duplicates again. An
 previous locations, unless the database has the same identifier.
 
 That tester also ran `drop` between the swap and the next start, which left both slots. It now uses the previous URL too
-(`test_drop_releases_shards_whose_urls_were_swapped_after_the_stop`).
+(`test_drop_releases_shards_whose_urls_were_swapped_after_the_stop`). A server that was down at the swap kept its old slot too, since the release had one
+attempt. It is now repeated while the URL is another shard's (`test_old_slot_is_released_if_its_server_is_down_while_urls_are_swapped`).
 
 **Cost:** Pointing one of several Valkey shards to its promoted replica, or a Delta Lake shard to a moved directory, causes a repair.
 
 **Limits:** The old slots stay if a stopped pipeline's URLs are swapped and also respelled, or if `drop` then lacks the metadata or abandons one of them.
+So does that of a server which is still down when capture restarts. Releasing it before the session opens was rejected: a capture need not reach other shards.
 
 **Tests:** `test_no_version_has_one_database_twice_after_urls_are_swapped`, `test_slots_are_released_after_urls_are_swapped_while_stopped`

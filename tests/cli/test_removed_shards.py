@@ -93,3 +93,24 @@ def test_slots_are_released_after_urls_are_swapped_while_stopped(tmp_path, creat
                 pipeline.wait_for(lambda: list_shard_suffixes() == [["_0", "_0"], ["_1", "_1"]])
         assert run_command("drop", path, "--yes").returncode == 0
         assert list_shard_suffixes() == [[], []]
+
+
+def test_old_slot_is_released_if_its_server_is_down_while_urls_are_swapped(tmp_path):
+    def create_pipeline(urls):
+        path = write_config(tmp_path, {"east": '", "'.join(urls)}, {"ids": "SELECT id FROM east.orders"})
+        return ObservedPipeline(path, worker_count=1)
+
+    with PostgresServer(tmp_path / "early") as early, PostgresServer(tmp_path / "late") as late:
+        for server in (early, late):
+            execute_sql(server.url, "CREATE TABLE orders (id int PRIMARY KEY)")
+        with create_pipeline([late.url, early.url]) as pipeline:
+            pipeline.wait_for_status("ids", "fresh")
+        for server in (early, late):
+            server.stop()
+        early.start()
+        with create_pipeline([early.url, late.url]) as pipeline:
+            pipeline.wait_for(lambda: "may still hold" in pipeline.log_path.read_text())
+            late.start()
+            pipeline.wait_for(
+                lambda: [name[-2:] for name in list_replication_objects(late.url)] == ["_1"] * 2
+            )

@@ -65,6 +65,7 @@ from crossfeed.storage.temporary_files import translate_full_disk
 
 _TRANSIENT_RETRY_DELAY = 0.5
 _PERMANENT_RETRY_DELAY = 10.0
+_RELEASE_RETRY_DELAY = 2.0
 _HANDOVER_TIMEOUT = 10.0
 _UNREADABLE_STATE_TIMEOUT = 15.0
 _RESENT_HEADER_COUNT = 32
@@ -299,15 +300,27 @@ class _ActiveCapture:
     def _release_previous_database(self, database_id: str) -> None:
         """Once a session has opened in another database, nothing reads the previous one's log."""
 
-        def drop_log(source: Source) -> None:
-            try:
-                if source.fetch_identity([]).database_id == previous_id:  # It may lead to the new one.
-                    source.drop(keeps_other_databases=True)
-            except CrossfeedError as error:
-                _logger.error("%s may still hold this pipeline's replication slot: %s", previous_id, error)
+        def is_obsolete() -> bool:
+            """A later URL may lead to the previous database again."""
+            return self._has_stopped.is_set() or self._source.context.config.urls != urls
 
-        previous, previous_id = self._last_opened_source, self._record.value.database_id
-        previous = create_previous_source(self._source, self._record.value) or previous
+        def drop_log(source: Source) -> None:
+            errors = RepeatedErrorLog(f"{previous_id} may still hold this pipeline's replication slot")
+            while not is_obsolete():
+                try:
+                    # The previous URL may lead to the new database.
+                    if source.fetch_identity([]).database_id == previous_id and not is_obsolete():
+                        source.drop(keeps_other_databases=True)
+                    return
+                except CrossfeedError as error:
+                    errors.set_error(str(error))
+                    if not (moved and isinstance(error, TransientError)):
+                        return
+                time.sleep(_RELEASE_RETRY_DELAY)
+
+        urls, previous_id = self._source.context.config.urls, self._record.value.database_id
+        moved = create_previous_source(self._source, self._record.value)
+        previous = moved or self._last_opened_source
         if previous.context.url != self._source.context.url and previous_id not in ("", database_id):
             threading.Thread(target=drop_log, args=(previous,), daemon=True).start()
         self._last_opened_source = self._source
