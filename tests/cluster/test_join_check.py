@@ -180,3 +180,26 @@ def test_unused_scalar_subquery_may_return_several_rows(tmp_path, template, cond
     view_sql = {"actual": template.format(f"SELECT s.id FROM erp.orders s WHERE {condition}")}
     assert count_differences(tmp_path, view_sql, [(1,), (2,)]) == {}
     assert len(count_differences(tmp_path, view_sql, [(1,), (3,)])) == 2
+
+
+ZONED_ROWS = """SELECT id // 3 AS k, hour(timezone(if(id = 1, 'etc/gmt+3', name), TIMESTAMP 'epoch')) AS h
+    FROM erp.orders o WHERE name IS NOT NULL"""
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT k + 3 AS h FROM ({ZONED_ROWS}) ORDER BY k LIMIT 1",
+        f"SELECT h FROM ({ZONED_ROWS.replace('id // 3', 'id')}) JOIN erp.Orders u ON u.id = k WHERE h > 0",
+    ],
+    ids=["tie-breaker", "excluded-row"],
+)
+def test_unneeded_time_zone_may_be_unknown(tmp_path, sql):
+    assert count_differences(tmp_path, {"actual": sql}, [(3,)]) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="TRY does not catch this failure")
+def test_unneeded_time_bucket_may_have_no_width(tmp_path):
+    rows = "SELECT name, time_bucket(to_days(id::INT - 1), DATE '2026-01-01') AS unused FROM erp.orders"
+    view_sql = {"actual": f"SELECT name FROM ({rows}) ORDER BY name LIMIT 1"}
+    assert count_differences(tmp_path, view_sql, [("a",)]) == {}

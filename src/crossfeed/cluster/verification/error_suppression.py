@@ -4,13 +4,20 @@ DuckDB may evaluate an expression before the join or the condition that excludes
 `TRY` is never rewritten, because a failure must make all of it NULL, as in `TRY(coalesce(x::INT, 0))`.
 """
 
+import functools
 from collections.abc import Iterator, Set
+from contextlib import closing
 
+import duckdb
+
+from crossfeed.model.private_database import open_private_database
 from crossfeed.planner.clauses.grouping import is_aggregate, is_scalar
 from crossfeed.planner.clauses.state import iterate_expression
-from crossfeed.planner.syntax import Node, iterate_children
+from crossfeed.planner.sandbox import Sandbox
+from crossfeed.planner.syntax import Node, iterate_children, iterate_nodes
 
 _OPERATION_CLASSES = ("FUNCTION", "CAST", "OPERATOR", "BETWEEN", "COMPARISON")
+_ZONE_FUNCTION = "try_time_zone"
 
 
 def suppress_cast_errors(query: Node) -> None:
@@ -26,6 +33,40 @@ def suppress_errors(query: Node) -> None:
     for node, aliases in _iterate_unguarded_nodes(query, enters_lambdas=False):
         if node.get("class") in _OPERATION_CLASSES and _can_guard(node, aliases) and not _may_join(node):
             _guard_node(node)
+
+
+def register_time_zone_function(database: duckdb.DuckDBPyConnection) -> None:
+    """Define the function that `suppress_time_zone_errors` calls."""
+    open_connection = functools.cache(open_private_database)
+
+    @functools.lru_cache(maxsize=4096)
+    def is_time_zone(name: str) -> bool:
+        try:
+            with open_connection().cursor() as cursor:
+                cursor.execute("SELECT timezone($1, TIMESTAMP '2000-01-01')", [name]).fetchall()
+        except duckdb.NotImplementedException:
+            return False
+        return True
+
+    database.create_function(
+        "is_time_zone",
+        lambda name: is_time_zone(name),
+        [database.sqltype("VARCHAR")],
+        database.sqltype("BOOLEAN"),
+    )
+    database.execute(f"CREATE MACRO {_ZONE_FUNCTION}(name) AS CASE WHEN is_time_zone(name) THEN name END")
+
+
+def suppress_time_zone_errors(query: Node) -> None:
+    """Make an unknown time zone NULL, because `TRY` does not catch that failure."""
+    with closing(Sandbox()) as sandbox:
+        template = sandbox.parse_query(f"SELECT {_ZONE_FUNCTION}()")["select_list"][0]
+    for call in [
+        node for node in iterate_nodes(query) if node.get("function_name", "").lower() == "timezone"
+    ]:
+        if len(arguments := call["arguments"]) == 2:
+            zone = template | {"arguments": arguments[:1]}
+            call["arguments"] = [arguments[0] | {"expression": zone}, arguments[1]]
 
 
 def _guard_outputs(query: Node) -> None:

@@ -13,7 +13,12 @@ from contextlib import closing
 import duckdb
 
 from crossfeed.cluster.verification.database import CATALOG_NAME, define_columns, insert_rows
-from crossfeed.cluster.verification.error_suppression import suppress_cast_errors, suppress_errors
+from crossfeed.cluster.verification.error_suppression import (
+    register_time_zone_function,
+    suppress_cast_errors,
+    suppress_errors,
+    suppress_time_zone_errors,
+)
 from crossfeed.cluster.verification.planned_columns import restore_planned_columns
 from crossfeed.cluster.verification.report import EXAMPLE_COUNT, Difference, format_value_sql
 from crossfeed.cluster.verification.version_copy import VersionCopy
@@ -35,7 +40,12 @@ _DESCRIPTIONS = {"< 0": "in the join but not in the view", "> 0": "in the view b
 _KEPT_HASHES = f"{_SCHEMA}.kept_hashes"
 
 _Rewrite = Callable[[Node], None]
-_SUPPRESSIONS: list[list[_Rewrite]] = [[], [suppress_cast_errors], [suppress_errors]]
+_SUPPRESSIONS: list[list[_Rewrite]] = [
+    [],
+    [suppress_cast_errors],
+    [suppress_errors],
+    [suppress_errors, suppress_time_zone_errors],
+]
 
 
 def compare_with_join(
@@ -57,6 +67,7 @@ def compare_with_join(
         database.create_function(
             name, sum_exactly, [database.sqltype(f"{sql_type}[]")], database.sqltype("VARCHAR")
         )
+    register_time_zone_function(database)
     # A table for the join's rows drops any collation, under which different strings would be equal.
     for name in ("actual", "expected"):
         database.execute(f"CREATE TABLE {_SCHEMA}.{name} ({', '.join(define_columns(plan.columns))})")
@@ -72,7 +83,7 @@ def compare_with_join(
                 _create_views(database, definition, view_sql, describe_table, [*rewrites, *suppressions])
                 database.execute(insert_sql)
                 break
-            except (duckdb.DataError, duckdb.InvalidInputException):
+            except (duckdb.DataError, duckdb.InvalidInputException, duckdb.NotImplementedException):
                 if suppressions == _SUPPRESSIONS[-1]:
                     raise
         return _find_differences(database, plan)
