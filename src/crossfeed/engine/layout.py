@@ -9,7 +9,7 @@ import pyarrow as pa
 from crossfeed.engine.binding import split_view
 from crossfeed.model.cell_errors import get_error_column_name
 from crossfeed.model.deltas import get_data_name
-from crossfeed.model.operations import Aggregate, Operation, Unnest
+from crossfeed.model.operations import Aggregate, Operation, TopRows, Unnest
 from crossfeed.model.partitions import PARTITION_COLUMN
 from crossfeed.model.plan import ROW_ID_COLUMN, Mirror, Plan, Stage
 from crossfeed.model.schema import Column, TableSchema
@@ -152,13 +152,28 @@ def _count_keys(stage: Stage, input_indexes: Iterable[int], layouts: Mapping[str
 def _find_origin(
     stage: Stage, layouts: Mapping[str, RelationLayout]
 ) -> tuple[TableSchema, dict[str, str]] | None:
-    table = layouts[stage.inputs[0]].table
     copies = {
         output.expression.arguments[0].name: get_data_name(index)
         for index, output in enumerate(stage.outputs)
         if output.expression.is_column
     }
-    return (table, copies) if table and not stage.joins and set(table.primary_key) <= set(copies) else None
+    return None if stage.joins else _inherit_origin(layouts[stage.inputs[0]], copies)
+
+
+def _inherit_origin(
+    source: RelationLayout, copies: dict[str, str]
+) -> tuple[TableSchema, dict[str, str]] | None:
+    """`copies` has the stored name of each copied column of `source`."""
+    table = source.table
+    if source.origin:
+        table, origin_names = source.origin
+        by_stored_name = {
+            stored: copies[name] for name, stored in source.stored_names.items() if name in copies
+        }
+        copies = {
+            name: by_stored_name[stored] for name, stored in origin_names.items() if stored in by_stored_name
+        }
+    return (table, copies) if table and set(table.primary_key) <= set(copies) else None
 
 
 def _can_have_errors(stage: Stage, layouts: Mapping[str, RelationLayout]) -> bool:
@@ -198,7 +213,10 @@ def _build_operation_layout(operation: Operation, inputs: Sequence[RelationLayou
         return _build_stage_layout(operation.columns, 1, is_grouped=True, has_errors=has_errors)
     key_count = max(layout.key_count for layout in inputs) + isinstance(operation, Unnest)
     has_errors = any(layout.error_names for layout in inputs)
-    return _build_stage_layout(operation.columns, key_count, bool(operation.partition_by), has_errors)
+    layout = _build_stage_layout(operation.columns, key_count, bool(operation.partition_by), has_errors)
+    if isinstance(operation, TopRows):
+        return replace(layout, origin=_inherit_origin(inputs[0], layout.stored_names))
+    return layout
 
 
 def _build_errors_layout(key_count: int) -> RelationLayout:

@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from crossfeed.model.operations import Aggregate, Operation, UnionAll
+from crossfeed.model.operations import Aggregate, Operation, TopRows, UnionAll
 from crossfeed.model.plan import Expression, InputColumn, Join, Mirror, Output, Plan, Stage
 from crossfeed.model.schema import Column, TableDescription
 from crossfeed.model.types import SourceType, get_carried_type
@@ -38,6 +38,23 @@ def _get_stored_source_type(value: Scalar) -> SourceType | None:
     return value.source_type if is_stored else None
 
 
+def _find_ranked_row_key(
+    relation: Scan | Derived | Exchange, is_ranked: bool = False
+) -> tuple[Variable, ...]:
+    """If the rows of `relation` come from a ranking of one table, return its primary key."""
+    if isinstance(relation, Scan):
+        return relation.primary_key if is_ranked else ()
+    if isinstance(relation, Applied):
+        is_ranking = isinstance(relation.operation, TopRows)
+        return _find_ranked_row_key(relation.inputs[0], is_ranked=True) if is_ranking else ()
+    if isinstance(relation, Projection):
+        source = build_pipeline(relation.source.root)
+    else:
+        assert isinstance(relation, Exchange)
+        source = relation.source
+    return () if source.joins else _find_ranked_row_key(source.inputs[0], is_ranked)
+
+
 class _Emitter:
     def __init__(self) -> None:
         self.stages: list[Stage | Operation] = []
@@ -63,6 +80,10 @@ class _Emitter:
         scalars = [row_filter, *(join.condition for join in pipeline.joins), *(value for _, value in outputs)]
         used = {variable for scalar in scalars if scalar for variable in scalar.variables}
         used.update(key for join in pipeline.joins for key in join.left_keys + join.right_keys)
+        # The report of a failure names the source row.
+        fallible = {v for scalar in scalars if scalar and scalar.is_fallible for v in scalar.variables}
+        for index in {pipeline.input_indexes[variable] for variable in fallible}:
+            used.update(_find_ranked_row_key(pipeline.inputs[index]))
 
         columns: dict[Variable, InputColumn] = {}
         input_names = {}
