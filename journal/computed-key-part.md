@@ -26,3 +26,10 @@ casts to wide types. All else is tested on the matched pairs, as in the last rel
 currency and day stall on plain data, while what remains takes an overflow or an error cell in the computed key.
 
 Test: `tests/engine/test_unmatched_row_errors.py`, where the overflow is expected to fail. So are narrowing casts in the test above.
+
+## Regression: a table was no longer looked up
+
+The same tester showed that `e.order_id = o.number AND e.time::DATE = o.day` now mirrored all events, also after a mere upgrade. A
+semijoin now omits the computed columns of a key (`planner/reductions.py`), so it has the rows that it had in the last release.
+
+Test: `test_table_is_looked_up_by_the_plain_part_of_its_key` in `tests/engine/test_partial_mirrors.py`.

@@ -220,7 +220,8 @@ def test_computed_equality_is_part_of_the_key(join, condition, match_counts):
 @pytest.mark.parametrize(
     "value",
     [
-        "EXISTS (FROM db.x WHERE x.code = o.code AND o.id > 9)",
+        "o.id > 9 AND EXISTS (FROM db.x WHERE x.code = o.code)",
+        pytest.param("EXISTS (FROM db.x WHERE x.code = o.code AND o.id > 9)", marks=NEEDS_PRODUCT),
         pytest.param(
             "(SELECT count(*) FROM db.x WHERE x.code = o.code AND nullif(o.id, 20) * 2 > 9 AND x.id > 1)",
             marks=NEEDS_PRODUCT,

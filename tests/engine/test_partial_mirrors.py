@@ -11,7 +11,7 @@ from crossfeed.engine.partial_mirror import PartialAccess
 from crossfeed.engine.relation import UNCHANGED, Relation, Slice
 from crossfeed.model.access import AccessEstimate
 from crossfeed.model.changes import Changes, Operation
-from crossfeed.model.schema import Column, TableDescription, TableSchema
+from crossfeed.model.schema import Column, TableDescription, TableProfile, TableSchema
 from crossfeed.planner.access import add_reductions
 from crossfeed.planner.planner import plan_view
 from tests.engine.local_cluster import LocalCluster
@@ -43,6 +43,24 @@ def test_view_equals_query_from_scratch(seed, sql, monkeypatch):
     for run_version in [partial.load, *partial.random.choices(kinds, [6, 1, 1, 2, 3], k=10)]:
         run_version()
         partial.commit_exact_version()
+
+
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "LEFT JOIN db.t1 b ON b.n = a.n AND b.d + 1 = a.d",
+        "JOIN db.t1 b ON b.d - 1 = a.d + 1 AND b.n = a.n",
+        "WHERE EXISTS (FROM db.t1 b WHERE b.n = a.id AND a.d > 0)",
+    ],
+)
+def test_table_is_looked_up_by_the_plain_part_of_its_key(clauses, monkeypatch):
+    sql, columns = f"SELECT a.id FROM db.t0 a {clauses}", "id BIGINT; n BIGINT; d BIGINT"
+    tables = [build_table("db.t0", columns, 100), build_table("db.t1", columns, 200_000)]
+    profiles = {"db_t0": TableProfile(), "db_t1": TableProfile(indexed_columns=frozenset(["n"]))}
+    plan, _ = add_reductions(plan_sql(sql, tables), lambda mirror: AccessEstimate(100, profiles[mirror.name]))
+    assert [m.semijoin and m.semijoin.columns for m in plan.mirrors if m.name == "db_t1"] == [("n",)]
+    for seed in range(3):
+        test_view_equals_query_from_scratch(seed, sql, monkeypatch)
 
 
 def test_slot_stays_in_its_slice_when_the_relation_grows():

@@ -54,6 +54,13 @@ class ReductionFinder:
         if not len(self._uses[relation]) == self._use_counts[relation] == 1:
             return
         [(stage, index)] = self._uses[relation]
+        computed_names = {
+            output.column.name
+            for source in self._plan.join_stages
+            if source.name == relation
+            for output in source.outputs
+            if not output.expression.is_column
+        }
         for right, join in enumerate(stage.joins, start=1):
             if right == index:
                 own_columns, other, other_columns = join.right_columns, join.left_input, join.left_columns
@@ -61,6 +68,13 @@ class ReductionFinder:
                 own_columns, other, other_columns = join.left_columns, right, join.right_columns
             else:
                 continue
+            # A row that matches the whole key also matches the part of it that is not computed.
+            pairs = [
+                pair for pair in zip(own_columns, other_columns, strict=True) if pair[0] not in computed_names
+            ]
+            if not pairs:
+                continue
+            own_columns, other_columns = zip(*pairs, strict=True)
             columns = tuple(origins[name] for name in own_columns if name in origins)
             if len(set(columns)) == len(own_columns) == len(set(other_columns)):
                 partitioning = self._plan.get_partition_key(stage.inputs[other])

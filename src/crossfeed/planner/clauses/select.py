@@ -105,16 +105,13 @@ class SelectBinder:
             "modifiers": [],
             "where_clause": self._add_conditions(select["where_clause"]),
         }
+        if enclosing:
+            state.block, self._correlation = subqueries.decorrelate_block(state.block, enclosing.block)
         having, qualify = select["having"], select["qualify"]
         keys, nodes = self._list_group_keys(select, items), [*items, *filter(None, [having, qualify])]
         is_grouped = (
             keys or having or any(is_aggregate(part) for n in nodes for part in iterate_expression(n))
         )
-        if enclosing:
-            is_summary = not (keys or having or qualify) and self._is_local_summary(items, bool(is_grouped))
-            state.block, self._correlation = subqueries.decorrelate_block(
-                state.block, enclosing.block, is_summary
-            )
         if is_grouped:
             if having and self._correlation and not keys:
                 raise build_refusal("HAVING without GROUP BY in a correlated subquery")
@@ -146,19 +143,6 @@ class SelectBinder:
             raise build_refusal("a subquery or a window beside the aggregate of a correlated subquery")
         values = tuple((item["alias"], output.value) for item, output in zip(items, outputs, strict=True))
         return Query(state.block, values, syntax, select, self._correlation, is_single_row)
-
-    def _is_local_summary(self, items: Sequence[Node], is_grouped: bool) -> bool:
-        """Return whether `items` read no column or, if the query `is_grouped`, only its own columns."""
-        variables = self._state.block.variables if is_grouped else set()
-        for part in (part for item in items for part in iterate_expression(item)):
-            if part["class"] in ("SUBQUERY", "WINDOW"):
-                return False
-            resolution = part["class"] == "COLUMN_REF" and self._state.scope.resolve_name(
-                part["column_names"]
-            )
-            if resolution and not variables.issuperset(resolution[0].variables):
-                return False
-        return True
 
     def _expand_star(self, node: Node) -> list[Node]:
         if node["class"] != "STAR":

@@ -3,10 +3,9 @@
 A subquery is computed for all rows of the enclosing query at once, grouped by its correlation keys. `EXISTS`
 is then a match among the distinct keys, and `NOT EXISTS` the lack of one.
 
-If all correlated conditions are equalities, they are the keys. A further condition on the outer row alone
-makes its key NULL unless it is true, if no more errors can block the view that way. Otherwise the subquery is
-joined to the *domain*, which is the distinct values of the enclosing query's columns that it reads, and those
-values are the keys.
+If all correlated conditions are equalities, they are the keys. Otherwise the subquery is joined to the
+*domain*, which is the distinct values of the enclosing query's columns that it reads, and those values are
+the keys.
 """
 
 from collections.abc import Mapping, Sequence
@@ -31,12 +30,8 @@ from crossfeed.planner.syntax import Node, build_refusal
 KeyPairs = tuple[tuple[Scalar, Scalar], ...]
 
 
-def decorrelate_block(block: Block, enclosing: Block, is_local_summary: bool) -> tuple[Block, KeyPairs]:
-    """Return `block` without its references to `enclosing`, and its `Query.correlation`.
-
-    A subquery `is_local_summary` if it only aggregates its own columns, or tests whether a row exists. Any
-    other may need the domain: for its columns, or to drop the rows with errors that no outer row needs.
-    """
+def decorrelate_block(block: Block, enclosing: Block) -> tuple[Block, KeyPairs]:
+    """Return `block` without its references to `enclosing`, and its `Query.correlation`."""
     rest, correlated = _split_correlated(block)
     variables = block.variables
     pairs = tuple(
@@ -48,17 +43,6 @@ def decorrelate_block(block: Block, enclosing: Block, is_local_summary: bool) ->
     )
     if len(pairs) == len(correlated):
         return rest, pairs
-    conditions = (item.condition for item in correlated)
-    guards = [item for item in conditions if variables.isdisjoint(item.variables) and not item.is_fallible]
-    if (
-        is_local_summary
-        and pairs
-        and len(pairs) + len(guards) == len(correlated)
-        and not any(key.is_fallible for pair in pairs for key in pair)
-        and all(variables.issuperset(item.condition.variables) for item in rest.list_predicates())
-    ):
-        (outer, inner), *others = pairs
-        return rest, ((guard_scalar(conjoin_scalars(guards), outer), inner), *others)
     read = (
         variable for item in correlated for variable in item.condition.variables if variable not in variables
     )
