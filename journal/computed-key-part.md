@@ -22,7 +22,8 @@ The independent tester of this fix showed that `o.region = b.region AND o.period
 of 13 in a row with no match, or one that an earlier join excludes. Text is not the only input that fails on ordinary values.
 
 The test is now a list of what is allowed (`_classify_key` in `planner/join_keys.py`): sums, differences, substrings, parts of dates and
-casts to wide types. All else is tested on the matched pairs, as in the last release. Undoing the whole fix was rejected: rates by
+casts to wide types. A float is left out, since the tester then showed that `NaN::BIGINT` blocks.
+All else is tested on the matched pairs, as in the last release. Undoing the whole fix was rejected: rates by
 currency and day stall on plain data, while what remains takes an overflow or an error cell in the computed key.
 
 Test: `tests/engine/test_unmatched_row_errors.py`, where the overflow is expected to fail. So are narrowing casts in the test above.

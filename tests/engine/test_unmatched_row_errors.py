@@ -4,14 +4,14 @@ import pytest
 
 from tests.engine.literal_tables import LiteralTables, count_view_rows
 
-COLUMNS = "id BIGINT; k BIGINT; month INTEGER; day DATE; text VARCHAR"
+COLUMNS = "id BIGINT; k BIGINT; month INTEGER; day DATE; text VARCHAR; estimate DOUBLE"
 DAY = "make_date(2026, o.month, 1)"
 ITEMS = "FROM db.i WHERE i.k = o.k"
 UNTAKEN_BRANCH = pytest.mark.xfail(strict=True, reason="the subquery's key is computed for all rows")
 
 
 def create_tables(order_count=1000):
-    rows = "SELECT range, range % 2, range, make_date(2026, range, 1), range FROM range(1, 7)"
+    rows = "SELECT range, range % 2, range, make_date(2026, range, 1), range, range FROM range(1, 7)"
     return LiteralTables(o=(COLUMNS, order_count, rows), i=(COLUMNS, 10_000, rows))
 
 
@@ -23,6 +23,7 @@ def create_tables(order_count=1000):
         f"JOIN db.i ON i.k = o.k WHERE i.day = {DAY}",
         f"LEFT JOIN db.i ON i.k = o.k AND i.day = {DAY}",
         "JOIN db.i ON i.k = o.k AND i.month = o.month::TINYINT",
+        "JOIN db.i ON i.k = o.k WHERE i.month = o.estimate::BIGINT",
         f"WHERE EXISTS ({ITEMS} AND i.day = {DAY})",
         f"WHERE EXISTS ({ITEMS} AND {DAY} > '2026-02-01')",
         f"WHERE EXISTS ({ITEMS} AND o.month > 1 AND i.text::INT = o.id)",
@@ -43,8 +44,8 @@ def create_tables(order_count=1000):
 def test_row_without_a_match_does_not_block(clauses, order_count):
     tables, sql = create_tables(order_count), f"SELECT o.id FROM db.o {clauses}"
     expected = tables.compute_expected_rows(sql)
-    tables.database.execute("INSERT INTO db.o VALUES (98, 98, 2147483647, NULL, '1')")
-    tables.database.execute("INSERT INTO db.i VALUES (99, 99, 1, NULL, 'x')")
+    tables.database.execute("INSERT INTO db.o VALUES (98, 98, 2147483647, NULL, '1', 'NaN')")
+    tables.database.execute("INSERT INTO db.i VALUES (99, 99, 1, NULL, 'x', 1)")
     expected.update([(98,)] if any(word in clauses for word in ("LEFT", "ELSE", "coalesce")) else [])
     assert count_view_rows(tables.load_view(sql, 2)) == expected
 

@@ -13,7 +13,8 @@ _SIGNED_INTEGERS = {"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}
 _TEXT_PATTERN = re.compile(r"VARCHAR|JSON|BLOB")
 _PARSER_PATTERN = re.compile(r"json|->|strptime|decode|unhex|from_", re.IGNORECASE)
 _WIDE_TYPE_PATTERN = re.compile(r"BIGINT|HUGEINT|DOUBLE|DATE|TIMESTAMP( WITH TIME ZONE|TZ)?|VARCHAR")
-_NARROW_TYPE_PATTERN = re.compile(r"U\w*INT|TINYINT|SMALLINT")  # Ordinary values are near their limits.
+# Ordinary values of these are near their limits, or are NaN.
+_UNSAFE_TYPE_PATTERN = re.compile(r"U\w*INT|TINYINT|SMALLINT|FLOAT|DOUBLE")
 _KEY_FUNCTIONS = {
     *TOTAL_FUNCTIONS,
     *("+", "-", "abs", "substr", "substring", "left", "right", "split_part", "translate", "unicode_lower"),
@@ -56,8 +57,8 @@ def may_parse_text(scalar: Scalar) -> bool:
 
 def _classify_key(key: Scalar, sandbox: Sandbox) -> Scalar:
     """Return `key`, with `fails_only_at_limits` if that is known of all its functions and casts."""
-    has_narrow_type = any(_NARROW_TYPE_PATTERN.match(variable.type) for variable in key.variables)
-    if not key.is_fallible or has_narrow_type or may_parse_text(key):
+    has_unsafe_type = any(_UNSAFE_TYPE_PATTERN.match(variable.type) for variable in key.variables)
+    if not key.is_fallible or has_unsafe_type or may_parse_text(key):
         return key
     sql = key.format_sql(lambda variable: "operand")
     for node in iterate_nodes(sandbox.parse_query(f"SELECT {sql}")):
